@@ -1,0 +1,1 @@
+//! The admission invariant, the fault envelope and the origin budget.

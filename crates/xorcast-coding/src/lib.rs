@@ -1,0 +1,1 @@
+//! Reed-Solomon stripes, XOR, hashes and signatures.

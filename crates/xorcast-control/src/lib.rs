@@ -1,0 +1,1 @@
+//! Coordinator logic without I/O: replicated state, cell ownership and request acceptance.

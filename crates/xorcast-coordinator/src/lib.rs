@@ -1,0 +1,1 @@
+//! The coordinator process: Raft, phone connections and the operator API.

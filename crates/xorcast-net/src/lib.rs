@@ -1,0 +1,1 @@
+//! Cluster configuration, TLS, tokens and message framing.

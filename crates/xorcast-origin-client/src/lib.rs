@@ -1,0 +1,1 @@
+//! Clients for the origin's fill, grant and publishing interfaces.

@@ -1,0 +1,1 @@
+//! The clip store and its rate-limited piece server.

@@ -1,0 +1,1 @@
+//! Phone logic without I/O: requests, consent, sending and decoding.

@@ -1,0 +1,1 @@
+//! The library that an app embeds: piece cache, connections and HTTP gateway.

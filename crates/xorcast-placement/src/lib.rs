@@ -1,0 +1,1 @@
+//! Storage allocation and the function from roles to pieces.

@@ -1,0 +1,1 @@
+//! One cell's schedule: XOR search, sender choice and origin grants.

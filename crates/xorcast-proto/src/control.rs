@@ -1,0 +1,206 @@
+//! Messages between a phone and the coordinator replicas.
+//!
+//! A phone keeps one authenticated, ordered connection to every replica, so a takeover needs no handshake.
+//! "The planner" is the replica that announced the highest epoch for the phone's current cell.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest, PhoneId,
+    PieceIndex, PieceSet, RequestSerial, Role, RoundTag, Signed, Terms,
+};
+
+/// A phone has at most this many open requests; further ones are refused.
+pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 8;
+/// A phone offers at most this many completed clips.
+pub const MAX_SEEDS_PER_PHONE: usize = 8;
+/// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
+pub const RELAY_BUFFER_PIECES: usize = 256;
+/// Limit on the UTF-8 length of a clip ID.
+pub const MAX_CLIP_ID_BYTES: usize = 255;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PhoneMessage {
+    /// To any one replica, repeated at another until `Assignment` answers. Idempotent; also changes the quota.
+    Enrol { ticket_cell: CellId, quota_bytes: u64 },
+    /// To any one replica, repeated at another until `PlacementRecorded` answers. A phone has one report in flight.
+    /// Each holding replaces the record of its clip version. `sequence` increases, across restarts too, and the
+    /// replicated state ignores a report that is not newer than the phone's last.
+    ReportPlacement { sequence: u64, holdings: Vec<Holding> },
+    /// To every replica on connecting and on each change; to the sender of `Probe` or `Announce`.
+    Status(PhoneStatus),
+    /// To the planner, while the phone consents. A `Status` that consents also renews the lease.
+    RenewLease,
+    /// To the planner; repeated to a new planner while undecided. `age` is the time since the fan's request.
+    Request { serial: RequestSerial, clip_id: String, age: Duration },
+    /// To a new planner, after `Status`, for each accepted request.
+    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress },
+    /// To the planner, periodically for each accepted request until `Close`.
+    Progress(Progress),
+    /// To the planner: the request is complete, cancelled, or unknown to the phone.
+    Close { serial: RequestSerial, outcome: CloseOutcome },
+    /// To the issuer of an order that has `is_result_requested`.
+    OrderResult { round: RoundTag, outcome: OrderOutcome },
+    /// To the planner, when the fetch of a grant ends. The phone holds the first `fetched_count` of its pieces.
+    /// A `Progress` for each affected request follows at once.
+    FetchResult { grant: GrantSerial, fetched_count: u32 },
+    /// To the planner: frames of these senders gave symbols that do not match the origin's hashes.
+    ReportSenders { serial: RequestSerial, senders: Vec<PhoneId> },
+    /// To the other replicas, repeatedly, while a request waits and the planner (if any) does not reply.
+    PlannerUnresponsive { cell: CellId, epoch: Option<Epoch> },
+    /// To a replica that used an epoch lower than `epoch`.
+    Superseded { cell: CellId, epoch: Epoch },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CoordinatorMessage {
+    /// The phone's whole assignment. The phone evicts what is not in it.
+    Assignment(Box<Assignment>),
+    /// The allocation has this revision. A phone whose assignment is older sends `Enrol` again.
+    AllocationChanged {
+        revision: u64,
+    },
+    /// A majority has recorded the report.
+    PlacementRecorded {
+        sequence: u64,
+    },
+    /// Asks for `Status`.
+    Probe,
+    /// The sender plans `cell`. Sent to all of the cell's phones at a takeover, and to each phone that arrives.
+    /// Unless the epoch is superseded, the phone answers with `Status`, `Resume` and `Request` messages.
+    Announce {
+        cell: CellId,
+        epoch: Epoch,
+    },
+    Accepted(Box<Accepted>),
+    Refused {
+        serial: RequestSerial,
+        reason: RefusalReason,
+        retry_after: Duration,
+    },
+    /// Answers each `Progress`. With `is_piece_set_requested`, the next `Progress` includes `pieces`.
+    ProgressAck {
+        epoch: Epoch,
+        serial: RequestSerial,
+        is_piece_set_requested: bool,
+    },
+    Order(Order),
+    /// Tells the phone to fetch `pieces` from an origin. They join its download of that clip version if it has one,
+    /// and otherwise (only while it consents) its relay buffer. Later orders can name them.
+    Fetch {
+        grant: Box<Signed<Grant>>,
+        pieces: Vec<PieceIndex>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub role: Role,
+    pub revision: u64,
+    /// In download order.
+    pub entries: Vec<AssignmentEntry>,
+    /// Present during a live match.
+    pub fill_grant: Option<Signed<FillGrant>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PhoneStatus {
+    /// The radio's cell, or the ticket's cell for a phone without a radio.
+    pub cell: CellId,
+    pub has_radio: bool,
+    pub is_sharing: bool,
+    pub seeds: Vec<Seed>,
+}
+
+/// A completed clip of which the phone can send every piece with an index below `piece_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seed {
+    pub content: ContentId,
+    pub piece_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    pub acceptance: Signed<Acceptance>,
+    pub manifest: Arc<Signed<Manifest>>,
+    /// After completion, the phone encodes this many pieces (at least the source pieces) and offers a [`Seed`].
+    pub seed_piece_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum RefusalReason {
+    #[error("the clip is not in the catalog")]
+    UnknownClip,
+    #[error("the cell cannot deliver the clip before the deadline")]
+    Overloaded,
+    #[error("the phone has too many open requests")]
+    TooManyRequests,
+    #[error("no coordinator majority is reachable")]
+    Unavailable,
+    #[error("the match is closed")]
+    Closed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub serial: RequestSerial,
+    /// Symbols that the least complete stripe lacks. 0 while the phone decodes.
+    pub deficit: u32,
+    /// Pieces that have arrived for grants whose `FetchResult` has not been sent. `deficit` reflects them.
+    pub open_fetch_piece_count: u32,
+    /// Frames with a term of this clip version, decodable or not, since the acceptance or the last `Resume`.
+    pub frame_count: u32,
+    /// Among those frames, the round that most recently appeared for the first time, and its frame count.
+    pub latest_round: Option<(RoundTag, u32)>,
+    /// The pieces of which the phone has more than half of the symbols. Always present in `Resume`.
+    pub pieces: Option<PieceSet>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloseOutcome {
+    Completed(SourceBytes),
+    Cancelled,
+}
+
+/// Useful symbol bytes of one request, by source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceBytes {
+    pub cache: u64,
+    pub origin: u64,
+    /// From frames that combine two or more clips.
+    pub xor: u64,
+    /// From all other frames.
+    pub plain: u64,
+}
+
+/// An offer to transmit. The phone checks it against its own consent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub cell: CellId,
+    pub epoch: Epoch,
+    pub round: RoundTag,
+    /// The planner samples a few orders of each round to measure the bus and to detect crashed senders.
+    pub is_result_requested: bool,
+    pub transmissions: Vec<Transmission>,
+}
+
+/// The XOR of whole pieces, sent as one frame per stripe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transmission {
+    pub terms: Terms,
+    /// A link-layer destination, used only by the `unicast` scheme.
+    pub addressee: Option<PhoneId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderOutcome {
+    /// The order's last frame has just left the radio.
+    Sent,
+    /// The radio dropped a frame for lack of airtime.
+    Dropped,
+    /// The phone does not consent, or holds none of the transmissions.
+    Declined,
+}

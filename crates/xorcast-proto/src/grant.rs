@@ -1,0 +1,58 @@
+//! Statements that the coordinator signs and the origin honors.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContentId, GrantSerial, Hash, PhoneId, RequestId, Signed, Timestamp};
+
+/// Proof that a request's admission has committed.
+///
+/// The phone presents it to a new planner after a takeover or a move. It also lets the phone fetch symbol hashes and
+/// up to one copy of the clip at [`Priority::Rescue`]: for a repair, just before the deadline, or without a planner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub request: RequestId,
+    pub content: ContentId,
+    /// The clip's version, counted from 1.
+    pub version: u32,
+    pub clip_hash: Hash,
+    pub deadline: Timestamp,
+}
+
+/// The origin serves priorities strictly in this order, and each priority in deadline order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// An accepted request needs the pieces to meet its deadline.
+    Rescue,
+    /// The pieces save airtime; no deadline depends on them.
+    Spare,
+    /// Placement during a live match.
+    Fill,
+}
+
+/// A planner's permission for one phone to fetch `piece_count` pieces of one clip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub phone: PhoneId,
+    pub serial: GrantSerial,
+    pub content: ContentId,
+    pub clip_hash: Hash,
+    pub piece_count: u32,
+    pub priority: Priority,
+    /// The origin drops a `Spare` fetch that it has not started by then. It serves a `Rescue` fetch even when late.
+    pub deadline: Timestamp,
+}
+
+/// The coordinator's permission for one phone to download `byte_count` bytes of its assignment during a live match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillGrant {
+    pub phone: PhoneId,
+    pub byte_count: u64,
+    pub expires_at: Timestamp,
+}
+
+/// What a phone presents with a fetch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchAuthorization {
+    Grant(Signed<Grant>),
+    Acceptance(Signed<Acceptance>),
+}

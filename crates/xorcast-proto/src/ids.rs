@@ -1,0 +1,71 @@
+//! Identifiers.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// A phone, as its token names it.
+    PhoneId(u64)
+}
+define_id! {
+    /// A radio cell, numbered from 0.
+    CellId(u32)
+}
+define_id! {
+    /// A phone's index within its ticket's cell. It determines the pieces that the phone stores.
+    Role(u32)
+}
+define_id! {
+    /// One version of one clip. The coordinator assigns it at publishing and never reuses it.
+    ContentId(u32)
+}
+define_id! {
+    /// A coordinator replica's index in the cluster configuration. It is not the Raft node ID.
+    ReplicaIndex(u8)
+}
+define_id! {
+    /// Distinguishes one phone's requests. It increases, across restarts of the phone too.
+    RequestSerial(u64)
+}
+define_id! {
+    /// Distinguishes one phone's grants, across planners too.
+    GrantSerial(u64)
+}
+define_id! {
+    /// Names a planning round in orders, frames and reports. It wraps, so only equality is meaningful.
+    RoundTag(u16)
+}
+
+/// Index of a Reed-Solomon piece. Indexes below the source piece count `k` are the clip's own bytes.
+pub type PieceIndex = u16;
+
+/// Index of a symbol within its piece. Symbol `i` of every piece forms stripe `i`, one codeword.
+pub type StripeIndex = u16;
+
+/// A request, unique in the venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    pub phone: PhoneId,
+    pub serial: RequestSerial,
+}
+
+/// One replica's tenure as the planner of a cell. Phones obey the highest epoch of their cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    pub counter: u64,
+    pub replica: ReplicaIndex,
+}

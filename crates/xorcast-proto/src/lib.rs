@@ -1,0 +1,25 @@
+//! Identifiers, wire messages and the frame format.
+//!
+//! This crate holds data and its encoding only. Every other crate depends on it.
+
+mod content;
+mod control;
+mod frame;
+mod grant;
+mod ids;
+mod origin;
+mod parameters;
+mod piece_set;
+mod time;
+pub mod timing;
+pub mod wire;
+
+pub use content::*;
+pub use control::*;
+pub use frame::*;
+pub use grant::*;
+pub use ids::*;
+pub use origin::*;
+pub use parameters::*;
+pub use piece_set::*;
+pub use time::*;

@@ -1,0 +1,70 @@
+//! Messages between a phone and an origin during delivery.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FetchAuthorization, PieceIndex, StripeIndex};
+
+/// Chosen by the phone; unique among its fetches.
+pub type FetchId = u64;
+
+/// Key of the symbol hashes of one fetch. The phone draws it after it has received the symbols,
+/// so a sender cannot prepare a collision although the hashes are short.
+pub type SymbolHashKey = [u8; 16];
+
+/// A truncated keyed hash of one symbol.
+pub type SymbolHash = [u8; 4];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchQuery {
+    /// The symbols in `stripes` of each of `pieces`.
+    Symbols { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex> },
+    /// The hashes of the symbols in `stripes` of each of `pieces`.
+    SymbolHashes { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex>, key: SymbolHashKey },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OriginRequest {
+    Fetch { id: FetchId, authorization: Box<FetchAuthorization>, query: FetchQuery },
+    Cancel { id: FetchId },
+}
+
+/// A fetch is answered in chunks, in the order of its `pieces`; it ends with the chunk that holds the last piece.
+/// A chunk starts at `pieces[offset]` and holds whole pieces, each with the queried stripes in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OriginResponse {
+    Symbols {
+        id: FetchId,
+        offset: u32,
+        data: Bytes,
+    },
+    SymbolHashes {
+        id: FetchId,
+        offset: u32,
+        hashes: Vec<SymbolHash>,
+    },
+    /// The origin is running and the phone's fetches are queued.
+    Keepalive,
+    Rejected {
+        id: FetchId,
+        reason: FetchRejection,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FetchRejection {
+    #[error("the authorization has an invalid signature or names another phone")]
+    Unauthorized,
+    #[error("the authorization has expired")]
+    Expired,
+    #[error("the fetch exceeds the authorized amount")]
+    AllowanceExceeded,
+    #[error("the origin does not have the clip")]
+    UnknownClip,
+    #[error("a piece or stripe index is out of range")]
+    InvalidQuery,
+    #[error("the origin cannot serve the fetch now")]
+    Unavailable,
+}

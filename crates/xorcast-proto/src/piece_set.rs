@@ -1,0 +1,31 @@
+//! A bitmap of piece indexes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::PieceIndex;
+
+/// A set of one clip version's pieces. Bit `i % 8` of byte `i / 8` stands for piece `i`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceSet(Vec<u8>);
+
+impl PieceSet {
+    pub fn insert(&mut self, piece: PieceIndex) {
+        let byte_index = usize::from(piece / 8);
+        if byte_index >= self.0.len() {
+            self.0.resize(byte_index + 1, 0);
+        }
+        self.0[byte_index] |= 1 << (piece % 8);
+    }
+
+    pub fn contains(&self, piece: PieceIndex) -> bool {
+        self.0.get(usize::from(piece / 8)).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
+    }
+}
+
+impl FromIterator<PieceIndex> for PieceSet {
+    fn from_iter<I: IntoIterator<Item = PieceIndex>>(pieces: I) -> Self {
+        let mut set = Self::default();
+        pieces.into_iter().for_each(|piece| set.insert(piece));
+        set
+    }
+}

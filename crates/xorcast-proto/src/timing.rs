@@ -1,0 +1,30 @@
+//! Protocol timers. The admission time budget is derived from them.
+
+use std::time::Duration;
+
+/// A consenting phone renews its consent lease at this interval.
+pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The planner issues no order to a phone whose last renewal is older than this.
+pub const LEASE_DURATION: Duration = Duration::from_secs(5);
+/// A phone reports each accepted request's progress at this interval.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// A phone that has waited this long for any reply of its planner tells the other replicas.
+pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A phone that has waited this long for any reply of any planner fetches from the origin with its acceptance.
+pub const FALLBACK_TIMEOUT: Duration = Duration::from_millis(2500);
+/// This long before the deadline, a phone fetches what it still lacks from the origin with its acceptance.
+pub const FINAL_FETCH_MARGIN: Duration = Duration::from_millis(1000);
+/// The coordinator refuses a request whose admission has not committed within this time of the request.
+pub const COMMIT_TIMEOUT: Duration = Duration::from_millis(2400);
+/// A phone refuses a request itself when no decision has arrived within this time.
+pub const DECISION_TIMEOUT: Duration = Duration::from_millis(2800);
+/// Replicas send each other heartbeats at this interval.
+pub const REPLICA_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// A standby takes over the cells of a replica whose last heartbeat is older than this.
+pub const REPLICA_TIMEOUT: Duration = Duration::from_millis(350);
+/// The radio drops a frame that has waited this long for airtime.
+pub const FRAME_LIFETIME: Duration = Duration::from_millis(500);
+/// An origin sends a phone with a queued fetch some message at least this often.
+pub const ORIGIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(150);
+/// A phone moves its fetches to another origin after this long without a message.
+pub const ORIGIN_TIMEOUT: Duration = Duration::from_millis(450);

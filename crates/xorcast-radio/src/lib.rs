@@ -1,0 +1,1 @@
+//! The radio interface, its back ends and the simulated bus.

@@ -1,0 +1,1 @@
+//! Workload and result formats, the workload generator and the promise checker.

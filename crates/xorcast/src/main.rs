@@ -1,0 +1,3 @@
+//! The `xorcast` command.
+
+fn main() {}
