@@ -1,0 +1,76 @@
+//! The planner's inputs and outputs.
+
+use std::time::Duration;
+
+use xorcast_proto::{
+    ContentId, CoordinatorMessage, Grant, Hash, Layout, PhoneId, PieceIndex, RefusalReason, RequestId, Role, Timestamp,
+};
+
+/// Read access to the committed placement. The planner orders only pieces that it finds here.
+pub trait PlacementView {
+    /// Returns the layout of `content`, or `None` if it is not placed.
+    fn get_layout(&self, content: ContentId) -> Option<Layout>;
+
+    /// Returns the committed record of `phone` for `content`, if any.
+    /// The planner calls this for every phone of its cell when a clip gets its first requester.
+    fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
+}
+
+/// A prefix of the list of `role`, less the `retracted` pieces.
+#[derive(Clone, Copy, Debug)]
+pub struct PlacementRecord<'a> {
+    pub role: Role,
+    pub prefix_length: u32,
+    /// In ascending order.
+    pub retracted: &'a [PieceIndex],
+}
+
+/// A request, pinned to a clip version.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RequestSpec {
+    pub id: RequestId,
+    pub content: ContentId,
+    pub clip_hash: Hash,
+    pub source_piece_count: u32,
+    /// When the fan must have the clip: the time of the fan's request plus the venue's deadline.
+    /// The planner subtracts its own time reserves.
+    pub deadline: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub reason: RefusalReason,
+    /// Jittered.
+    pub retry_after: Duration,
+}
+
+/// What the planner contributes to [`xorcast_proto::Accepted`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Activation {
+    pub seed_piece_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum PlannerOutput {
+    /// An `Order`, a `ProgressAck` or a `Probe`.
+    Send { phone: PhoneId, message: CoordinatorMessage },
+    /// The caller signs `grant` and sends `Fetch` to `grant.phone`.
+    Grant { grant: Grant, pieces: Vec<PieceIndex> },
+}
+
+/// Gauges, and counters since the planner's start.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PlannerStatistics {
+    pub phone_count: usize,
+    pub sharer_count: usize,
+    pub quarantined_count: usize,
+    pub open_request_count: usize,
+    /// Measured bus rate.
+    pub bus_mbit_s: f64,
+    /// Measured share of ordered frames that reach their receivers.
+    pub delivery_ratio: f64,
+    /// Element `i` counts the ordered transmissions with `i + 1` terms.
+    pub transmission_counts: [u64; xorcast_proto::MAX_TERMS],
+    pub rescue_piece_count: u64,
+    pub spare_piece_count: u64,
+}
