@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FetchAuthorization, PieceIndex, StripeIndex};
+use crate::{FetchAuthorization, Hash, PieceIndex, StripeIndex};
 
 /// Chosen by the phone; unique among its fetches.
 pub type FetchId = u64;
@@ -67,4 +67,12 @@ pub enum FetchRejection {
     InvalidQuery,
     #[error("the origin cannot serve the fetch now")]
     Unavailable,
+}
+
+/// What an origin signs when it hands over pieces for placement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceListDigest {
+    pub clip_hash: Hash,
+    /// BLAKE3 of the pieces' untruncated hashes, in the order of the response.
+    pub digest: Hash,
 }
