@@ -1,0 +1,195 @@
+//! A client that fails over between replicas.
+//!
+//! Any ready replica answers any request, and every request is idempotent, so the client repeats a request at the
+//! next replica after a transport error, a timeout or a status of 503.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xorcast_proto::{PhoneId, ReplicaIndex};
+
+use crate::types::*;
+
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Timeout of a request that a replica answers from memory. It detects a paused replica.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    /// A retry would fail too.
+    #[error("the coordinator rejected the request with status {status}: {message}")]
+    Rejected { status: u16, message: String },
+    /// A write may or may not have taken effect. `causes` has one element per replica that was tried.
+    #[error("no coordinator replica answered: {}", causes.join("; "))]
+    Unavailable { causes: Vec<String> },
+}
+
+impl From<reqwest::Error> for ApiError {
+    fn from(error: reqwest::Error) -> Self {
+        let sources = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        let root_cause = sources.last().map(ToString::to_string).unwrap_or_default();
+        let authority = error.url().map_or("response", |url| url.authority());
+        Self::Unavailable { causes: vec![format!("{authority}: {root_cause}")] }
+    }
+}
+
+#[derive(Clone)]
+pub struct ApiClient {
+    http_client: reqwest::Client,
+    base_urls: Arc<[String]>,
+    token: Arc<str>,
+    preferred_index: Arc<AtomicUsize>,
+    retry_timeout: Duration,
+}
+
+impl ApiClient {
+    /// `base_urls` are in replica order, such as `https://10.0.0.1:7002`. `http_client` must trust the cluster's CA.
+    pub fn new(http_client: reqwest::Client, base_urls: Vec<String>, token: &str) -> Self {
+        Self {
+            http_client,
+            base_urls: base_urls.into(),
+            token: token.trim().into(),
+            preferred_index: Arc::default(),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+        }
+    }
+
+    /// Sets for how long a request is repeated (default: 15 s). Every replica is tried at least once.
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
+    }
+
+    /// Returns the status of the first ready replica that answers.
+    pub async fn get_status(&self) -> Result<Status, ApiError> {
+        self.get_json("/v1/status").await
+    }
+
+    /// Returns the status of `replica`, ready or not, after one attempt with a timeout of 1 s.
+    pub async fn get_replica_status(&self, replica: ReplicaIndex) -> Result<Status, ApiError> {
+        let request = self.build_request(usize::from(replica.0), Method::GET, "/v1/status");
+        Ok(send_once(request.timeout(PROBE_TIMEOUT)).await?.json().await?)
+    }
+
+    pub async fn get_origin_policy(&self) -> Result<OriginPolicy, ApiError> {
+        self.get_json("/v1/origin-policy").await
+    }
+
+    pub async fn set_phase(&self, phase: Phase) -> Result<(), ApiError> {
+        self.send_json(Method::PUT, "/v1/phase", &phase).await
+    }
+
+    pub async fn set_peering(&self, is_enabled: bool) -> Result<(), ApiError> {
+        self.send_json(Method::PUT, "/v1/peering", &is_enabled).await
+    }
+
+    /// Publishes or replaces clips in one commit, and returns them in the same order. A publication whose clip hash
+    /// equals that of the clip's current version creates no version.
+    pub async fn publish_clips(&self, publications: &[Publication]) -> Result<Vec<Clip>, ApiError> {
+        self.send_json(Method::POST, "/v1/clips", &publications).await
+    }
+
+    pub async fn list_clips(&self) -> Result<Vec<Clip>, ApiError> {
+        self.get_json("/v1/clips").await
+    }
+
+    pub async fn take_down_clips(&self, clip_ids: &[String]) -> Result<(), ApiError> {
+        self.send_json(Method::POST, "/v1/takedowns", &clip_ids).await
+    }
+
+    /// Changes the weights of the named clips only.
+    pub async fn set_forecast(&self, forecast: &[Forecast]) -> Result<(), ApiError> {
+        self.send_json(Method::PATCH, "/v1/forecast", &forecast).await
+    }
+
+    pub async fn get_placement_progress(&self) -> Result<PlacementProgress, ApiError> {
+        self.get_json("/v1/placement").await
+    }
+
+    /// Returns the committed records of `phone`, or `None` if it is not enrolled. The read is linearizable.
+    pub async fn get_phone_placement(&self, phone: PhoneId) -> Result<Option<PhonePlacement>, ApiError> {
+        match self.get_json(&format!("/v1/phones/{phone}")).await {
+            Err(ApiError::Rejected { status: 404, .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
+        Ok(self.send_with_failover(Method::GET, path, |request| request).await?.json().await?)
+    }
+
+    async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        Ok(self.send_with_failover(method, path, |request| request.json(body)).await?.json().await?)
+    }
+
+    async fn send_with_failover(
+        &self,
+        method: Method,
+        path: &str,
+        add_body: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response, ApiError> {
+        let deadline = Instant::now() + self.retry_timeout;
+        loop {
+            let mut all_causes = Vec::new();
+            let first_index = self.preferred_index.load(Ordering::Relaxed);
+            for index in (0..self.base_urls.len()).map(|offset| (first_index + offset) % self.base_urls.len()) {
+                let request = add_body(self.build_request(index, method.clone(), path)).timeout(REQUEST_TIMEOUT);
+                let result = tokio::select! {
+                    result = send_once(request) => result,
+                    error = self.wait_until_unresponsive(index) => Err(error),
+                };
+                match result {
+                    Err(ApiError::Unavailable { causes }) => all_causes.extend(causes),
+                    result => {
+                        self.preferred_index.store(index, Ordering::Relaxed);
+                        return result;
+                    }
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(ApiError::Unavailable { causes: all_causes });
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Probes a replica while a request is in flight, to distinguish a slow request from a paused replica.
+    async fn wait_until_unresponsive(&self, index: usize) -> ApiError {
+        loop {
+            tokio::time::sleep(PROBE_TIMEOUT / 4).await;
+            if let Err(error) =
+                send_once(self.build_request(index, Method::GET, "/healthz").timeout(PROBE_TIMEOUT)).await
+            {
+                return error;
+            }
+        }
+    }
+
+    fn build_request(&self, index: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http_client.request(method, format!("{}{path}", self.base_urls[index])).bearer_auth(&self.token)
+    }
+}
+
+async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {
+    let response = request.send().await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let authority = response.url().authority().to_owned();
+    let message = response.json().await.map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
+    Err(match status {
+        StatusCode::SERVICE_UNAVAILABLE => ApiError::Unavailable { causes: vec![format!("{authority}: {message}")] },
+        _ => ApiError::Rejected { status: status.as_u16(), message },
+    })
+}

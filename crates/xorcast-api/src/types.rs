@@ -1,0 +1,114 @@
+//! Request and response bodies.
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, ContentId, Hash, Holding, Manifest, PhoneId, ReplicaIndex, Role, Signed};
+
+/// The phase of the match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    Placement,
+    Live,
+    Closed,
+}
+
+/// The body of every response with a status of 400 or above.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: String,
+}
+
+/// One replica's view of the cluster. The replica answers without a majority, so the counts can lag.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub replica: ReplicaIndex,
+    /// The replica has caught up with the replicated state and serves phones.
+    pub is_ready: bool,
+    pub leader: Option<ReplicaIndex>,
+    pub term: u64,
+    pub applied_log_index: u64,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The cells that this replica plans.
+    pub planned_cells: Vec<CellId>,
+    pub phase: Phase,
+    pub is_peering_enabled: bool,
+    pub clip_count: usize,
+    pub enrolled_phone_count: usize,
+    pub connected_phone_count: usize,
+    pub open_request_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaIndex,
+    /// Heartbeats pass in both directions between this replica and the one that answers.
+    pub is_reachable: bool,
+    pub is_voter: bool,
+}
+
+/// What an origin enforces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginPolicy {
+    /// A policy with a higher index is newer.
+    pub applied_log_index: u64,
+    pub phase: Phase,
+    pub revoked_token_ids: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Publication {
+    pub clip_id: String,
+    pub manifest: Signed<Manifest>,
+    /// `None` keeps the weight of a replaced clip, and gives a new clip the catalog's mean weight.
+    #[serde(default)]
+    pub forecast_weight: Option<f64>,
+}
+
+/// The current version of a clip.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clip {
+    pub clip_id: String,
+    pub version: u32,
+    pub content: ContentId,
+    pub size_bytes: u64,
+    #[serde(with = "hex")]
+    pub clip_hash: Hash,
+    pub forecast_weight: f64,
+    /// The fraction of the clip that the allocation assigns to a phone with the typical quota.
+    pub stored_fraction: f64,
+    /// Phones with a committed placement record of this version.
+    pub holder_count: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forecast {
+    pub clip_id: String,
+    pub forecast_weight: f64,
+}
+
+/// Committed placement over all enrolled phones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementProgress {
+    pub allocation_revision: u64,
+    /// The allocation reflects the current catalog and forecast.
+    pub is_allocation_current: bool,
+    pub enrolled_phone_count: usize,
+    /// Phones whose records cover their whole assignment.
+    pub complete_phone_count: usize,
+    pub assigned_piece_count: u64,
+    pub recorded_piece_count: u64,
+}
+
+/// One phone's committed enrolment and placement records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PhonePlacement {
+    pub phone: PhoneId,
+    pub ticket_cell: CellId,
+    pub role: Role,
+    pub quota_bytes: u64,
+    /// The sequence number of the last recorded report.
+    pub sequence: u64,
+    pub holdings: Vec<Holding>,
+}
