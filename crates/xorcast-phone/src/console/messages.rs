@@ -1,0 +1,87 @@
+//! The lines of the console.
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{Holding, RefusalReason, RequestSerial, Role, SourceBytes};
+
+/// Names a request in commands and events. The client chooses it.
+pub type RequestTag = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Command {
+    /// Answered by an optional `Accepted`, and then by one of `Refused`, `Completed`, `Cancelled` and `Failed`.
+    Request { tag: RequestTag, clip_id: String },
+    /// Has no effect on a request that has ended.
+    Cancel { tag: RequestTag },
+    /// Answered by `ConsentChanged`.
+    SetConsent { is_sharing: bool },
+    /// Fault injection: the phone transmits wrong payloads until it restarts. Requires `--enable-fault-injection`.
+    CorruptPayloads,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// The first event. A clip's URL is `{gateway_url}/clips/{percent-encoded clip ID}`.
+    Ready {
+        gateway_url: String,
+    },
+    /// The number of connected replicas, or the radio's state, has changed.
+    Connectivity {
+        replica_count: usize,
+        has_radio: bool,
+    },
+    /// At most twice a second, and at each change of `is_complete`. A fill is complete when the phone has stored its
+    /// fill fraction of the assignment with `revision`, and a coordinator majority has recorded all of it.
+    FillProgress {
+        revision: u64,
+        stored_bytes: u64,
+        target_bytes: u64,
+        is_complete: bool,
+    },
+    /// A coordinator majority has recorded `holdings`. Each replaces the earlier record of its clip version.
+    PlacementRecorded {
+        role: Role,
+        sequence: u64,
+        holdings: Vec<Holding>,
+    },
+    Accepted {
+        tag: RequestTag,
+        serial: RequestSerial,
+        version: u32,
+        size_bytes: u64,
+    },
+    Refused {
+        tag: RequestTag,
+        reason: RefusalReason,
+        retry_after_ms: u64,
+    },
+    /// The gateway serves the verified clip at `url`.
+    Completed {
+        tag: RequestTag,
+        version: u32,
+        sources: SourceBytes,
+        url: String,
+    },
+    Cancelled {
+        tag: RequestTag,
+    },
+    Failed {
+        tag: RequestTag,
+        message: String,
+    },
+    /// The change is in effect and on disk.
+    ConsentChanged {
+        is_sharing: bool,
+    },
+    /// A command was invalid, or a background operation failed. The phone keeps running.
+    Error {
+        message: String,
+    },
+}
+
+pub(super) fn encode_line(message: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(message).expect("console messages have no fallible serializer");
+    line.push(b'\n');
+    line
+}
