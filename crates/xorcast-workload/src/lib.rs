@@ -1,1 +1,22 @@
-//! Workload and result formats, the workload generator and the promise checker.
+//! Workload and result formats, the workload generator and the promise checker. docs/workloads.md defines the files.
+//!
+//! A run reads a [`Workload`], writes one file for each [`Record`] type, and ends with [`write_report`].
+
+mod check;
+mod error;
+mod event;
+mod figures;
+mod records;
+mod report;
+mod scenario;
+mod timeline;
+mod workload;
+
+pub use check::{Promise, Verdict, Violation};
+pub use error::WorkloadError;
+pub use event::{Event, EventKind, PartitionDirection, ReplicaTarget};
+pub use figures::Figures;
+pub use records::*;
+pub use report::{Report, check_results, write_report};
+pub use scenario::Scenario;
+pub use workload::{Clip, DEFAULT_SCALE, Phone, Workload};

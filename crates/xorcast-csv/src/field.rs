@@ -1,0 +1,65 @@
+//! Conversion of one field's text to a value.
+
+/// A type that [`Row::parse_field`](crate::Row::parse_field) can return.
+pub trait Field: Sized {
+    /// Completes the message "expected ...".
+    const EXPECTED: &'static str;
+
+    /// `allows_decimal_comma` is true in files whose separator is not a comma.
+    fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self>;
+}
+
+impl Field for String {
+    const EXPECTED: &'static str = "non-empty text";
+
+    fn parse_text(text: &str, _: bool) -> Option<Self> {
+        (!text.is_empty()).then(|| text.to_owned())
+    }
+}
+
+impl Field for bool {
+    const EXPECTED: &'static str = "true or false";
+
+    fn parse_text(text: &str, _: bool) -> Option<Self> {
+        match text.to_ascii_lowercase().as_str() {
+            "true" | "yes" | "1" => Some(true),
+            "false" | "no" | "0" => Some(false),
+            _ => None,
+        }
+    }
+}
+
+impl Field for f64 {
+    const EXPECTED: &'static str = "a finite number without digit grouping";
+
+    fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
+        let value: Self = if allows_decimal_comma { text.replace(',', ".").parse() } else { text.parse() }.ok()?;
+        value.is_finite().then_some(value)
+    }
+}
+
+/// Accepts the suffix `.0`, which data frame libraries add in columns that have empty fields.
+/// Rejects exponents: a spreadsheet that writes `1.23E+11` has dropped digits.
+impl Field for u64 {
+    const EXPECTED: &'static str = "a non-negative integer without digit grouping or exponent";
+
+    fn parse_text(text: &str, _: bool) -> Option<Self> {
+        text.strip_suffix(".0").unwrap_or(text).parse().ok()
+    }
+}
+
+impl Field for u32 {
+    const EXPECTED: &'static str = "an integer from 0 to 4294967295";
+
+    fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
+        u64::parse_text(text, allows_decimal_comma)?.try_into().ok()
+    }
+}
+
+impl<T: Field> Field for Option<T> {
+    const EXPECTED: &'static str = T::EXPECTED;
+
+    fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
+        if text.is_empty() { Some(None) } else { T::parse_text(text, allows_decimal_comma).map(Some) }
+    }
+}

@@ -1,0 +1,155 @@
+//! Reads UTF-8 CSV files as people and spreadsheets save them.
+//!
+//! The header is the first row that names every required column, with any of the separators `,`, `;`, tab and `|`.
+//! Rows above it, empty rows, unknown columns, a byte order mark and spaces around fields are ignored. Column names
+//! match in any letter case, with a space or a hyphen for an underscore. Every error names the file and the line.
+
+mod field;
+
+use std::fs::File;
+use std::io::{Chain, Cursor, Read};
+use std::path::Path;
+
+use csv::{ReaderBuilder, StringRecord, Trim};
+use serde::de::DeserializeOwned;
+
+pub use field::Field;
+
+/// The header must end within this many bytes of the start of the file.
+pub const MAX_PREAMBLE_BYTES: u64 = 64 * 1024;
+const SEPARATORS: [u8; 4] = *b",;\t|";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CsvError {
+    #[error("cannot read {name}: {cause}")]
+    Read { name: String, cause: csv::Error },
+    #[error("{name} has no header row with the columns {}; expected a UTF-8 CSV file", columns.join(", "))]
+    MissingColumns { name: String, columns: Vec<String> },
+    #[error("{name}, line {line}: {message}")]
+    InvalidRow { name: String, line: u64, message: String },
+}
+
+/// Yields the rows below the header, one at a time.
+pub struct CsvReader<R> {
+    reader: csv::Reader<Chain<Cursor<Vec<u8>>, R>>,
+    row: Row,
+}
+
+/// A row that has at least one non-empty field.
+pub struct Row {
+    name: String,
+    separator: u8,
+    header: StringRecord,
+    record: StringRecord,
+}
+
+impl CsvReader<File> {
+    pub fn open(path: &Path, required_columns: &[&str]) -> Result<Self, CsvError> {
+        let name = path.display().to_string();
+        Self::new(File::open(path).map_err(|error| make_read_error(&name, error))?, &name, required_columns)
+    }
+}
+
+impl<R: Read> CsvReader<R> {
+    /// Reads up to the header. `name` identifies the input in errors; `required_columns` are in snake case.
+    pub fn new(mut input: R, name: &str, required_columns: &[&str]) -> Result<Self, CsvError> {
+        let mut preamble = Vec::new();
+        (&mut input)
+            .take(MAX_PREAMBLE_BYTES)
+            .read_to_end(&mut preamble)
+            .map_err(|error| make_read_error(name, error))?;
+        let (separator, row_index, header) = find_header(&preamble, required_columns)
+            .map_err(|columns| CsvError::MissingColumns { name: name.to_owned(), columns })?;
+        let mut reader = build_reader(Cursor::new(preamble).chain(input), separator);
+        let position = reader.byte_records().nth(row_index).and_then(|record| record.ok()?.position().cloned());
+        let mut row = Row { name: name.to_owned(), separator, header, record: StringRecord::new() };
+        row.record.set_position(position);
+        let is_repeated =
+            |column: &&str| !column.is_empty() && row.header.iter().filter(|other| other == column).count() > 1;
+        match row.header.iter().find(is_repeated) {
+            Some(column) => Err(row.make_error(format!("the column {column} appears twice"))),
+            None => Ok(Self { reader, row }),
+        }
+    }
+
+    /// Returns the next row, or `None` at the end of the input.
+    pub fn read_row(&mut self) -> Result<Option<&Row>, CsvError> {
+        let row = &mut self.row;
+        while self.reader.read_record(&mut row.record).map_err(|error| make_read_error(&row.name, error))? {
+            if row.record.iter().skip(row.header.len()).any(|field| !field.is_empty()) {
+                let (field_count, column_count) = (row.record.len(), row.header.len());
+                return Err(row.make_error(format!("the row has {field_count} fields; the header has {column_count}")));
+            }
+            if row.record.iter().any(|field| !field.is_empty()) {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Converts every remaining row with `parse_row`.
+    pub fn map_rows<T>(mut self, mut parse_row: impl FnMut(&Row) -> Result<T, CsvError>) -> Result<Vec<T>, CsvError> {
+        let mut values = Vec::new();
+        while let Some(row) = self.read_row()? {
+            values.push(parse_row(row)?);
+        }
+        Ok(values)
+    }
+}
+
+impl Row {
+    /// Returns the field of `column`; empty if the file or the row lacks the column.
+    pub fn get_text(&self, column: &str) -> &str {
+        self.header.iter().position(|name| name == column).and_then(|index| self.record.get(index)).unwrap_or_default()
+    }
+
+    /// Parses the field of `column`. Only an `Option` accepts an empty field.
+    pub fn parse_field<T: Field>(&self, column: &str) -> Result<T, CsvError> {
+        let text = self.get_text(column);
+        T::parse_text(text, self.separator != b',')
+            .ok_or_else(|| self.make_error(format!("{column} is {text:?}; expected {}", T::EXPECTED)))
+    }
+
+    /// Deserializes the row by column name. Use it for files that programs write: values must have Rust's syntax.
+    pub fn deserialize<T: DeserializeOwned>(&self) -> Result<T, CsvError> {
+        self.record.deserialize(Some(&self.header)).map_err(|error| match error.kind() {
+            csv::ErrorKind::Deserialize { err, .. } => {
+                let column = err.field().and_then(|index| self.header.get(index as usize)).unwrap_or("row");
+                self.make_error(format!("invalid {column}: {}", err.kind()))
+            }
+            _ => self.make_error(error),
+        })
+    }
+
+    /// Returns an error that names this row's file and line.
+    pub fn make_error(&self, message: impl ToString) -> CsvError {
+        let line = self.record.position().map_or(0, csv::Position::line);
+        CsvError::InvalidRow { name: self.name.clone(), line, message: message.to_string() }
+    }
+}
+
+fn make_read_error(name: &str, cause: impl Into<csv::Error>) -> CsvError {
+    CsvError::Read { name: name.to_owned(), cause: cause.into() }
+}
+
+fn build_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
+    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).trim(Trim::All).from_reader(input)
+}
+
+/// Returns the separator, the header's row index and its normalized names, or the columns that the best row lacks.
+fn find_header(preamble: &[u8], required_columns: &[&str]) -> Result<(u8, usize, StringRecord), Vec<String>> {
+    let normalize_name = |name: &[u8]| String::from_utf8_lossy(name).trim().to_lowercase().replace([' ', '-'], "_");
+    let mut fewest_missing = required_columns.to_vec();
+    for separator in SEPARATORS {
+        for (row_index, record) in build_reader(preamble, separator).byte_records().map_while(Result::ok).enumerate() {
+            let header: StringRecord = record.iter().map(normalize_name).collect();
+            let mut missing = required_columns.to_vec();
+            missing.retain(|column| !header.iter().any(|name| name == *column));
+            if missing.is_empty() {
+                return Ok((separator, row_index, header));
+            }
+            fewest_missing = std::cmp::min_by_key(fewest_missing, missing, Vec::len);
+        }
+    }
+    Err(fewest_missing.into_iter().map(str::to_owned).collect())
+}

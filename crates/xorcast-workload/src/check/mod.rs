@@ -1,0 +1,99 @@
+//! The promise checker. It reads only the workload and the result files, never the state of the system under test.
+
+mod placement;
+mod requests;
+mod traffic;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use requests::RequestSummary;
+
+use crate::{Figures, Workload, WorkloadError, read_records};
+
+/// A real process replays an event up to this long after its nominal time.
+const EVENT_TOLERANCE_S: f64 = 0.25;
+
+/// The five promises, and the two conditions under which the figures are meaningful.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Integrity,
+    Deadline,
+    DurablePlacement,
+    Consent,
+    NoSilentDrop,
+    RateCaps,
+    ConsistentRecords,
+}
+
+impl Promise {
+    pub const ALL: [Self; 7] = [
+        Self::Integrity,
+        Self::Deadline,
+        Self::DurablePlacement,
+        Self::Consent,
+        Self::NoSilentDrop,
+        Self::RateCaps,
+        Self::ConsistentRecords,
+    ];
+
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::Integrity => "1. Completed clips match the published hash",
+            Self::Deadline => "2. Accepted requests complete by the deadline",
+            Self::DurablePlacement => "3. Acknowledged placement is never forgotten",
+            Self::Consent => "4. Opted-out phones are never scheduled",
+            Self::NoSilentDrop => "5. No request is silently dropped",
+            Self::RateCaps => "Bus and origin stay under their rate caps",
+            Self::ConsistentRecords => "The records agree with each other",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub promise: Promise,
+    /// False if the result directory lacks the records for this promise.
+    pub is_checked: bool,
+    pub violations: Vec<Violation>,
+}
+
+/// All failures of one rule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub rule: String,
+    pub count: u64,
+    /// Describes the first failure.
+    pub example: String,
+}
+
+/// The verdicts so far, in the order of [`Promise::ALL`].
+struct Findings(Vec<Verdict>);
+
+impl Findings {
+    /// Records a violation of `rule` unless `is_satisfied`.
+    fn require(&mut self, is_satisfied: bool, promise: Promise, rule: &str, describe: impl FnOnce() -> String) {
+        if is_satisfied {
+            return;
+        }
+        let violations = &mut self.0[promise as usize].violations;
+        match violations.iter_mut().find(|violation| violation.rule == rule) {
+            Some(violation) => violation.count += 1,
+            None => violations.push(Violation { rule: rule.to_owned(), count: 1, example: describe() }),
+        }
+    }
+}
+
+/// Checks the records in `directory` and computes the figures.
+pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Figures, Vec<Verdict>), WorkloadError> {
+    let verdicts = Promise::ALL.map(|promise| Verdict { promise, is_checked: true, violations: Vec::new() });
+    let mut findings = Findings(verdicts.into());
+    let (versions, requests) = (read_records(directory)?, read_records(directory)?);
+    let summaries = requests::check_requests(workload, &versions, &requests, &mut findings);
+    let mut figures = Figures::compute(workload, &summaries);
+    traffic::check_traffic(workload, directory, &mut figures, &mut findings)?;
+    placement::check_placement(directory, &mut findings)?;
+    Ok((figures, findings.0))
+}

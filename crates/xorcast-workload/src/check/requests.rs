@@ -1,0 +1,149 @@
+//! Promises 1, 2 and 5: compares the clients' records with the publisher's records and the workload.
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::CellId;
+
+use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
+use super::{EVENT_TOLERANCE_S, Findings};
+use crate::timeline::Timeline;
+use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload};
+
+const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
+const MAX_PUBLISH_DELAY_S: f64 = 10.0;
+
+/// One request with its record and the checker's classification.
+pub(crate) struct RequestSummary<'a> {
+    pub record: &'a RequestRecord,
+    pub start_s: f64,
+    pub clip: usize,
+    /// The phone's cell at the time of the request.
+    pub cell: CellId,
+    /// The workload cancels the request, or crashes its phone, before the deadline.
+    pub is_abandoned: bool,
+    pub is_served: bool,
+}
+
+pub(super) fn check_requests<'a>(
+    workload: &Workload,
+    versions: &[VersionRecord],
+    records: &'a [RequestRecord],
+    findings: &mut Findings,
+) -> Vec<RequestSummary<'a>> {
+    let versions = check_versions(workload, versions, findings);
+    let request_count = workload.list_requests().count();
+    findings.require(records.len() == request_count, NoSilentDrop, "request_count_mismatch", || {
+        format!("requests.csv has {} rows; events.csv has {request_count} requests", records.len())
+    });
+    // Keyed by phone and clip; a crash has no clip.
+    let mut end_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
+    let mut cells: Vec<_> =
+        workload.phones.iter().map(|phone| Timeline::new(phone.cell.unwrap_or(phone.ticket_cell))).collect();
+    for event in &workload.events {
+        match event.kind {
+            EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
+            EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
+            EventKind::Move { phone, cell } => cells[phone].push(event.time_s, cell),
+            _ => {}
+        }
+    }
+    let summarize = |((start_s, phone, clip), record): ((f64, usize, usize), &'a RequestRecord)| {
+        let mut times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
+        let is_abandoned = times.any(|time_s| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s)));
+        let cell = cells[phone].get_value(start_s);
+        let mut summary = RequestSummary { record, start_s, clip, cell, is_abandoned, is_served: false };
+        summary.is_served = check_request(workload, phone, &summary, &versions[clip], findings);
+        summary
+    };
+    workload.list_requests().zip(records).map(summarize).collect()
+}
+
+/// Returns whether the request was served: the right bytes of a current version, by the deadline.
+fn check_request(
+    workload: &Workload,
+    phone: usize,
+    summary: &RequestSummary,
+    versions: &[&VersionRecord],
+    findings: &mut Findings,
+) -> bool {
+    let RequestSummary { record, start_s, cell, .. } = *summary;
+    let (phone_id, clip) = (workload.phones[phone].id, &workload.clips[summary.clip]);
+    let mut is_served = record.outcome == Outcome::Completed;
+    let mut require = |is_satisfied, promise, rule| {
+        is_served &= is_satisfied;
+        findings.require(is_satisfied, promise, rule, || {
+            let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
+            let (clip_id, outcome) = (&clip.id, record.outcome);
+            format!("phone {phone_id} in cell {cell} requested {clip_id:?} at {start_s} s: {outcome:?}{ending}")
+        });
+    };
+    require(record.phone_id == phone_id && record.clip_id == clip.id, ConsistentRecords, "request_order_mismatch");
+    match record.outcome {
+        Outcome::Completed => {
+            let version = record.version.unwrap_or(0);
+            let published = versions.iter().find(|published| published.version == version);
+            require(
+                published.is_some_and(|published| Some(&published.hash) == record.hash.as_ref()),
+                Integrity,
+                "wrong_hash",
+            );
+            let is_stale = versions.iter().any(|other| other.version > version && get_publish_time_s(other) < start_s);
+            require(!is_stale, Integrity, "stale_version");
+            let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
+            let earliest_s = published.map_or(start_s, |published| get_publish_time_s(published).max(start_s));
+            require(finish_s >= earliest_s, ConsistentRecords, "invalid_finish_time");
+            let bytes = record.get_source_bytes();
+            let byte_count =
+                [bytes.cache, bytes.origin, bytes.xor, bytes.plain].into_iter().fold(0, u64::saturating_add);
+            require(byte_count >= clip.size_bytes, ConsistentRecords, "missing_bytes");
+            require(finish_s <= start_s + workload.scenario.deadline_s, Deadline, "late");
+        }
+        Outcome::Refused => {
+            let is_prompt = record.decided_at_s.is_some_and(|time_s| time_s - start_s <= MAX_REFUSAL_DELAY_S);
+            require(is_prompt, NoSilentDrop, "slow_refusal");
+        }
+        Outcome::Cancelled | Outcome::Interrupted => require(summary.is_abandoned, Deadline, "late"),
+        Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
+    }
+    is_served
+}
+
+/// Returns each clip's versions in ascending order.
+fn check_versions<'a>(
+    workload: &Workload,
+    records: &'a [VersionRecord],
+    findings: &mut Findings,
+) -> Vec<Vec<&'a VersionRecord>> {
+    let mut expected_times: Vec<_> =
+        workload.clips.iter().map(|clip| vec![clip.published_at_s.unwrap_or(f64::NEG_INFINITY)]).collect();
+    for event in &workload.events {
+        if let EventKind::Republish { clip } = event.kind {
+            expected_times[clip].push(event.time_s);
+        }
+    }
+    let describe = |record: &VersionRecord| format!("version {} of {:?}", record.version, record.clip_id);
+    let mut by_clip: FxHashMap<&str, Vec<_>> = FxHashMap::default();
+    let mut hashes = rustc_hash::FxHashSet::default();
+    for record in records {
+        by_clip.entry(&record.clip_id).or_default().push(record);
+        findings.require(hashes.insert(&record.hash), ConsistentRecords, "duplicate_hash", || describe(record));
+    }
+    let check_clip = |(clip, times): (&crate::Clip, Vec<f64>)| {
+        let mut versions = by_clip.remove(clip.id.as_str()).unwrap_or_default();
+        versions.sort_by_key(|record| record.version);
+        findings.require(versions.len() == times.len(), ConsistentRecords, "version_count_mismatch", || {
+            format!("{:?} has {} versions; expected {}", clip.id, versions.len(), times.len())
+        });
+        for (record, time_s) in versions.iter().zip(times) {
+            let is_on_time = (time_s..=time_s + MAX_PUBLISH_DELAY_S).contains(&get_publish_time_s(record));
+            findings.require(is_on_time, ConsistentRecords, "publish_time_mismatch", || describe(record));
+            findings
+                .require(record.size_bytes == clip.size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
+        }
+        versions
+    };
+    workload.clips.iter().zip(expected_times).map(check_clip).collect()
+}
+
+fn get_publish_time_s(record: &VersionRecord) -> f64 {
+    record.published_at_s.unwrap_or(f64::NEG_INFINITY)
+}

@@ -1,0 +1,194 @@
+//! Promise 4 and the rate caps: checks the records of the bus, the origins and the planners.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_proto::{CellId, MAX_FRAME_BYTES, PhoneId, to_bytes_per_second};
+
+use super::Promise::{Consent, ConsistentRecords, RateCaps};
+use super::{EVENT_TOLERANCE_S, Findings};
+use crate::timeline::Timeline;
+use crate::{
+    EventKind, Figures, FrameRecord, OrderRecord, OriginRecord, SenderRecord, Workload, WorkloadError, read_records,
+    visit_records,
+};
+
+/// Rates are averaged over consecutive windows of this length.
+const RATE_WINDOW_S: f64 = 5.0;
+/// Allows for a token bucket's burst and for frames at a window's edge.
+const RATE_TOLERANCE: f64 = 1.02;
+
+/// What the workload says about one phone over time.
+struct PhoneHistory {
+    is_sharing: Timeline<bool>,
+    is_running: Timeline<bool>,
+    is_present: Timeline<bool>,
+}
+
+/// What the workload says about the venue over time.
+struct History {
+    phones: FxHashMap<PhoneId, PhoneHistory>,
+    bus_rates: Vec<Timeline<f64>>,
+    is_replica_paused: Timeline<bool>,
+    is_replica_partitioned: Timeline<bool>,
+}
+
+impl History {
+    fn new(workload: &Workload) -> Self {
+        let start_history = |phone: &crate::Phone| PhoneHistory {
+            is_sharing: Timeline::new(phone.is_sharing),
+            is_running: Timeline::new(true),
+            is_present: Timeline::new(phone.cell.is_some()),
+        };
+        let mut phones: Vec<_> = workload.phones.iter().map(start_history).collect();
+        let mut bus_rates = vec![Timeline::new(workload.scenario.bus_mbit_s); workload.scenario.cell_count as usize];
+        let (mut is_replica_paused, mut is_replica_partitioned) = (Timeline::new(false), Timeline::new(false));
+        for &crate::Event { time_s, kind } in &workload.events {
+            match kind {
+                EventKind::OptIn { phone } => phones[phone].is_sharing.push(time_s, true),
+                EventKind::OptOut { phone } => phones[phone].is_sharing.push(time_s, false),
+                EventKind::PhoneRestart { phone } => phones[phone].is_running.push(time_s, true),
+                EventKind::PhoneCrash { phone } => phones[phone].is_running.push(time_s, false),
+                EventKind::Move { phone, .. } => phones[phone].is_present.push(time_s, true),
+                EventKind::BusRate { cell: Some(cell), mbit_s } => bus_rates[cell.0 as usize].push(time_s, mbit_s),
+                EventKind::BusRate { cell: None, mbit_s } => {
+                    bus_rates.iter_mut().for_each(|rate| rate.push(time_s, mbit_s))
+                }
+                EventKind::CoordinatorPause { .. } => is_replica_paused.push(time_s, true),
+                EventKind::CoordinatorRecover { .. } => is_replica_paused.push(time_s, false),
+                EventKind::CoordinatorPartition { .. } => is_replica_partitioned.push(time_s, true),
+                EventKind::CoordinatorHeal => is_replica_partitioned.push(time_s, false),
+                _ => {}
+            }
+        }
+        let phones = workload.phones.iter().map(|phone| phone.id).zip(phones).collect();
+        Self { phones, bus_rates, is_replica_paused, is_replica_partitioned }
+    }
+}
+
+/// Returns whether `timeline` has `value` at some time in the `window_s` up to `time_s`.
+fn had_value(timeline: &Timeline<bool>, value: bool, time_s: f64, window_s: f64) -> bool {
+    timeline.list_values(time_s - window_s, time_s).any(|other| other == value)
+}
+
+/// Also sets the figures that come from these records.
+pub(super) fn check_traffic(
+    workload: &Workload,
+    directory: &Path,
+    figures: &mut Figures,
+    findings: &mut Findings,
+) -> Result<(), WorkloadError> {
+    let history = History::new(workload);
+    check_origin(workload, directory, figures, findings)?;
+    let has_frames = check_frames(&history, directory, figures, findings)?;
+    let has_orders = check_orders(workload, &history, directory, findings)?;
+    findings.0[Consent as usize].is_checked = has_frames || has_orders;
+    let mut sender_bytes = FxHashMap::default();
+    visit_records(directory, |sender: SenderRecord| {
+        *sender_bytes.entry(sender.phone_id).or_insert(0.0) += sender.sent_bytes as f64;
+    })?;
+    figures.max_phone_sent_bytes = figures.max_phone_sent_bytes.or(sender_bytes.values().map(|&sum| sum as u64).max());
+    Ok(())
+}
+
+fn get_window_index(time_s: f64) -> i64 {
+    (time_s / RATE_WINDOW_S).floor() as i64
+}
+
+fn check_window(rule: &str, source: &str, window_index: i64, byte_count: f64, mbit_s: f64, findings: &mut Findings) {
+    let cap_bytes = to_bytes_per_second(mbit_s) * RATE_WINDOW_S;
+    findings.require(byte_count <= cap_bytes * RATE_TOLERANCE, RateCaps, rule, || {
+        let start_s = window_index as f64 * RATE_WINDOW_S;
+        format!("{source} sent {byte_count} bytes in the {RATE_WINDOW_S} s from {start_s} s; the cap is {cap_bytes:.0}")
+    });
+}
+
+fn check_origin(
+    workload: &Workload,
+    directory: &Path,
+    figures: &mut Figures,
+    findings: &mut Findings,
+) -> Result<(), WorkloadError> {
+    let mut window_bytes = BTreeMap::new();
+    for record in read_records::<OriginRecord>(directory)? {
+        *window_bytes.entry(get_window_index(record.second as f64)).or_insert(0.0) += record.sent_bytes as f64;
+    }
+    for (&index, &byte_count) in &window_bytes {
+        check_window("origin_over_cap", "the origin", index, byte_count, workload.scenario.origin_mbit_s, findings);
+    }
+    figures.origin_sent_bytes = window_bytes.values().sum::<f64>() as u64;
+    let (received, sent) = (figures.source_bytes.origin, figures.origin_sent_bytes);
+    findings.require(received <= sent, ConsistentRecords, "origin_bytes_not_sent", || {
+        format!("clients report {received} bytes from the origin, which sent {sent}")
+    });
+    Ok(())
+}
+
+fn check_frames(
+    history: &History,
+    directory: &Path,
+    figures: &mut Figures,
+    findings: &mut Findings,
+) -> Result<bool, WorkloadError> {
+    let mut window_bytes: BTreeMap<(CellId, i64), f64> = BTreeMap::new();
+    let mut sender_bytes: FxHashMap<PhoneId, u64> = FxHashMap::default();
+    let (mut xor_bytes, mut plain_bytes) = (0.0, 0.0);
+    let has_frames = visit_records(directory, |frame: FrameRecord| {
+        let FrameRecord { time_s, cell, sender, frame_bytes, .. } = frame;
+        let describe = || format!("phone {sender} sent {frame_bytes} bytes in cell {cell} at {time_s} s");
+        let phone = history.phones.get(&sender);
+        let is_present = phone.is_some_and(|phone| phone.is_present.get_value(time_s));
+        findings.require(is_present, ConsistentRecords, "absent_sender", describe);
+        let is_sharing = phone.is_none_or(|phone| had_value(&phone.is_sharing, true, time_s, EVENT_TOLERANCE_S));
+        findings.require(is_sharing, Consent, "opted_out_sender", describe);
+        findings.require((1..=MAX_FRAME_BYTES as u32).contains(&frame_bytes), RateCaps, "invalid_frame_size", describe);
+        *window_bytes.entry((cell, get_window_index(time_s))).or_default() += f64::from(frame_bytes);
+        *sender_bytes.entry(sender).or_default() += u64::from(frame_bytes);
+        let delivered_bytes = if frame.clip_count > 1 { &mut xor_bytes } else { &mut plain_bytes };
+        *delivered_bytes += f64::from(frame_bytes) * f64::from(frame.receiver_count);
+    })?;
+    if !has_frames {
+        return Ok(false);
+    }
+    for ((cell, index), byte_count) in window_bytes {
+        let start_s = index as f64 * RATE_WINDOW_S;
+        let rates = history.bus_rates.get(cell.0 as usize).into_iter();
+        let rates = rates.flat_map(|rates| rates.list_values(start_s - EVENT_TOLERANCE_S, start_s + RATE_WINDOW_S));
+        check_window("bus_over_cap", &format!("cell {cell}"), index, byte_count, rates.fold(0.0, f64::max), findings);
+    }
+    for (rule, received, delivered) in [
+        ("xor_bytes_not_on_bus", figures.source_bytes.xor, xor_bytes),
+        ("plain_bytes_not_on_bus", figures.source_bytes.plain, plain_bytes),
+    ] {
+        findings.require(received as f64 <= delivered, ConsistentRecords, rule, || {
+            format!("clients report {received} bytes; the bus delivered {delivered}")
+        });
+    }
+    figures.max_phone_sent_bytes = sender_bytes.into_values().max();
+    Ok(true)
+}
+
+/// A planner must stop ordering once the opt-out has had time to reach it. If a fault can have blocked that message,
+/// it must stop when the lease expires.
+fn check_orders(
+    workload: &Workload,
+    history: &History,
+    directory: &Path,
+    findings: &mut Findings,
+) -> Result<bool, WorkloadError> {
+    let message_delay_s = EVENT_TOLERANCE_S + workload.scenario.control_rtt_ms / 1000.0;
+    let lease_s = message_delay_s + LEASE_DURATION.as_secs_f64();
+    visit_records(directory, |OrderRecord { time_s, cell, phone_id, .. }| {
+        let is_permitted = history.phones.get(&phone_id).is_some_and(|phone| {
+            let is_blocked = had_value(&phone.is_running, false, time_s, lease_s)
+                || had_value(&history.is_replica_paused, true, time_s, message_delay_s)
+                || had_value(&history.is_replica_partitioned, true, time_s, lease_s);
+            had_value(&phone.is_sharing, true, time_s, if is_blocked { lease_s } else { message_delay_s })
+        });
+        findings.require(is_permitted, Consent, "opted_out_order", || {
+            format!("the planner of cell {cell} ordered phone {phone_id} to transmit at {time_s} s")
+        });
+    })
+}

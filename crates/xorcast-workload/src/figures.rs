@@ -1,0 +1,119 @@
+//! The figures of a run. docs/workloads.md defines each of them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, SourceBytes};
+
+use crate::check::RequestSummary;
+use crate::{Outcome, Workload};
+
+/// Shares of requests leave out the abandoned ones: those that the workload cancels or interrupts before the deadline.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    /// Requests that are not abandoned.
+    pub request_count: u64,
+    pub abandoned_count: u64,
+    pub served_count: u64,
+    pub refused_count: u64,
+    pub served_share: f64,
+    pub coded_share: f64,
+    pub refused_share: f64,
+    pub served_byte_share: f64,
+    pub origin_share: f64,
+    /// Served share of each quarter of the requests, ordered by their clip's request count, most popular first.
+    pub served_share_by_quartile: [f64; 4],
+    pub worst_cell: Option<CellId>,
+    pub worst_cell_served_share: f64,
+    pub latency_p50_s: f64,
+    pub latency_p99_s: f64,
+    pub latency_max_s: f64,
+    pub slowest_refusal_s: f64,
+    pub source_bytes: SourceBytes,
+    pub origin_sent_bytes: u64,
+    /// `None` without a record of the bus.
+    pub max_phone_sent_bytes: Option<u64>,
+}
+
+impl Figures {
+    /// Computes the figures that come from requests.csv.
+    pub(crate) fn compute(workload: &Workload, summaries: &[RequestSummary]) -> Self {
+        let mut counted: Vec<_> = summaries.iter().filter(|summary| !summary.is_abandoned).collect();
+        let mut request_counts = vec![0; workload.clips.len()];
+        let mut by_cell: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
+        for &summary in &counted {
+            request_counts[summary.clip] += 1;
+            by_cell.entry(summary.cell).or_default().push(summary);
+        }
+        counted.sort_by_key(|summary| (Reverse(request_counts[summary.clip]), summary.clip));
+        let cell_shares = by_cell.into_iter().map(|(cell, summaries)| (cell, compute_served_share(&summaries)));
+        let worst_cell = cell_shares.min_by(|left, right| left.1.total_cmp(&right.1));
+
+        let served: Vec<_> = counted.iter().copied().filter(|summary| summary.is_served).collect();
+        let served_bytes = served.iter().map(|summary| summary.record.get_source_bytes());
+        let coded_count = served_bytes.filter(|bytes| bytes.xor > bytes.plain.saturating_add(bytes.origin)).count();
+        let refused_count = counted.iter().filter(|summary| summary.record.outcome == Outcome::Refused).count();
+        let sum_sizes = |summaries: &[&RequestSummary]| {
+            summaries.iter().map(|summary| workload.clips[summary.clip].size_bytes as f64).sum()
+        };
+        let sum_source = |select: fn(SourceBytes) -> u64| {
+            summaries.iter().map(|summary| select(summary.record.get_source_bytes())).fold(0, u64::saturating_add)
+        };
+        let totals @ [cache, origin, xor, plain] = [
+            sum_source(|bytes| bytes.cache),
+            sum_source(|bytes| bytes.origin),
+            sum_source(|bytes| bytes.xor),
+            sum_source(|bytes| bytes.plain),
+        ];
+        let latencies = list_delays(summaries, Outcome::Completed, |summary| summary.record.finished_at_s);
+        let refusal_delays = list_delays(summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
+        Self {
+            request_count: counted.len() as u64,
+            abandoned_count: (summaries.len() - counted.len()) as u64,
+            served_count: served.len() as u64,
+            refused_count: refused_count as u64,
+            served_share: compute_served_share(&counted),
+            coded_share: compute_share(coded_count as f64, counted.len() as f64),
+            refused_share: compute_share(refused_count as f64, counted.len() as f64),
+            served_byte_share: compute_share(sum_sizes(&served), sum_sizes(&counted)),
+            origin_share: compute_share(origin as f64, totals.iter().map(|&total| total as f64).sum()),
+            served_share_by_quartile: std::array::from_fn(|index| {
+                compute_served_share(&counted[counted.len() * index / 4..counted.len() * (index + 1) / 4])
+            }),
+            worst_cell: worst_cell.map(|(cell, _)| cell),
+            worst_cell_served_share: worst_cell.map_or(0.0, |(_, share)| share),
+            latency_p50_s: get_quantile(&latencies, 0.5),
+            latency_p99_s: get_quantile(&latencies, 0.99),
+            latency_max_s: get_quantile(&latencies, 1.0),
+            slowest_refusal_s: get_quantile(&refusal_delays, 1.0),
+            source_bytes: SourceBytes { cache, origin, xor, plain },
+            origin_sent_bytes: 0,
+            max_phone_sent_bytes: None,
+        }
+    }
+}
+
+fn compute_share(part: f64, total: f64) -> f64 {
+    if part > 0.0 { part / total } else { 0.0 }
+}
+
+fn compute_served_share(summaries: &[&RequestSummary]) -> f64 {
+    compute_share(summaries.iter().filter(|summary| summary.is_served).count() as f64, summaries.len() as f64)
+}
+
+/// Returns the sorted delays from the request to `get_time_s`, for the requests with `outcome`.
+fn list_delays(
+    summaries: &[RequestSummary],
+    outcome: Outcome,
+    get_time_s: fn(&RequestSummary) -> Option<f64>,
+) -> Vec<f64> {
+    let matches = summaries.iter().filter(|summary| summary.record.outcome == outcome);
+    let mut delays: Vec<_> = matches.filter_map(|summary| Some(get_time_s(summary)? - summary.start_s)).collect();
+    delays.sort_by(f64::total_cmp);
+    delays
+}
+
+fn get_quantile(sorted_values: &[f64], quantile: f64) -> f64 {
+    sorted_values.get((quantile * sorted_values.len().saturating_sub(1) as f64) as usize).copied().unwrap_or(0.0)
+}

@@ -1,0 +1,203 @@
+//! The CSV files of a result directory. Sizes are scaled bytes; times are seconds from the start of halftime.
+
+use std::fs::File;
+use std::marker::PhantomData;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_csv::CsvReader;
+use xorcast_proto::{CellId, PhoneId, SourceBytes};
+
+use crate::WorkloadError;
+
+/// A row of one result file.
+pub trait Record: Serialize + DeserializeOwned {
+    const FILE_NAME: &'static str;
+    const COLUMNS: &'static [&'static str];
+}
+
+macro_rules! define_records {
+    ($($(#[$attribute:meta])* $name:ident in $file_name:literal {
+        $($(#[$field_attribute:meta])* $field:ident: $type:ty,)*
+    })*) => {
+        $(
+            $(#[$attribute])*
+            #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+            pub struct $name {
+                $($(#[$field_attribute])* pub $field: $type,)*
+            }
+
+            impl Record for $name {
+                const FILE_NAME: &'static str = $file_name;
+                const COLUMNS: &'static [&'static str] = &[$(stringify!($field)),*];
+            }
+        )*
+
+        const RECORD_FILE_NAMES: &[&str] = &[$($file_name),*];
+    };
+}
+
+define_records! {
+    /// A published clip version, recorded by the publisher.
+    VersionRecord in "versions.csv" {
+        clip_id: String,
+        /// Counted from 1.
+        version: u32,
+        size_bytes: u64,
+        /// BLAKE3, in hexadecimal.
+        hash: String,
+        /// When the publish call returned; `None` for a version published before placement.
+        published_at_s: Option<f64>,
+    }
+
+    /// The result of one `request` event, recorded by the client. Rows are in the order of events.csv.
+    RequestRecord in "requests.csv" {
+        phone_id: PhoneId,
+        clip_id: String,
+        outcome: Outcome,
+        /// When the client learned of acceptance or refusal.
+        decided_at_s: Option<f64>,
+        finished_at_s: Option<f64>,
+        version: Option<u32>,
+        /// The client's own BLAKE3 of the bytes that it received, in hexadecimal.
+        hash: Option<String>,
+        cache_bytes: Option<u64>,
+        origin_bytes: Option<u64>,
+        xor_bytes: Option<u64>,
+        plain_bytes: Option<u64>,
+    }
+
+    /// Capped origin egress in one whole second. Rows with the same `second` add up.
+    OriginRecord in "origin.csv" {
+        second: i64,
+        sent_bytes: u64,
+    }
+
+    /// A frame that went on air, recorded by the bus. The file is optional, and its rows can have any order.
+    FrameRecord in "frames.csv" {
+        time_s: f64,
+        cell: CellId,
+        sender: PhoneId,
+        /// Includes the header.
+        frame_bytes: u32,
+        clip_count: u32,
+        /// Requesters of the frame's clips that it reached.
+        receiver_count: u32,
+    }
+
+    /// Frame bytes that one phone sent, recorded by the bus. The file is optional; rows of one phone add up.
+    SenderRecord in "senders.csv" {
+        phone_id: PhoneId,
+        sent_bytes: u64,
+    }
+
+    /// An order to transmit, recorded by the planner when it issued it. The file is optional, in any order.
+    OrderRecord in "orders.csv" {
+        time_s: f64,
+        cell: CellId,
+        phone_id: PhoneId,
+        transmission_count: u32,
+    }
+
+    /// A placement report that the coordinator acknowledged, recorded by the phone. The file is optional.
+    PlacementAckRecord in "placement_acks.csv" {
+        phone_id: PhoneId,
+        sequence: u64,
+        /// Pieces of all clips in the phone's reports up to `sequence`: prefix lengths less retractions.
+        piece_count: u64,
+    }
+
+    /// A phone's placement in the replicated state at the end of the run. Required with placement_acks.csv.
+    PlacementStateRecord in "placement_records.csv" {
+        phone_id: PhoneId,
+        /// The last report that the state has applied.
+        sequence: u64,
+        piece_count: u64,
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Completed,
+    Refused,
+    Cancelled,
+    /// The requester itself crashed.
+    Interrupted,
+    #[default]
+    Unfinished,
+}
+
+impl RequestRecord {
+    pub fn get_source_bytes(&self) -> SourceBytes {
+        let [cache, origin, xor, plain] =
+            [self.cache_bytes, self.origin_bytes, self.xor_bytes, self.plain_bytes].map(Option::unwrap_or_default);
+        SourceBytes { cache, origin, xor, plain }
+    }
+
+    pub fn set_source_bytes(&mut self, bytes: SourceBytes) {
+        [self.cache_bytes, self.origin_bytes, self.xor_bytes, self.plain_bytes] =
+            [bytes.cache, bytes.origin, bytes.xor, bytes.plain].map(Some);
+    }
+}
+
+/// Writes one result file row by row.
+pub struct RecordWriter<T> {
+    path: PathBuf,
+    writer: csv::Writer<File>,
+    record_type: PhantomData<T>,
+}
+
+impl<T: Record> RecordWriter<T> {
+    /// Creates or truncates the file of `T` in `directory`, and writes its header.
+    pub fn create(directory: &Path) -> Result<Self, WorkloadError> {
+        let path = directory.join(T::FILE_NAME);
+        let writer = csv::WriterBuilder::new().has_headers(false).buffer_capacity(1 << 18).from_path(&path);
+        let mut writer = writer.map_err(|error| WorkloadError::from_write(&path, error))?;
+        writer.write_record(T::COLUMNS).map_err(|error| WorkloadError::from_write(&path, error))?;
+        Ok(Self { path, writer, record_type: PhantomData })
+    }
+
+    pub fn write(&mut self, record: &T) -> Result<(), WorkloadError> {
+        self.writer.serialize(record).map_err(|error| WorkloadError::from_write(&self.path, error))
+    }
+
+    pub fn flush(&mut self) -> Result<(), WorkloadError> {
+        self.writer.flush().map_err(|error| WorkloadError::from_write(&self.path, error))
+    }
+}
+
+/// Creates `directory`, and removes the result files of an earlier run so that a check cannot mix two runs.
+pub fn prepare_output_directory(directory: &Path) -> Result<(), WorkloadError> {
+    std::fs::create_dir_all(directory).map_err(|error| WorkloadError::from_write(directory, error))?;
+    let paths = RECORD_FILE_NAMES.iter().chain(&["report.json", "report.html"]).map(|name| directory.join(name));
+    paths
+        .filter(|path| path.exists())
+        .try_for_each(|path| std::fs::remove_file(&path).map_err(|error| WorkloadError::from_write(&path, error)))
+}
+
+/// Writes the whole file of `T` in `directory`.
+pub fn write_records<T: Record>(directory: &Path, records: &[T]) -> Result<(), WorkloadError> {
+    let mut writer = RecordWriter::create(directory)?;
+    records.iter().try_for_each(|record| writer.write(record))?;
+    writer.flush()
+}
+
+/// Reads the whole file of `T` in `directory`.
+pub fn read_records<T: Record>(directory: &Path) -> Result<Vec<T>, WorkloadError> {
+    Ok(CsvReader::open(&directory.join(T::FILE_NAME), T::COLUMNS)?.map_rows(|row| row.deserialize())?)
+}
+
+/// Passes each row of an optional file to `visit`, in constant memory. Returns whether the file exists.
+pub fn visit_records<T: Record>(directory: &Path, mut visit: impl FnMut(T)) -> Result<bool, WorkloadError> {
+    let path = directory.join(T::FILE_NAME);
+    if !path.exists() {
+        return Ok(false);
+    }
+    let mut reader = CsvReader::open(&path, T::COLUMNS)?;
+    while let Some(row) = reader.read_row()? {
+        visit(row.deserialize()?);
+    }
+    Ok(true)
+}

@@ -1,0 +1,128 @@
+//! report.json and its text form.
+
+use std::fmt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use xorcast_proto::Scheme;
+
+use crate::check::check_records;
+use crate::{Figures, Promise, Verdict, Workload, WorkloadError};
+
+const FILE_NAME: &str = "report.json";
+
+/// `Display` prints the figures and each promise's verdict.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub scale: u64,
+    pub scheme: Scheme,
+    pub overrides: Vec<String>,
+    #[serde(flatten)]
+    pub figures: Figures,
+    pub verdicts: Vec<Verdict>,
+    /// Measurements of the harness or the simulator, which the checker does not read.
+    pub statistics: Value,
+}
+
+/// The keys of report.json that are not computed from the records.
+#[derive(Deserialize)]
+struct RunSettings {
+    scale: u64,
+    scheme: Scheme,
+    #[serde(default)]
+    overrides: Vec<String>,
+    #[serde(default)]
+    statistics: Value,
+}
+
+impl Report {
+    fn new(workload: &Workload, scheme: Scheme, directory: &Path, statistics: Value) -> Result<Self, WorkloadError> {
+        let (figures, verdicts) = check_records(workload, directory)?;
+        Ok(Self { scale: workload.scale, scheme, overrides: workload.overrides.clone(), figures, verdicts, statistics })
+    }
+
+    /// Returns whether no check found a violation.
+    pub fn has_passed(&self) -> bool {
+        self.verdicts.iter().all(|verdict| verdict.violations.is_empty())
+    }
+
+    pub fn count_violations(&self, promise: Promise) -> u64 {
+        let verdicts = self.verdicts.iter().filter(|verdict| verdict.promise == promise);
+        verdicts.flat_map(|verdict| &verdict.violations).map(|violation| violation.count).sum()
+    }
+}
+
+/// Ends a run: checks the records in `directory`, and writes report.json there.
+pub fn write_report(
+    workload: &Workload,
+    scheme: Scheme,
+    directory: &Path,
+    statistics: Value,
+) -> Result<Report, WorkloadError> {
+    let report = Report::new(workload, scheme, directory, statistics)?;
+    let path = directory.join(FILE_NAME);
+    let text = serde_json::to_string_pretty(&report).map_err(|error| WorkloadError::from_write(&path, error))?;
+    std::fs::write(&path, text + "\n").map_err(|error| WorkloadError::from_write(&path, error))?;
+    Ok(report)
+}
+
+/// Checks a finished run, with the scale and the overrides in its report.json, followed by `extra_overrides`.
+pub fn check_results(
+    workload_directory: &Path,
+    result_directory: &Path,
+    extra_overrides: &[String],
+) -> Result<Report, WorkloadError> {
+    let path = result_directory.join(FILE_NAME);
+    let bytes = std::fs::read(&path).map_err(|error| WorkloadError::from_read(&path, error))?;
+    let settings: RunSettings =
+        serde_json::from_slice(&bytes).map_err(|error| WorkloadError::from_read(&path, error))?;
+    let workload =
+        Workload::load(workload_directory, &[&settings.overrides, extra_overrides].concat(), settings.scale)?;
+    Report::new(&workload, settings.scheme, result_directory, settings.statistics)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let figures = &self.figures;
+        let format_share = |share: f64| format!("{:.1}%", share * 100.0);
+        let Figures { served_count, request_count, latency_p50_s, latency_p99_s, latency_max_s, .. } = figures;
+        let mut lines = vec![
+            ("Scheme", format!("{} at scale {}", self.scheme, self.scale)),
+            (
+                "Served share",
+                format!("{} ({served_count} of {request_count} requests)", format_share(figures.served_share)),
+            ),
+            ("  by bytes", format_share(figures.served_byte_share)),
+            ("  by popularity quartile", figures.served_share_by_quartile.map(format_share).join(", ")),
+            ("  in the worst cell", format_share(figures.worst_cell_served_share)),
+            ("Coded share", format_share(figures.coded_share)),
+            ("Origin share", format_share(figures.origin_share)),
+            (
+                "Refused share",
+                format!("{} (slowest in {:.2} s)", format_share(figures.refused_share), figures.slowest_refusal_s),
+            ),
+            ("Wait", format!("p50 {latency_p50_s:.2} s, p99 {latency_p99_s:.2} s, max {latency_max_s:.2} s")),
+        ];
+        lines.extend(
+            figures
+                .max_phone_sent_bytes
+                .map(|count| ("Most sent by one phone", format!("{:.2} MB", count as f64 / 1e6))),
+        );
+        for (label, value) in lines {
+            writeln!(formatter, "{label:<26}{value}")?;
+        }
+        for verdict in &self.verdicts {
+            let status = match (verdict.violations.is_empty(), verdict.is_checked) {
+                (false, _) => "FAIL",
+                (true, true) => "pass",
+                (true, false) => "not checked (no records)",
+            };
+            write!(formatter, "\n{:<48}{status}", verdict.promise.get_description())?;
+            for violation in &verdict.violations {
+                write!(formatter, "\n     {} x {}, first: {}", violation.count, violation.rule, violation.example)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,268 @@
+//! A workload directory: reading, validation, scaling and writing.
+
+use std::hash::Hash;
+use std::path::Path;
+
+use rustc_hash::FxHashMap;
+use xorcast_csv::{CsvError, CsvReader, Row};
+use xorcast_proto::{CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Scheme, VenueParameters};
+
+use crate::error::{WorkloadError, check_range};
+use crate::event::{EVENT_COLUMNS, EventParser};
+use crate::{Event, EventKind, Scenario};
+
+/// The default of `--scale`.
+pub const DEFAULT_SCALE: u64 = 50;
+/// Limit on the magnitude of every time.
+pub(crate) const MAX_TIME_S: f64 = 604_800.0;
+const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
+const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
+
+/// One match. Sizes, quotas and rates, in events too, have already been divided by `scale`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Workload {
+    pub scenario: Scenario,
+    pub clips: Vec<Clip>,
+    pub phones: Vec<Phone>,
+    /// Sorted by time.
+    pub events: Vec<Event>,
+    pub scale: u64,
+    /// The `KEY=VALUE` overrides that `scenario` includes.
+    pub overrides: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Clip {
+    pub id: String,
+    pub size_bytes: u64,
+    pub forecast_weight: f64,
+    /// `None` for a clip that is published before placement.
+    pub published_at_s: Option<f64>,
+}
+
+/// Placement may read only `id`, `ticket_cell` and `storage_bytes`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Phone {
+    pub id: PhoneId,
+    pub ticket_cell: CellId,
+    pub storage_bytes: u64,
+    /// Share of its assignment that the phone downloads before time 0.
+    pub fill_fraction: f64,
+    /// Cell at time 0; `None` for an absent phone.
+    pub cell: Option<CellId>,
+    pub is_sharing: bool,
+}
+
+impl Workload {
+    /// Reads and validates `directory`, applies `overrides` (each `KEY=VALUE`), and divides sizes and rates by `scale`.
+    pub fn load(directory: &Path, overrides: &[String], scale: u64) -> Result<Self, WorkloadError> {
+        let scenario = Scenario::load(&directory.join("scenario.toml"), overrides)?;
+        let mut parser = EventParser {
+            scenario: &scenario,
+            phone_indexes: FxHashMap::default(),
+            clip_indexes: FxHashMap::default(),
+        };
+        let clips = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?.map_rows(|row| {
+            let clip = parse_clip(row)?;
+            insert_unique(&mut parser.clip_indexes, clip.id.clone(), row, "clip_id").map(|()| clip)
+        })?;
+        let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
+            let phone = parse_phone(row, &scenario)?;
+            insert_unique(&mut parser.phone_indexes, phone.id, row, "phone_id").map(|()| phone)
+        })?;
+        for (file_name, row_count) in [("clips.csv", clips.len()), ("phones.csv", phones.len())] {
+            if row_count == 0 {
+                return Err(WorkloadError::from_read(&directory.join(file_name), "the file has no rows"));
+            }
+        }
+        let mut previous_s = f64::NEG_INFINITY;
+        let events = CsvReader::open(&directory.join("events.csv"), &EVENT_COLUMNS)?.map_rows(|row| {
+            let event = parser.parse_row(row)?;
+            if event.time_s < previous_s {
+                return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
+            }
+            previous_s = event.time_s;
+            Ok(event)
+        })?;
+        Self { scenario, clips, phones, events, scale: 1, overrides: overrides.to_vec() }.apply_scale(scale)
+    }
+
+    /// Divides clip sizes (rounding up), quotas and rates by `scale`.
+    pub fn apply_scale(mut self, scale: u64) -> Result<Self, WorkloadError> {
+        check_range("scale", scale as f64, 1.0, 1e9)?;
+        self.scale *= scale;
+        self.scenario.bus_mbit_s /= scale as f64;
+        self.scenario.origin_mbit_s /= scale as f64;
+        self.clips.iter_mut().for_each(|clip| clip.size_bytes = clip.size_bytes.div_ceil(scale));
+        self.phones.iter_mut().for_each(|phone| phone.storage_bytes /= scale);
+        for event in &mut self.events {
+            if let EventKind::BusRate { mbit_s, .. } = &mut event.kind {
+                *mbit_s /= scale as f64;
+            }
+        }
+        let max_clip_bytes = self.choose_geometry().max_clip_bytes() as f64;
+        for clip in &self.clips {
+            check_range(
+                &format!("the scaled size_bytes of {:?}", clip.id),
+                clip.size_bytes as f64,
+                1.0,
+                max_clip_bytes,
+            )?;
+        }
+        Ok(self)
+    }
+
+    /// Writes the four files, with the sizes and rates that `self` has now. Creates `directory` if necessary.
+    pub fn save(&self, directory: &Path) -> Result<(), WorkloadError> {
+        std::fs::create_dir_all(directory).map_err(|error| WorkloadError::from_write(directory, error))?;
+        let path = directory.join("scenario.toml");
+        let text = toml::to_string(&self.scenario).map_err(|error| WorkloadError::from_write(&path, error))?;
+        std::fs::write(&path, text).map_err(|error| WorkloadError::from_write(&path, error))?;
+        let clips =
+            self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
+        write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
+        let phones = self.phones.iter().map(|phone| {
+            (phone.id, phone.ticket_cell, phone.storage_bytes, phone.fill_fraction, phone.cell, phone.is_sharing)
+        });
+        write_table(&directory.join("phones.csv"), &PHONE_COLUMNS, phones)?;
+        write_table(
+            &directory.join("events.csv"),
+            &EVENT_COLUMNS,
+            self.events.iter().map(|event| event.format_row(self)),
+        )
+    }
+
+    /// Returns what the operator knows before the match. It reads no event and no column that placement may not read.
+    pub fn get_venue_parameters(&self, scheme: Scheme) -> VenueParameters {
+        let scenario = &self.scenario;
+        let mut ticket_counts = vec![0; scenario.cell_count as usize];
+        self.phones.iter().for_each(|phone| ticket_counts[phone.ticket_cell.0 as usize] += 1);
+        let cell_sizes = self.phones.iter().map(|phone| ticket_counts[phone.ticket_cell.0 as usize]);
+        VenueParameters {
+            scheme,
+            deadline_s: scenario.deadline_s,
+            cell_count: scenario.cell_count,
+            phones_per_cell: compute_median(cell_sizes) as u32,
+            typical_quota_bytes: compute_median(self.phones.iter().map(|phone| phone.storage_bytes)),
+            bus_mbit_s: scenario.bus_mbit_s,
+            bus_loss: scenario.bus_loss,
+            bus_turnaround_us: scenario.bus_turnaround_us,
+            origin_mbit_s: scenario.origin_mbit_s,
+            control_rtt_ms: scenario.control_rtt_ms,
+            forecast_request_share: scenario.forecast_request_share,
+            forecast_burst_s: scenario.forecast_burst_s,
+            forecast_refusal_share: scenario.forecast_refusal_share,
+            tolerated_sharer_loss: scenario.tolerated_sharer_loss,
+            tolerated_cell_outages: scenario.tolerated_cell_outages.unwrap_or(scenario.cell_count / 20),
+            geometry: self.choose_geometry(),
+        }
+    }
+
+    /// Returns the time of the first event or publication, or 0 if that is earlier. Uncapped placement ends by then.
+    pub fn get_start_time_s(&self) -> f64 {
+        let publish_times = self.clips.iter().filter_map(|clip| clip.published_at_s);
+        publish_times.chain(self.events.first().map(|event| event.time_s)).fold(0.0, f64::min)
+    }
+
+    /// Returns the time, the phone index and the clip index of each `request` event, in the order of requests.csv.
+    pub fn list_requests(&self) -> impl Iterator<Item = (f64, usize, usize)> {
+        self.events.iter().filter_map(|event| match event.kind {
+            EventKind::Request { phone, clip } => Some((event.time_s, phone, clip)),
+            _ => None,
+        })
+    }
+
+    /// Returns `byte_count` pseudo-random bytes for `version` of the clip with index `clip`.
+    pub fn generate_content(&self, clip: usize, version: u32, byte_count: usize) -> Vec<u8> {
+        let serial = u64::from(version) * self.clips.len() as u64 + clip as u64;
+        let mut content = vec![0; byte_count];
+        fastrand::Rng::with_seed(fastrand::Rng::with_seed(self.scenario.seed).u64(..) ^ serial).fill(&mut content);
+        // The serial keeps the hashes of very short clips distinct.
+        content.iter_mut().zip((serial as u32).to_le_bytes()).for_each(|(byte, serial_byte)| *byte = serial_byte);
+        content
+    }
+
+    /// Sizes pieces for the median clip, or larger if the largest clip would exceed the code's limit.
+    fn choose_geometry(&self) -> Geometry {
+        let sizes = self.clips.iter().map(|clip| clip.size_bytes);
+        let largest_bytes = sizes.clone().max().unwrap_or(0);
+        let geometry = Geometry::for_clip_size(compute_median(sizes));
+        if largest_bytes <= geometry.max_clip_bytes() {
+            return geometry;
+        }
+        Geometry::for_piece_size(largest_bytes / u64::from(MAX_SOURCE_PIECES / 2))
+    }
+}
+
+fn compute_median(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or(0)
+}
+
+fn write_table(
+    path: &Path,
+    columns: &[&str],
+    mut rows: impl Iterator<Item = impl serde::Serialize>,
+) -> Result<(), WorkloadError> {
+    let mut write_rows = || -> csv::Result<()> {
+        let mut writer = csv::Writer::from_path(path)?;
+        writer.write_record(columns)?;
+        rows.try_for_each(|row| writer.serialize(row))?;
+        Ok(writer.flush()?)
+    };
+    write_rows().map_err(|error| WorkloadError::from_write(path, error))
+}
+
+fn insert_unique<K: Eq + Hash>(
+    indexes: &mut FxHashMap<K, usize>,
+    key: K,
+    row: &Row,
+    column: &str,
+) -> Result<(), CsvError> {
+    match indexes.insert(key, indexes.len()) {
+        Some(_) => Err(row.make_error(format!("{column} {:?} appears twice", row.get_text(column)))),
+        None => Ok(()),
+    }
+}
+
+fn parse_clip(row: &Row) -> Result<Clip, CsvError> {
+    let id: String = row.parse_field("clip_id")?;
+    check_range("the byte length of clip_id", id.len() as f64, 1.0, MAX_CLIP_ID_BYTES as f64)
+        .map_err(|error| row.make_error(error))?;
+    let has_publish_time = !row.get_text("published_at_s").is_empty();
+    Ok(Clip {
+        id,
+        size_bytes: row.parse_field("size_bytes")?,
+        forecast_weight: parse_in_range(row, "forecast_weight", 0.0, 1e30)?,
+        published_at_s: has_publish_time
+            .then(|| parse_in_range(row, "published_at_s", -MAX_TIME_S, MAX_TIME_S))
+            .transpose()?,
+    })
+}
+
+fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
+    Ok(Phone {
+        id: PhoneId(row.parse_field("phone_id")?),
+        ticket_cell: CellId(parse_index(row, "ticket_cell", scenario.cell_count)?),
+        storage_bytes: row.parse_field("storage_bytes")?,
+        fill_fraction: parse_in_range(row, "fill_fraction", 0.0, 1.0)?,
+        cell: parse_cell(row, "cell", scenario)?,
+        is_sharing: row.parse_field("sharing")?,
+    })
+}
+
+pub(crate) fn parse_in_range(row: &Row, column: &str, minimum: f64, maximum: f64) -> Result<f64, CsvError> {
+    let value = row.parse_field(column)?;
+    check_range(column, value, minimum, maximum).map(|()| value).map_err(|error| row.make_error(error))
+}
+
+/// Parses an integer below `count`.
+pub(crate) fn parse_index(row: &Row, column: &str, count: u32) -> Result<u32, CsvError> {
+    parse_in_range(row, column, 0.0, f64::from(count) - 1.0).and_then(|_| row.parse_field(column))
+}
+
+/// Parses a cell of `scenario`, or an empty field.
+pub(crate) fn parse_cell(row: &Row, column: &str, scenario: &Scenario) -> Result<Option<CellId>, CsvError> {
+    (!row.get_text(column).is_empty()).then(|| parse_index(row, column, scenario.cell_count).map(CellId)).transpose()
+}
