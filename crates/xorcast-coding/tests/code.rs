@@ -85,7 +85,10 @@ fn corrupt_symbol_fails_its_stripe() {
 fn invalid_symbols_are_errors() {
     let encoded = EncodedClip::new(192, 64, 1);
     assert_eq!(encoded.decode_from(&[4, 4, 1]), Err(DecodeError::TooFewSymbols { stripe: 0, expected: 3, actual: 2 }));
-    assert_eq!(encoded.decode_from(&[64]), Err(DecodeError::InvalidPieceIndex { piece: 64, code_piece_count: 64 }));
+    assert_eq!(
+        Coder::default().decode_stripe(&encoded.manifest, 0, [(64, [0; 64])], &mut [0; 192]),
+        Err(DecodeError::InvalidPieceIndex { piece: 64, code_piece_count: 64 })
+    );
     assert_eq!(
         Coder::default().decode_stripe(&encoded.manifest, 0, [(0, [0; 3])], &mut [0; 192]),
         Err(DecodeError::InvalidSymbolLength { piece: 0, expected: 64, actual: 3 })

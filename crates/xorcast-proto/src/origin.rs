@@ -25,6 +25,13 @@ pub enum FetchQuery {
     SymbolHashes { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex>, key: SymbolHashKey },
 }
 
+impl FetchQuery {
+    pub fn pieces(&self) -> &[PieceIndex] {
+        let (Self::Symbols { pieces, .. } | Self::SymbolHashes { pieces, .. }) = self;
+        pieces
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OriginRequest {
     Fetch { id: FetchId, authorization: Box<FetchAuthorization>, query: FetchQuery },

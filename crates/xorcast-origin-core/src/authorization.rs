@@ -1,0 +1,183 @@
+//! Signature checks, and the account of what each authorization has been used for.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_coding::VerifyingKey;
+use xorcast_proto::{
+    FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest, PhoneId,
+    Priority, RequestSerial, Signed, Timestamp,
+};
+
+/// A `Rescue` grant stays valid this long after its deadline.
+const GRANT_GRACE_PERIOD: Duration = Duration::from_secs(600);
+/// An acceptance stays valid this long after its deadline, so that a request outlasts an outage.
+const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(3600);
+/// An authorization covers this multiple of its amount, because a broken connection loses the data in flight.
+const RETRY_FACTOR: u64 = 2;
+/// Symbol hashes are 1/160 of a symbol or less, and each repair attempt needs them again.
+const HASH_RETRY_FACTOR: u64 = 64;
+/// Limit on unexpired authorizations that have been used. Further ones are `Unavailable`.
+const MAX_ALLOWANCES: usize = 1 << 22;
+const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum AllowanceId {
+    Grant(GrantSerial),
+    Acceptance(RequestSerial),
+    Fill { expires_at: Timestamp },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct AllowanceKey {
+    phone: PhoneId,
+    id: AllowanceId,
+    is_for_hashes: bool,
+}
+
+/// The terms of a verified grant or acceptance.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Permission {
+    key: AllowanceKey,
+    pub priority: Priority,
+    pub deadline: Timestamp,
+    /// A transfer must start by then.
+    pub expires_at: Timestamp,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct AuthorizedFetch {
+    pub permission: Permission,
+    pub clip_hash: Hash,
+    /// `None` stands for the clip's source piece count.
+    pub piece_limit: Option<u32>,
+    pub query: FetchQuery,
+}
+
+/// The result of [`verify_request`].
+#[derive(Clone, Debug)]
+pub struct VerifiedRequest {
+    pub(crate) id: FetchId,
+    pub(crate) action: Action,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Action {
+    Fetch(AuthorizedFetch),
+    Reject,
+    Cancel,
+}
+
+/// The result of [`verify_fill`].
+#[derive(Clone, Copy, Debug)]
+pub struct VerifiedFill {
+    pub(crate) permission: Permission,
+    pub(crate) byte_limit: u64,
+}
+
+/// Checks the signature of a request from the authenticated `phone`. This is most of a request's CPU cost, and needs
+/// no state, so a driver can run it on any thread. The state machine rejects a request that has failed the check.
+pub fn verify_request(coordinator_key: &VerifyingKey, phone: PhoneId, request: OriginRequest) -> VerifiedRequest {
+    match request {
+        OriginRequest::Cancel { id } => VerifiedRequest { id, action: Action::Cancel },
+        OriginRequest::Fetch { id, authorization, query } => {
+            let fetch = verify_authorization(coordinator_key, &authorization, query);
+            let action =
+                fetch.filter(|fetch| fetch.permission.key.phone == phone).map_or(Action::Reject, Action::Fetch);
+            VerifiedRequest { id, action }
+        }
+    }
+}
+
+fn verify_authorization(
+    coordinator_key: &VerifyingKey,
+    authorization: &FetchAuthorization,
+    query: FetchQuery,
+) -> Option<AuthorizedFetch> {
+    let is_for_hashes = matches!(query, FetchQuery::SymbolHashes { .. });
+    Some(match authorization {
+        FetchAuthorization::Grant(signed) => {
+            let grant = coordinator_key.verify(signed).ok()?;
+            let grace_period = if grant.priority == Priority::Rescue { GRANT_GRACE_PERIOD } else { Duration::ZERO };
+            let permission = Permission {
+                key: AllowanceKey { phone: grant.phone, id: AllowanceId::Grant(grant.serial), is_for_hashes },
+                priority: grant.priority,
+                deadline: grant.deadline,
+                expires_at: grant.deadline + grace_period,
+            };
+            AuthorizedFetch { permission, clip_hash: grant.clip_hash, piece_limit: Some(grant.piece_count), query }
+        }
+        FetchAuthorization::Acceptance(signed) => {
+            let acceptance = coordinator_key.verify(signed).ok()?;
+            let request = acceptance.request;
+            let permission = Permission {
+                key: AllowanceKey { phone: request.phone, id: AllowanceId::Acceptance(request.serial), is_for_hashes },
+                priority: Priority::Rescue,
+                deadline: acceptance.deadline,
+                expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
+            };
+            AuthorizedFetch { permission, clip_hash: acceptance.clip_hash, piece_limit: None, query }
+        }
+    })
+}
+
+/// Checks the signature of a fill grant from the authenticated `phone`.
+pub fn verify_fill(
+    coordinator_key: &VerifyingKey,
+    phone: PhoneId,
+    grant: &Signed<FillGrant>,
+) -> Result<VerifiedFill, FetchRejection> {
+    let grant = coordinator_key.verify(grant).ok().filter(|grant| grant.phone == phone);
+    let &FillGrant { byte_count, expires_at, .. } = grant.ok_or(FetchRejection::Unauthorized)?;
+    let key = AllowanceKey { phone, id: AllowanceId::Fill { expires_at }, is_for_hashes: false };
+    let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at };
+    Ok(VerifiedFill { permission, byte_limit: byte_count })
+}
+
+/// The used amount of each unexpired authorization: symbols for a fetch, bytes for a fill.
+#[derive(Default)]
+pub(crate) struct Allowances {
+    entries: FxHashMap<AllowanceKey, Allowance>,
+    next_prune: Timestamp,
+}
+
+struct Allowance {
+    used_amount: u64,
+    expires_at: Timestamp,
+}
+
+impl Allowances {
+    pub fn charge(
+        &mut self,
+        now: Timestamp,
+        permission: &Permission,
+        amount: u64,
+        limit: u64,
+    ) -> Result<(), FetchRejection> {
+        let &Permission { key, expires_at, .. } = permission;
+        if now >= self.next_prune {
+            self.next_prune = now + PRUNE_INTERVAL;
+            self.entries.retain(|_, allowance| now <= allowance.expires_at);
+        }
+        if now > expires_at {
+            return Err(FetchRejection::Expired);
+        }
+        if self.entries.len() >= MAX_ALLOWANCES && !self.entries.contains_key(&key) {
+            return Err(FetchRejection::Unavailable);
+        }
+        let total_limit = limit.saturating_mul(if key.is_for_hashes { HASH_RETRY_FACTOR } else { RETRY_FACTOR });
+        let allowance = self.entries.entry(key).or_insert(Allowance { used_amount: 0, expires_at });
+        if (amount > limit && !key.is_for_hashes) || allowance.used_amount + amount > total_limit {
+            return Err(FetchRejection::AllowanceExceeded);
+        }
+        allowance.used_amount += amount;
+        Ok(())
+    }
+
+    /// Returns the unsent part of a charged amount.
+    pub fn refund(&mut self, permission: &Permission, amount: u64) {
+        if let Some(allowance) = self.entries.get_mut(&permission.key) {
+            allowance.used_amount = allowance.used_amount.saturating_sub(amount);
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The origin's state machine: authorization, queues and the egress cap. It performs no I/O.
+//!
+//! A driver passes each request through [`verify_request`] to [`Origin::handle_request`], calls
+//! [`Origin::handle_timeout`] at [`Origin::next_timeout`], and delivers the [`OriginOutput`] values.
+//!
+//! The cap belongs to the venue, so only the origin that holds the cap lease sends pieces (see [`LeaseVoter`]).
+//! That is normally origin 0. The others answer `Unavailable`, and the phone tries the next origin.
+
+mod authorization;
+mod lease;
+mod limiter;
+mod origin;
+mod queue;
+mod source;
+mod transfer;
+
+pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_request};
+pub use lease::{CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, LeaseRequest, LeaseVoter, Voter};
+pub use origin::{Origin, OriginConfig, OriginOutput};
+pub use queue::{ConnectionId, MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
+pub use source::{ClipPieces, MemoryClip, MemorySource, PieceSource};

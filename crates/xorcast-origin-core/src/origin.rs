@@ -1,0 +1,366 @@
+//! The origin's scheduler. It serves priorities strictly in order, and each priority in deadline order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;
+use xorcast_proto::{FetchRejection, Geometry, OriginResponse, Timestamp, VenueParameters, to_bytes_per_second};
+
+use crate::authorization::{Action, Allowances, AuthorizedFetch};
+use crate::lease::CapLease;
+use crate::limiter::RateLimiter;
+use crate::queue::{Entry, FetchKey, TransferQueue};
+use crate::transfer::{KEEPALIVE_BYTES, Transfer, count_wire_bytes};
+use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, VerifiedRequest, Voter};
+
+/// A chunk holds at most this many bytes, unless one piece is larger.
+const MAX_CHUNK_BYTES: u64 = 256 * 1024;
+/// A chunk takes at most this much of the cap's time, unless one piece is larger.
+const MAX_CHUNK_SECONDS: f64 = 0.02;
+/// A driver can be this late without losing capacity.
+const BURST: Duration = Duration::from_millis(25);
+/// With several origins, each keeps this share of the cap for the messages that it sends without the lease.
+const STANDBY_CAP_SHARE: f64 = 0.005;
+/// Keepalives take at most this share of the cap, so that a long queue on a small cap still drains.
+const MAX_KEEPALIVE_CAP_SHARE: f64 = 0.5;
+const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(4);
+/// Limit on unsent rejections. Further ones are dropped, and their phones time out.
+const MAX_PENDING_REJECTIONS: usize = 1 << 16;
+
+#[derive(Clone, Debug)]
+pub struct OriginConfig {
+    /// The cap of all origins together.
+    pub cap_bytes_per_second: f64,
+    /// The size at which symbols are charged. A simulator's clips can have smaller symbols.
+    pub charged_geometry: Geometry,
+    pub origin_index: u8,
+    pub origin_count: u8,
+    pub replica_count: u8,
+    /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
+    /// [`Origin::handle_flush`]. `None` disables flow control.
+    pub connection_window_bytes: Option<u64>,
+}
+
+impl OriginConfig {
+    /// Returns a configuration without flow control.
+    pub fn new(parameters: &VenueParameters, origin_index: u8, origin_count: u8, replica_count: u8) -> Self {
+        Self {
+            cap_bytes_per_second: to_bytes_per_second(parameters.origin_mbit_s),
+            charged_geometry: parameters.geometry,
+            origin_index,
+            origin_count,
+            replica_count,
+            connection_window_bytes: None,
+        }
+    }
+}
+
+/// Over any one second, the `charged_bytes` of all origins' outputs sum to at most the cap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OriginOutput {
+    Send {
+        connection: ConnectionId,
+        response: OriginResponse,
+        charged_bytes: u64,
+    },
+    /// The driver may send the next `byte_count` bytes of the fill.
+    SendFill {
+        connection: ConnectionId,
+        byte_count: u64,
+        charged_bytes: u64,
+    },
+    /// For the voter's [`Origin::handle_lease_request`] or [`crate::LeaseVoter::handle_request`].
+    RequestLease {
+        voter: Voter,
+        request: LeaseRequest,
+    },
+}
+
+/// One origin process. `now` must not decrease between calls.
+pub struct Origin<S: PieceSource> {
+    config: OriginConfig,
+    source: S,
+    queue: TransferQueue<S::Clip>,
+    allowances: Allowances,
+    rejections: VecDeque<(FetchKey, FetchRejection)>,
+    keepalives: VecDeque<ConnectionId>,
+    /// Rejections alternate with chunks, so that invalid requests cannot take the cap.
+    is_rejection_next: bool,
+    lease: CapLease,
+    was_lease_held: bool,
+    lease_limiter: RateLimiter,
+    standby_limiter: RateLimiter,
+    max_chunk_bytes: u64,
+    next_send: Option<Timestamp>,
+    next_keepalive_scan: Timestamp,
+    next_source_poll: Timestamp,
+}
+
+impl<S: PieceSource> Origin<S> {
+    pub fn new(now: Timestamp, config: OriginConfig, source: S) -> Self {
+        let standby_rate = if config.origin_count > 1 { config.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
+        let lease_rate = config.cap_bytes_per_second - standby_rate * f64::from(config.origin_count);
+        let mut standby_limiter = RateLimiter::new(now, standby_rate, 4 * BURST);
+        standby_limiter.take_over(now, count_wire_bytes(0));
+        Self {
+            source,
+            queue: TransferQueue::new(config.connection_window_bytes),
+            allowances: Allowances::default(),
+            rejections: VecDeque::new(),
+            keepalives: VecDeque::new(),
+            is_rejection_next: true,
+            lease: CapLease::new(now, &config),
+            was_lease_held: false,
+            lease_limiter: RateLimiter::new(now, lease_rate, BURST),
+            standby_limiter,
+            max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
+            next_send: Some(now),
+            next_keepalive_scan: now,
+            next_source_poll: now,
+            config,
+        }
+    }
+
+    pub fn source_mut(&mut self) -> &mut S {
+        &mut self.source
+    }
+
+    pub fn holds_lease(&self, now: Timestamp) -> bool {
+        self.lease.is_held(now)
+    }
+
+    pub fn count_open_transfers(&self) -> usize {
+        self.queue.entry_count()
+    }
+
+    /// A fetch replaces any open fetch of the connection with the same ID.
+    pub fn handle_request(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        request: VerifiedRequest,
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        let key = (connection, request.id);
+        self.remove_transfer(key);
+        match request.action {
+            Action::Cancel => {}
+            Action::Reject => self.reject_fetch(key, FetchRejection::Unauthorized),
+            Action::Fetch(fetch) if !self.queue.has_capacity(connection, fetch.permission.priority) => {
+                self.reject_fetch(key, FetchRejection::Unavailable);
+            }
+            Action::Fetch(fetch) => match self.source.poll_clip(&fetch.clip_hash, fetch.query.pieces()) {
+                Poll::Ready(clip) => self.start_fetch(now, key, fetch, clip),
+                Poll::Pending => self.queue.insert(now, key, Entry::Loading(fetch)),
+            },
+        }
+        self.handle_timeout(now, outputs);
+    }
+
+    /// Queues a fill of `byte_count` bytes on a `connection` that carries nothing else. It ends when `SendFill`
+    /// outputs have covered `byte_count + header_bytes`, or with a `Rejected` response.
+    pub fn handle_fill(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        fill: VerifiedFill,
+        byte_count: u64,
+        header_bytes: u64,
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        let (key, permission) = ((connection, 0), fill.permission);
+        self.remove_transfer(key);
+        if !self.queue.has_capacity(connection, permission.priority) {
+            self.reject_fetch(key, FetchRejection::Unavailable);
+        } else if let Err(reason) = self.allowances.charge(now, &permission, byte_count, fill.byte_limit) {
+            self.reject_fetch(key, reason);
+        } else {
+            self.queue.insert(now, key, Entry::Ready(Transfer::for_fill(permission, byte_count, header_bytes)));
+        }
+        self.handle_timeout(now, outputs);
+    }
+
+    /// Reports that outputs with this sum of `charged_bytes` have been written to the connection's socket.
+    pub fn handle_flush(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        charged_bytes: u64,
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        self.queue.record_flushed(connection, charged_bytes);
+        self.handle_timeout(now, outputs);
+    }
+
+    /// Cancels the connection's transfers.
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.queue.list_keys(connection).into_iter().for_each(|key| self.remove_transfer(key));
+        self.queue.record_flushed(connection, u64::MAX);
+    }
+
+    /// Returns whether this origin votes for the candidate. If so, it sends its waiting phones to other origins.
+    pub fn handle_lease_request(
+        &mut self,
+        now: Timestamp,
+        request: LeaseRequest,
+        outputs: &mut Vec<OriginOutput>,
+    ) -> bool {
+        let is_granted = self.lease.handle_request(now, request);
+        if is_granted {
+            for connection in self.queue.list_connections() {
+                for key in self.queue.list_keys(connection) {
+                    self.reject_fetch(key, FetchRejection::Unavailable);
+                }
+            }
+        }
+        self.handle_timeout(now, outputs);
+        is_granted
+    }
+
+    /// Reports that `voter` has granted `request`.
+    pub fn handle_lease_vote(
+        &mut self,
+        now: Timestamp,
+        voter: Voter,
+        request: LeaseRequest,
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        self.was_lease_held &= self.lease.is_held(now);
+        self.lease.handle_vote(voter, request);
+        self.handle_timeout(now, outputs);
+    }
+
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        let keepalive_scan = (self.queue.entry_count() > 0).then_some(self.next_keepalive_scan);
+        let source_poll = (!self.queue.loading_keys().is_empty()).then_some(self.next_source_poll);
+        [self.next_send, keepalive_scan, source_poll, self.lease.next_timeout()].into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
+        self.lease.handle_timeout(now, outputs);
+        let is_lease_held = self.lease.is_held(now);
+        if is_lease_held && !self.was_lease_held {
+            let max_payload_bytes = self.max_chunk_bytes.max(self.config.charged_geometry.piece_bytes());
+            self.lease_limiter.take_over(now, count_wire_bytes(max_payload_bytes));
+        }
+        self.was_lease_held = is_lease_held;
+        if now >= self.next_source_poll {
+            self.next_source_poll = now + SOURCE_POLL_INTERVAL;
+            self.poll_loading_fetches(now);
+        }
+        if now >= self.next_keepalive_scan {
+            self.next_keepalive_scan = now + KEEPALIVE_SCAN_INTERVAL;
+            self.queue
+                .list_expired_keys(now)
+                .into_iter()
+                .for_each(|key| self.reject_fetch(key, FetchRejection::Expired));
+            self.schedule_keepalives(now);
+        }
+        self.next_send = self.send_messages(now, outputs).err();
+    }
+
+    fn poll_loading_fetches(&mut self, now: Timestamp) {
+        for key in self.queue.loading_keys().clone() {
+            if let Some(Entry::Loading(fetch)) = self.queue.get_entry(key)
+                && let Poll::Ready(clip) = self.source.poll_clip(&fetch.clip_hash, fetch.query.pieces())
+                && let Some(Entry::Loading(fetch)) = self.queue.remove(key)
+            {
+                self.start_fetch(now, key, fetch, clip);
+            }
+        }
+    }
+
+    fn start_fetch(
+        &mut self,
+        now: Timestamp,
+        key: FetchKey,
+        fetch: AuthorizedFetch,
+        clip: Result<Arc<S::Clip>, FetchRejection>,
+    ) {
+        let transfer = clip.and_then(|clip| {
+            let piece_limit = fetch.piece_limit.unwrap_or(clip.manifest().source_piece_count);
+            let symbol_limit = u64::from(piece_limit) * u64::from(clip.manifest().geometry.stripe_count);
+            let symbol_bytes = self.config.charged_geometry.symbol_bytes;
+            let transfer = Transfer::for_fetch(fetch.permission, clip, fetch.query, symbol_bytes)?;
+            self.allowances.charge(now, &fetch.permission, transfer.count_unsent(), symbol_limit)?;
+            Ok(transfer)
+        });
+        match transfer {
+            Ok(transfer) => self.queue.insert(now, key, Entry::Ready(transfer)),
+            Err(reason) => self.reject_fetch(key, reason),
+        }
+    }
+
+    fn remove_transfer(&mut self, key: FetchKey) {
+        if let Some(Entry::Ready(transfer)) = self.queue.remove(key) {
+            self.allowances.refund(&transfer.permission, transfer.count_unsent());
+        }
+    }
+
+    fn reject_fetch(&mut self, key: FetchKey, reason: FetchRejection) {
+        self.remove_transfer(key);
+        if self.rejections.len() < MAX_PENDING_REJECTIONS {
+            self.rejections.push_back((key, reason));
+        }
+    }
+
+    fn schedule_keepalives(&mut self, now: Timestamp) {
+        let max_bytes =
+            self.config.cap_bytes_per_second * MAX_KEEPALIVE_CAP_SHARE * KEEPALIVE_SCAN_INTERVAL.as_secs_f64();
+        let max_count = (max_bytes as u64).div_ceil(KEEPALIVE_BYTES) as usize;
+        let idle = self.queue.list_idle_connections(now - (ORIGIN_KEEPALIVE_INTERVAL - KEEPALIVE_SCAN_INTERVAL));
+        self.keepalives = idle.into_iter().take(max_count).map(|(_, connection)| connection).collect();
+    }
+
+    /// Sends until nothing is left, or returns the time at which the limiter allows the next message.
+    fn send_messages(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) -> Result<(), Timestamp> {
+        while let Some(&connection) = self.keepalives.front() {
+            self.send_control_message(now, connection, OriginResponse::Keepalive, KEEPALIVE_BYTES, outputs)?;
+            self.keepalives.pop_front();
+        }
+        loop {
+            let first = if self.was_lease_held { self.queue.get_first() } else { None };
+            if let Some(&((connection, id), reason)) = self.rejections.front()
+                && (self.is_rejection_next || first.is_none())
+            {
+                let response = OriginResponse::Rejected { id, reason };
+                self.send_control_message(now, connection, response, count_wire_bytes(0), outputs)?;
+                self.rejections.pop_front();
+                self.is_rejection_next = false;
+                continue;
+            }
+            let Some((key, transfer)) = first else { return Ok(()) };
+            if transfer.is_expired(now) {
+                self.reject_fetch(key, FetchRejection::Expired);
+                continue;
+            }
+            let charged_bytes = transfer.measure_chunk(self.max_chunk_bytes);
+            self.lease_limiter.try_charge(now, charged_bytes)?;
+            outputs.push(transfer.take_chunk(key.0, key.1, self.max_chunk_bytes));
+            let is_finished = transfer.is_finished();
+            self.queue.record_sent(now, key.0, charged_bytes);
+            self.is_rejection_next = true;
+            if is_finished {
+                self.queue.remove(key);
+            }
+        }
+    }
+
+    fn send_control_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        response: OriginResponse,
+        charged_bytes: u64,
+        outputs: &mut Vec<OriginOutput>,
+    ) -> Result<(), Timestamp> {
+        let limiter = if self.was_lease_held { &mut self.lease_limiter } else { &mut self.standby_limiter };
+        limiter.try_charge(now, charged_bytes)?;
+        self.queue.record_sent(now, connection, charged_bytes);
+        outputs.push(OriginOutput::Send { connection, response, charged_bytes });
+        Ok(())
+    }
+}

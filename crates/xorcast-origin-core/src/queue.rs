@@ -1,0 +1,170 @@
+//! Open transfers in service order, with each connection's flow control and keepalive time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::{FetchId, Priority, Timestamp};
+
+use crate::ClipPieces;
+use crate::authorization::AuthorizedFetch;
+use crate::transfer::Transfer;
+
+/// Further fetches of the connection are `Unavailable`.
+pub const MAX_FETCHES_PER_CONNECTION: usize = 1024;
+/// Further fetches are `Unavailable`. Only `Rescue` fetches can use the second half.
+pub const MAX_QUEUED_FETCHES: usize = 1 << 18;
+
+/// Names one connection of a phone, or one fill response. The driver chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub(crate) type FetchKey = (ConnectionId, FetchId);
+
+/// Priority, deadline, then arrival sequence.
+type Rank = (Priority, Timestamp, u64);
+
+pub(crate) enum Entry<C> {
+    /// The source has not returned the clip yet.
+    Loading(AuthorizedFetch),
+    Ready(Transfer<C>),
+}
+
+struct Connection<C> {
+    entries: FxHashMap<FetchId, (Option<Rank>, Entry<C>)>,
+    /// `None` for a fill, which gets no keepalives.
+    last_sent_at: Option<Timestamp>,
+    unflushed_bytes: u64,
+}
+
+pub(crate) struct TransferQueue<C> {
+    /// Only connections with an entry or unflushed bytes.
+    connections: FxHashMap<ConnectionId, Connection<C>>,
+    /// Ready transfers of connections that have room in their window.
+    sendable: BTreeMap<Rank, FetchKey>,
+    loading: BTreeSet<FetchKey>,
+    window_bytes: Option<u64>,
+    entry_count: usize,
+    sequence: u64,
+}
+
+impl<C: ClipPieces> TransferQueue<C> {
+    pub fn new(window_bytes: Option<u64>) -> Self {
+        let (connections, sendable, loading) = Default::default();
+        Self { connections, sendable, loading, window_bytes, entry_count: 0, sequence: 0 }
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    pub fn loading_keys(&self) -> &BTreeSet<FetchKey> {
+        &self.loading
+    }
+
+    pub fn has_capacity(&self, connection: ConnectionId, priority: Priority) -> bool {
+        let limit = if priority == Priority::Rescue { MAX_QUEUED_FETCHES } else { MAX_QUEUED_FETCHES / 2 };
+        self.entry_count < limit
+            && self.connections.get(&connection).is_none_or(|state| state.entries.len() < MAX_FETCHES_PER_CONNECTION)
+    }
+
+    /// `key` must not be in the queue.
+    pub fn insert(&mut self, now: Timestamp, key: FetchKey, entry: Entry<C>) {
+        let is_fill = matches!(&entry, Entry::Ready(transfer) if transfer.is_fill());
+        let state = self.connections.entry(key.0).or_insert_with(|| Connection {
+            entries: FxHashMap::default(),
+            last_sent_at: (!is_fill).then_some(now),
+            unflushed_bytes: 0,
+        });
+        self.sequence += 1;
+        self.entry_count += 1;
+        let rank = match &entry {
+            Entry::Loading(_) => None,
+            Entry::Ready(Transfer { permission, .. }) => {
+                Some((permission.priority, permission.deadline, self.sequence))
+            }
+        };
+        match rank {
+            None => _ = self.loading.insert(key),
+            Some(_) if self.window_bytes.is_some_and(|window_bytes| state.unflushed_bytes >= window_bytes) => {}
+            Some(rank) => _ = self.sendable.insert(rank, key),
+        }
+        state.entries.insert(key.1, (rank, entry));
+    }
+
+    pub fn remove(&mut self, key: FetchKey) -> Option<Entry<C>> {
+        let state = self.connections.get_mut(&key.0)?;
+        let (rank, entry) = state.entries.remove(&key.1)?;
+        if state.entries.is_empty() && state.unflushed_bytes == 0 {
+            self.connections.remove(&key.0);
+        }
+        match rank {
+            Some(rank) => _ = self.sendable.remove(&rank),
+            None => _ = self.loading.remove(&key),
+        }
+        self.entry_count -= 1;
+        Some(entry)
+    }
+
+    pub fn get_entry(&mut self, key: FetchKey) -> Option<&mut Entry<C>> {
+        Some(&mut self.connections.get_mut(&key.0)?.entries.get_mut(&key.1)?.1)
+    }
+
+    /// Returns the transfer to serve next.
+    pub fn get_first(&mut self) -> Option<(FetchKey, &mut Transfer<C>)> {
+        let key = *self.sendable.first_key_value()?.1;
+        let Some(Entry::Ready(transfer)) = self.get_entry(key) else { unreachable!("{key:?} is sendable") };
+        Some((key, transfer))
+    }
+
+    pub fn list_connections(&self) -> Vec<ConnectionId> {
+        self.connections.keys().copied().collect()
+    }
+
+    pub fn list_keys(&self, connection: ConnectionId) -> Vec<FetchKey> {
+        let ids = self.connections.get(&connection).into_iter().flat_map(|state| state.entries.keys());
+        ids.map(|&id| (connection, id)).collect()
+    }
+
+    pub fn list_expired_keys(&self, now: Timestamp) -> Vec<FetchKey> {
+        let is_expired = |entry: &Entry<C>| matches!(entry, Entry::Ready(transfer) if transfer.is_expired(now));
+        let keys = self.connections.iter().flat_map(|(&connection, state)| {
+            state.entries.iter().filter(|(_, (_, entry))| is_expired(entry)).map(move |(&id, _)| (connection, id))
+        });
+        keys.collect()
+    }
+
+    pub fn record_sent(&mut self, now: Timestamp, connection: ConnectionId, byte_count: u64) {
+        let Some(state) = self.connections.get_mut(&connection) else { return };
+        state.last_sent_at = state.last_sent_at.and(Some(now));
+        let Some(window_bytes) = self.window_bytes else { return };
+        state.unflushed_bytes += byte_count;
+        if state.unflushed_bytes >= window_bytes {
+            state.entries.values().filter_map(|(rank, _)| *rank).for_each(|rank| _ = self.sendable.remove(&rank));
+        }
+    }
+
+    pub fn record_flushed(&mut self, connection: ConnectionId, byte_count: u64) {
+        let (Some(state), Some(window_bytes)) = (self.connections.get_mut(&connection), self.window_bytes) else {
+            return;
+        };
+        let was_blocked = state.unflushed_bytes >= window_bytes;
+        state.unflushed_bytes = state.unflushed_bytes.saturating_sub(byte_count);
+        if was_blocked && state.unflushed_bytes < window_bytes {
+            let ranked_keys = state.entries.iter().filter_map(|(&id, (rank, _))| Some(((*rank)?, (connection, id))));
+            self.sendable.extend(ranked_keys);
+        }
+        if state.entries.is_empty() && state.unflushed_bytes == 0 {
+            self.connections.remove(&connection);
+        }
+    }
+
+    /// Returns the connections with an open fetch and no message after `time`, the least recently served first.
+    pub fn list_idle_connections(&self, time: Timestamp) -> Vec<(Timestamp, ConnectionId)> {
+        let mut idle: Vec<_> = (self.connections.iter())
+            .filter(|(_, state)| state.unflushed_bytes == 0)
+            .filter_map(|(&connection, state)| Some((state.last_sent_at.filter(|&last| last <= time)?, connection)))
+            .collect();
+        idle.sort_unstable();
+        idle
+    }
+}

@@ -1,0 +1,68 @@
+//! Where the state machine reads pieces.
+
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+
+use rustc_hash::FxHashMap;
+use xorcast_coding::{Coder, ManifestError, build_manifest};
+use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex};
+
+/// The encoded pieces of one clip.
+pub trait ClipPieces {
+    fn manifest(&self) -> &Manifest;
+
+    /// Returns the bytes of a piece for which [`PieceSource::poll_clip`] has returned this clip.
+    fn get_piece(&self, piece: PieceIndex) -> &[u8];
+}
+
+pub trait PieceSource {
+    type Clip: ClipPieces;
+
+    /// Returns the clip once those of `pieces` that are within its code can be read without blocking.
+    /// The state machine polls a pending clip again every few milliseconds.
+    fn poll_clip(&mut self, clip_hash: &Hash, pieces: &[PieceIndex]) -> Poll<Result<Arc<Self::Clip>, FetchRejection>>;
+}
+
+/// A clip in memory. The first read encodes its whole code.
+pub struct MemoryClip {
+    manifest: Manifest,
+    clip: Vec<u8>,
+    code: OnceLock<Vec<u8>>,
+}
+
+impl MemoryClip {
+    pub fn new(clip: Vec<u8>, geometry: Geometry) -> Result<Self, ManifestError> {
+        Ok(Self { manifest: build_manifest(&clip, geometry)?, clip, code: OnceLock::new() })
+    }
+}
+
+impl ClipPieces for MemoryClip {
+    fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    #[inline]
+    fn get_piece(&self, piece: PieceIndex) -> &[u8] {
+        let encode = || Coder::default().encode_pieces(&self.manifest, &self.clip, 0..self.manifest.code_piece_count);
+        let piece_bytes = self.manifest.geometry.piece_bytes() as usize;
+        &self.code.get_or_init(encode)[usize::from(piece) * piece_bytes..][..piece_bytes]
+    }
+}
+
+/// A source for simulations and tests.
+#[derive(Clone, Default)]
+pub struct MemorySource(FxHashMap<Hash, Arc<MemoryClip>>);
+
+impl MemorySource {
+    pub fn insert_clip(&mut self, clip: Arc<MemoryClip>) {
+        self.0.insert(clip.manifest.clip_hash, clip);
+    }
+}
+
+impl PieceSource for MemorySource {
+    type Clip = MemoryClip;
+
+    fn poll_clip(&mut self, clip_hash: &Hash, _: &[PieceIndex]) -> Poll<Result<Arc<MemoryClip>, FetchRejection>> {
+        Poll::Ready(self.0.get(clip_hash).cloned().ok_or(FetchRejection::UnknownClip))
+    }
+}

@@ -1,0 +1,142 @@
+//! One fetch or fill in progress, and its division into chunks.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use xorcast_coding::hash_symbol;
+use xorcast_proto::{
+    FetchId, FetchQuery, FetchRejection, OriginResponse, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey, Timestamp,
+};
+
+use crate::authorization::Permission;
+use crate::{ClipPieces, ConnectionId, OriginOutput};
+
+/// A message's length prefix (4), variant (1), fetch ID (up to 10), offset (up to 3) and data length (up to 3).
+const MESSAGE_HEADER_BYTES: u64 = 21;
+/// A TLS 1.3 record's header, content type and authentication tag.
+const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
+const TLS_RECORD_BYTES: u64 = 16_384;
+/// A keepalive has only a length prefix and a variant.
+pub(crate) const KEEPALIVE_BYTES: u64 = 5 + TLS_RECORD_OVERHEAD_BYTES;
+
+/// Returns an upper bound on the bytes that a message with `payload_bytes` adds to a TLS stream.
+pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
+    let message_bytes = payload_bytes + MESSAGE_HEADER_BYTES;
+    message_bytes + message_bytes.div_ceil(TLS_RECORD_BYTES) * TLS_RECORD_OVERHEAD_BYTES
+}
+
+/// A sequence of units: pieces for a fetch, bytes for a fill. A chunk holds whole units.
+pub(crate) struct Transfer<C> {
+    pub permission: Permission,
+    selection: Option<Selection<C>>,
+    /// Charged size of one unit.
+    unit_bytes: u64,
+    unsent_units: Range<u64>,
+    /// Leading units that count against the cap but not against the allowance.
+    header_units: u64,
+}
+
+struct Selection<C> {
+    clip: Arc<C>,
+    pieces: Vec<PieceIndex>,
+    stripes: Range<StripeIndex>,
+    hash_key: Option<SymbolHashKey>,
+}
+
+impl<C: ClipPieces> Transfer<C> {
+    pub fn for_fill(permission: Permission, byte_count: u64, header_bytes: u64) -> Self {
+        Self {
+            permission,
+            selection: None,
+            unit_bytes: 1,
+            unsent_units: 0..header_bytes + byte_count,
+            header_units: header_bytes,
+        }
+    }
+
+    pub fn for_fetch(
+        permission: Permission,
+        clip: Arc<C>,
+        query: FetchQuery,
+        charged_symbol_bytes: u32,
+    ) -> Result<Self, FetchRejection> {
+        let (pieces, stripes, hash_key, symbol_bytes) = match query {
+            FetchQuery::Symbols { pieces, stripes } => (pieces, stripes, None, charged_symbol_bytes as usize),
+            FetchQuery::SymbolHashes { pieces, stripes, key } => (pieces, stripes, Some(key), size_of::<SymbolHash>()),
+        };
+        let manifest = clip.manifest();
+        if !(1..=manifest.code_piece_count as usize).contains(&pieces.len())
+            || pieces.iter().any(|&piece| u32::from(piece) >= manifest.code_piece_count)
+            || stripes.is_empty()
+            || stripes.end > manifest.geometry.stripe_count
+        {
+            return Err(FetchRejection::InvalidQuery);
+        }
+        Ok(Self {
+            permission,
+            unit_bytes: (stripes.len() * symbol_bytes) as u64,
+            unsent_units: 0..pieces.len() as u64,
+            header_units: 0,
+            selection: Some(Selection { clip, pieces, stripes, hash_key }),
+        })
+    }
+
+    pub fn is_fill(&self) -> bool {
+        self.selection.is_none()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unsent_units.is_empty()
+    }
+
+    /// A transfer that has started does not expire.
+    pub fn is_expired(&self, now: Timestamp) -> bool {
+        self.unsent_units.start == 0 && now > self.permission.expires_at
+    }
+
+    /// Returns the unsent amount in the unit of the allowance.
+    pub fn count_unsent(&self) -> u64 {
+        let stripe_count = self.selection.as_ref().map_or(1, |selection| selection.stripes.len());
+        (self.unsent_units.end - self.unsent_units.start.max(self.header_units)) * stripe_count as u64
+    }
+
+    fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {
+        (max_chunk_bytes / self.unit_bytes).max(1).min(self.unsent_units.end - self.unsent_units.start)
+    }
+
+    /// Returns the charged size of the next chunk.
+    pub fn measure_chunk(&self, max_chunk_bytes: u64) -> u64 {
+        count_wire_bytes(self.count_chunk_units(max_chunk_bytes) * self.unit_bytes)
+    }
+
+    pub fn take_chunk(&mut self, connection: ConnectionId, id: FetchId, max_chunk_bytes: u64) -> OriginOutput {
+        let (charged_bytes, unit_count) =
+            (self.measure_chunk(max_chunk_bytes), self.count_chunk_units(max_chunk_bytes));
+        let first_unit = self.unsent_units.start as usize;
+        self.unsent_units.start += unit_count;
+        match &self.selection {
+            None => OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes },
+            Some(selection) => {
+                let response = selection.build_response(id, first_unit..first_unit + unit_count as usize);
+                OriginOutput::Send { connection, response, charged_bytes }
+            }
+        }
+    }
+}
+
+impl<C: ClipPieces> Selection<C> {
+    fn build_response(&self, id: FetchId, piece_offsets: Range<usize>) -> OriginResponse {
+        let symbol_bytes = self.clip.manifest().geometry.symbol_bytes as usize;
+        let byte_range = usize::from(self.stripes.start) * symbol_bytes..usize::from(self.stripes.end) * symbol_bytes;
+        let offset = piece_offsets.start as u32;
+        let slices = self.pieces[piece_offsets].iter().map(|&piece| &self.clip.get_piece(piece)[byte_range.clone()]);
+        if let Some(key) = &self.hash_key {
+            let symbols = slices.flat_map(|slice| slice.chunks(symbol_bytes));
+            let hashes = symbols.map(|symbol| hash_symbol(key, symbol)).collect();
+            return OriginResponse::SymbolHashes { id, offset, hashes };
+        }
+        let mut data = Vec::with_capacity(slices.len() * byte_range.len());
+        slices.for_each(|slice| data.extend_from_slice(slice));
+        OriginResponse::Symbols { id, offset, data: data.into() }
+    }
+}
