@@ -1,1 +1,22 @@
 //! Coordinator logic without I/O: replicated state, cell ownership and request acceptance.
+//!
+//! For each replica, a driver holds
+//!
+//! - one [`VenueState`], to which it applies the committed [`Command`]s in log order;
+//! - one [`Replica`]: failure detector, enrolment, placement reports and the leader's duties;
+//! - one [`CellController`] for every cell, whether or not the replica plans that cell;
+//! - one [`Session`] for every phone connection.
+//!
+//! The last three push [`Output`]s, which the driver delivers in order. They share no mutable state, so they can run
+//! on different threads. They detect changes of the [`VenueState`] themselves.
+
+mod command;
+mod interface;
+mod session;
+mod stubs;
+
+pub use command::*;
+pub use interface::*;
+pub use session::*;
+pub use stubs::*;
+pub use xorcast_api::{Forecast, Phase, Publication};

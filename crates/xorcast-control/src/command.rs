@@ -1,0 +1,101 @@
+//! Entries of the replicated log, and their results.
+//!
+//! Every command is idempotent, so a proposer can repeat one whose outcome is unknown.
+//! The log stores this encoding: append new variants, and change the store's format version for any other change.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::{Forecast, Phase, Publication};
+use xorcast_proto::{
+    CellId, ContentId, Holding, MAX_CLIP_ID_BYTES, Manifest, PhoneId, RefusalReason, RequestId, Role, Signed, Timestamp,
+};
+
+use crate::AllocationUpdate;
+
+/// Limit on the clips in the catalog.
+pub const MAX_CLIP_COUNT: usize = 10_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    SetPhase(Phase),
+    SetPeering(bool),
+    /// Publishes all clips or none. A clip whose current version has the same hash keeps that version.
+    /// The proposer has verified the manifests. The response is `Published`.
+    Publish(Vec<Publication>),
+    TakeDown {
+        clip_id: String,
+    },
+    /// Changes all weights or none.
+    SetForecast(Vec<Forecast>),
+    /// Replaces the seat-to-cell map.
+    ImportSeats(Vec<(String, CellId)>),
+    RevokeToken {
+        token_id: u64,
+    },
+    SetAllocation(Box<AllocationUpdate>),
+    Enrol {
+        phone: PhoneId,
+        ticket_cell: CellId,
+        quota_bytes: u64,
+    },
+    RecordPlacement {
+        phone: PhoneId,
+        sequence: u64,
+        holdings: Vec<Holding>,
+    },
+    /// Opens the request if `content` is the clip's current version.
+    Admit {
+        request: RequestId,
+        clip_id: String,
+        content: Option<ContentId>,
+        deadline: Timestamp,
+    },
+    CloseRequests(Vec<RequestId>),
+    /// Closes the requests that no planner has closed, such as those of crashed phones.
+    ExpireRequests {
+        deadline_before: Timestamp,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    /// In the order of the publications.
+    Published(Vec<ClipVersion>),
+    Enrolled(Role),
+    Admitted,
+    /// The admission named another version than this current one.
+    VersionChanged(ClipVersion),
+    Refused(RefusalReason),
+    /// The command changed nothing.
+    Rejected(CommandError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClipVersion {
+    pub content: ContentId,
+    /// Counted from 1 for each clip ID.
+    pub version: u32,
+    pub manifest: Arc<Signed<Manifest>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    #[error("the clip ID {0:?} must have 1 to {MAX_CLIP_ID_BYTES} bytes and no control characters")]
+    InvalidClipId(String),
+    #[error("the clip ID {0:?} occurs more than once")]
+    DuplicateClipId(String),
+    #[error("clip {0:?} is not in the catalog")]
+    UnknownClip(String),
+    #[error("the forecast weight of clip {clip_id:?} is {weight}; expected a finite number of at least 0")]
+    InvalidWeight { clip_id: String, weight: f64 },
+    #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
+    CatalogFull(usize),
+    #[error("seat {seat:?} is in both cell {first_cell} and cell {second_cell}")]
+    ConflictingSeat { seat: String, first_cell: CellId, second_cell: CellId },
+    #[error("phone {0} is not enrolled")]
+    NotEnrolled(PhoneId),
+    #[error("the allocation was computed from revision {base_revision}; the current revision is {current_revision}")]
+    StaleAllocation { base_revision: u64, current_revision: u64 },
+}

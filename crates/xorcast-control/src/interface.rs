@@ -1,0 +1,128 @@
+//! What passes between the state machines and their driver.
+
+use serde::{Deserialize, Serialize};
+use xorcast_coding::SigningKey;
+use xorcast_proto::{
+    CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
+};
+
+use crate::{AllocationJob, Command, Response};
+
+/// One replica's constants.
+#[derive(Clone, Debug)]
+pub struct ControlConfig {
+    pub parameters: VenueParameters,
+    pub replica: ReplicaIndex,
+    pub replica_count: u8,
+    /// The key of all replicas for acceptances and grants.
+    pub signing_key: SigningKey,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Send `message` on the phone's newest connection, or drop it if there is none.
+    /// An `Order` names its cell and epoch, for the driver's log of orders.
+    Phone { phone: PhoneId, message: CoordinatorMessage },
+    /// Pass `input` to this replica's controller of `cell`.
+    Cell { cell: CellId, input: CellInput },
+    /// Pass the input to this replica's [`crate::Replica`].
+    Replica(ReplicaInput),
+    /// Pass `heartbeat` to [`crate::Replica::handle_heartbeat`] of `replica`. It may be lost.
+    Heartbeat { replica: ReplicaIndex, heartbeat: Heartbeat },
+    /// Commit `command` through the leader, then deliver the output of [`ProposalId::complete`].
+    /// On any failure, drop it: the proposer repeats it after a timeout.
+    Propose { id: ProposalId, command: Command },
+    /// Deliver the output of [`AllocationJob::run`], which can take seconds and must not delay the other machines.
+    Optimize(Box<AllocationJob>),
+}
+
+/// Routes a command's response to its proposer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProposalId {
+    pub(crate) cell: Option<CellId>,
+    pub(crate) serial: u64,
+}
+
+impl ProposalId {
+    /// The local [`crate::VenueState`] need not have applied the command yet.
+    pub fn complete(self, response: Response) -> Output {
+        let (serial, response) = (self.serial, Box::new(response));
+        match self.cell {
+            Some(cell) => Output::Cell { cell, input: CellInput::Committed { serial, response } },
+            None => Output::Replica(ReplicaInput::Committed { serial, response }),
+        }
+    }
+}
+
+/// Identifies a phone's connection. A phone's later connection to the same replica process has a higher ID.
+pub type SessionId = u64;
+
+/// Drivers only forward these.
+#[derive(Debug)]
+pub enum CellInput {
+    Message {
+        phone: PhoneId,
+        session: SessionId,
+        message: PhoneMessage,
+    },
+    /// The connection has closed, or the phone has moved to another cell.
+    PhoneLeft {
+        phone: PhoneId,
+        session: SessionId,
+    },
+    Committed {
+        serial: u64,
+        response: Box<Response>,
+    },
+    Ownership(OwnershipView),
+}
+
+/// What the failure detector knows about one cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OwnershipView {
+    /// This replica is the first in the cell's succession order that is eligible to plan.
+    pub is_preferred: bool,
+    /// This replica is ready and is not shutting down.
+    pub is_available: bool,
+    /// The highest epoch with which a reachable replica plans the cell.
+    pub peer_epoch: Option<Epoch>,
+}
+
+/// Drivers only forward these.
+#[derive(Debug)]
+pub enum ReplicaInput {
+    Connected {
+        phone: PhoneId,
+        session: SessionId,
+    },
+    Disconnected {
+        phone: PhoneId,
+        session: SessionId,
+    },
+    Message {
+        phone: PhoneId,
+        message: PhoneMessage,
+    },
+    Committed {
+        serial: u64,
+        response: Box<Response>,
+    },
+    /// This replica has started (`Some`) or stopped (`None`) planning `cell`.
+    EpochChanged {
+        cell: CellId,
+        epoch: Option<Epoch>,
+    },
+    Optimized(Box<crate::AllocationUpdate>),
+}
+
+/// The failure detector's message between replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub sender: ReplicaIndex,
+    pub(crate) sent_at: Timestamp,
+    /// `sent_at` of the newest heartbeat that the sender has from the receiver.
+    pub(crate) acknowledged: Option<Timestamp>,
+    /// The sender is available and in two-way contact with a majority.
+    pub(crate) is_eligible: bool,
+    pub(crate) planned_cells: Vec<(CellId, Epoch)>,
+}

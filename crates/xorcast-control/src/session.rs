@@ -1,0 +1,111 @@
+//! One phone's connection to one replica: validates each message, and routes it to the machine that handles it.
+
+use xorcast_proto::{CellId, Holding, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES, PhoneId, PhoneMessage, VenueParameters};
+
+use crate::{CellInput, MAX_CLIP_COUNT, Output, ReplicaInput, SessionId};
+
+/// Limit on the holdings of one report: a whole catalog that replaces another.
+pub const MAX_REPORTED_HOLDINGS: usize = 2 * MAX_CLIP_COUNT;
+/// Limit on the senders of one `ReportSenders`.
+pub const MAX_REPORTED_SENDERS: usize = 8192;
+const MAX_PIECE_COUNT: usize = 1 << 16;
+
+/// The phone has violated the protocol. The driver logs the error and closes the connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SessionError {
+    #[error("cell {cell} does not exist; the venue has {cell_count} cells")]
+    UnknownCell { cell: CellId, cell_count: u32 },
+    #[error("{field} is {actual}; the limit is {limit}")]
+    LimitExceeded { field: &'static str, actual: usize, limit: usize },
+    #[error("the retracted pieces of a holding are not in ascending order")]
+    UnsortedRetractions,
+}
+
+#[derive(Clone, Debug)]
+pub struct Session {
+    phone: PhoneId,
+    id: SessionId,
+    cell_count: u32,
+    /// The cell of the last `Status`.
+    cell: Option<CellId>,
+}
+
+impl Session {
+    /// Starts the session of an authenticated phone.
+    pub fn open(parameters: &VenueParameters, phone: PhoneId, id: SessionId, outputs: &mut Vec<Output>) -> Self {
+        outputs.push(Output::Replica(ReplicaInput::Connected { phone, session: id }));
+        Self { phone, id, cell_count: parameters.cell_count, cell: None }
+    }
+
+    pub fn handle_message(&mut self, message: PhoneMessage, outputs: &mut Vec<Output>) -> Result<(), SessionError> {
+        self.validate_message(&message)?;
+        let (phone, session) = (self.phone, self.id);
+        let cell = match &message {
+            PhoneMessage::Enrol { .. } | PhoneMessage::ReportPlacement { .. } => {
+                outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
+                return Ok(());
+            }
+            PhoneMessage::Status(status) if self.cell != Some(status.cell) => {
+                self.leave_cell(outputs);
+                self.cell = Some(status.cell);
+                self.cell
+            }
+            _ => self.cell,
+        };
+        outputs.extend(cell.map(|cell| Output::Cell { cell, input: CellInput::Message { phone, session, message } }));
+        Ok(())
+    }
+
+    /// Call when the connection has ended, for whatever reason.
+    pub fn close(mut self, outputs: &mut Vec<Output>) {
+        self.leave_cell(outputs);
+        outputs.push(Output::Replica(ReplicaInput::Disconnected { phone: self.phone, session: self.id }));
+    }
+
+    fn leave_cell(&mut self, outputs: &mut Vec<Output>) {
+        let input = CellInput::PhoneLeft { phone: self.phone, session: self.id };
+        outputs.extend(self.cell.take().map(|cell| Output::Cell { cell, input }));
+    }
+
+    fn validate_message(&self, message: &PhoneMessage) -> Result<(), SessionError> {
+        match message {
+            PhoneMessage::Enrol { ticket_cell: cell, .. }
+            | PhoneMessage::PlannerUnresponsive { cell, .. }
+            | PhoneMessage::Superseded { cell, .. } => self.validate_cell(*cell),
+            PhoneMessage::Status(status) => {
+                check_limit("the seed count", status.seeds.len(), MAX_SEEDS_PER_PHONE)?;
+                for seed in &status.seeds {
+                    check_limit("a seed's piece_count", seed.piece_count as usize, MAX_PIECE_COUNT)?;
+                }
+                self.validate_cell(status.cell)
+            }
+            PhoneMessage::ReportPlacement { holdings, .. } => {
+                check_limit("the holding count", holdings.len(), MAX_REPORTED_HOLDINGS)?;
+                holdings.iter().try_for_each(validate_holding)
+            }
+            PhoneMessage::Resume { progress, .. } | PhoneMessage::Progress(progress) => {
+                check_limit("deficit", progress.deficit as usize, MAX_SOURCE_PIECES as usize)
+            }
+            PhoneMessage::ReportSenders { senders, .. } => {
+                check_limit("the sender count", senders.len(), MAX_REPORTED_SENDERS)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_cell(&self, cell: CellId) -> Result<(), SessionError> {
+        let cell_count = self.cell_count;
+        if cell.0 < cell_count { Ok(()) } else { Err(SessionError::UnknownCell { cell, cell_count }) }
+    }
+}
+
+fn validate_holding(holding: &Holding) -> Result<(), SessionError> {
+    check_limit("prefix_length", holding.prefix_length as usize, u16::MAX.into())?;
+    check_limit("the retracted piece count", holding.retracted.len(), holding.prefix_length as usize)?;
+    let is_ascending = holding.retracted.is_sorted_by(|earlier, later| earlier < later);
+    if is_ascending { Ok(()) } else { Err(SessionError::UnsortedRetractions) }
+}
+
+fn check_limit(field: &'static str, actual: usize, limit: usize) -> Result<(), SessionError> {
+    if actual <= limit { Ok(()) } else { Err(SessionError::LimitExceeded { field, actual, limit }) }
+}
