@@ -1,1 +1,20 @@
-//! Storage allocation and the function from roles to pieces.
+//! Decides what each phone stores.
+//!
+//! - [`allocate`] divides a typical phone's quota among the clips.
+//! - [`Allocation::build_assignment`] turns that into one role's ordered entries for its own quota.
+//! - [`list_pieces`] names the pieces of an entry.
+//!
+//! The last two use only integers, so every platform computes the same result. [`allocate`] uses floating point:
+//! one replica computes an allocation, and the others receive it.
+
+mod allocation;
+mod assignment;
+mod complete;
+mod optimizer;
+mod permutation;
+mod piece_list;
+
+pub use allocation::*;
+pub use assignment::*;
+pub use complete::CompleteFamily;
+pub use piece_list::list_pieces;
