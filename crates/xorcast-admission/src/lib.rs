@@ -1,1 +1,14 @@
 //! The admission invariant, the fault envelope and the origin budget.
+//!
+//! The invariant: a deadline-ordered schedule of plain multicast, at the measured goodput, finishes every accepted
+//! request in time under each fault of the envelope. It counts neither on future arrivals nor on spare origin capacity.
+//! Everything here is a pure function of a cell's [`Demand`]s.
+
+mod envelope;
+mod pricing;
+mod schedule;
+pub mod time_budget;
+
+pub use envelope::{Envelope, Occupancy};
+pub use pricing::AirtimePricing;
+pub use schedule::{Demand, PlainSchedule};

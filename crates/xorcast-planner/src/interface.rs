@@ -11,6 +11,11 @@ pub trait PlacementView {
     /// Returns the layout of `content`, or `None` if it is not placed.
     fn get_layout(&self, content: ContentId) -> Option<Layout>;
 
+    /// Returns the share of all requests that the forecast gives `content`.
+    fn get_forecast_share(&self, _content: ContentId) -> f64 {
+        0.0
+    }
+
     /// Returns the committed record of `phone` for `content`, if any.
     /// The planner calls this for every phone of its cell when a clip gets its first requester.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;

@@ -17,6 +17,11 @@ impl PieceSet {
         self.0[byte_index] |= 1 << (piece % 8);
     }
 
+    /// Iterates over the bitmap in 64-bit words.
+    pub fn iterate_words(&self) -> impl Iterator<Item = u64> {
+        self.0.chunks(8).map(|bytes| bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)))
+    }
+
     pub fn contains(&self, piece: PieceIndex) -> bool {
         self.0.get(usize::from(piece / 8)).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
     }

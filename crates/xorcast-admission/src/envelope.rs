@@ -1,0 +1,175 @@
+//! The fault envelope as four capacity limits on one cell.
+//!
+//! The origin cap is divided by the venue's parameters alone, so planners need no coordination, and no sequence of
+//! takeovers can spend a share twice. One pooled reserve replaces the radios of `tolerated_cell_outages` cells; every
+//! cell has an equal part of the remainder. A sharer loss is not combined with an outage, so it may use the whole cap.
+
+use xorcast_proto::{VenueParameters, to_bytes_per_second};
+
+use crate::time_budget::{OUTAGE_DETECTION_S, get_usable_time_s};
+use crate::{Demand, PlainSchedule};
+
+/// Share of the origin cap that carries symbols. The remainder is framing, hashes and repairs.
+const ORIGIN_EFFICIENCY: f64 = 0.95;
+/// The outage reserve of one cell as a multiple of its bus rate: the origin sends each requester its own copy.
+const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
+/// Limit on the outage reserve's share of the origin cap.
+const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.64;
+
+/// One cell's rights to the origin, in pieces per second.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Envelope {
+    /// The cap divided by the cell count.
+    pub origin_share_rate: f64,
+    firm_rate: f64,
+    outage_rate: Option<f64>,
+    /// Share of phones that still transmit after the tolerated sharer loss.
+    surviving_share: f64,
+}
+
+/// Accepted work as a share of each limit. The invariant holds while none exceeds 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Occupancy {
+    /// Plain multicast on the bus.
+    pub bus: f64,
+    /// Pieces that only the origin can supply now.
+    pub firm_origin: f64,
+    /// Pieces that only the origin could supply after the tolerated sharer loss.
+    pub sharer_loss: f64,
+    /// One copy per requester from the outage reserve.
+    pub outage: f64,
+    /// One copy per requester from the cell's own origin share. At 1 or less, the cell needs no radio at all.
+    pub origin_only: f64,
+}
+
+impl Occupancy {
+    /// Returns the occupancy of the binding limit.
+    pub fn get_maximum(&self) -> f64 {
+        self.bus.max(self.firm_origin).max(self.sharer_loss).max(self.outage).min(self.origin_only)
+    }
+}
+
+impl Envelope {
+    /// Without peering no radio can fail, so nothing is reserved.
+    pub fn new(parameters: &VenueParameters, is_peering: bool) -> Self {
+        let to_piece_rate = |mbit_s| to_bytes_per_second(mbit_s) / parameters.geometry.piece_bytes() as f64;
+        let origin_rate = to_piece_rate(parameters.origin_mbit_s) * ORIGIN_EFFICIENCY;
+        let cell_count = f64::from(parameters.cell_count);
+        let origin_share_rate = origin_rate / cell_count;
+        let outage_count = if is_peering { f64::from(parameters.tolerated_cell_outages).min(cell_count) } else { 0.0 };
+        let reserve_rate = (outage_count * OUTAGE_RATE_PER_BUS_RATE * to_piece_rate(parameters.bus_mbit_s))
+            .min(MAX_OUTAGE_RESERVE_SHARE * origin_rate);
+        let firm_rate = (origin_rate - reserve_rate) / cell_count;
+        Self {
+            origin_share_rate,
+            firm_rate,
+            outage_rate: (outage_count > 0.0).then(|| firm_rate + reserve_rate / outage_count),
+            surviving_share: (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss),
+        }
+    }
+
+    /// Returns the probability that a current sharer still transmits after the tolerated sharer loss.
+    pub fn get_survival_probability(&self, phone_count: usize, sharer_count: usize) -> f64 {
+        (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
+    }
+
+    /// Measures `demands` against the time that the last of them has left. `bus_rate` is in transmissions per second.
+    pub fn measure_occupancy(&self, demands: &[Demand], bus_rate: f64) -> Occupancy {
+        let Some(last) = demands.last() else { return Occupancy::default() };
+        let [mut bus, mut relayed, mut relayed_after_loss] = <[PlainSchedule; 3]>::default();
+        let (mut direct_count, mut direct_count_after_loss, mut unicast_count) = (0.0, 0.0, 0.0);
+        for demand in demands {
+            bus.append(demand.flow, demand.count_transmissions());
+            unicast_count += demand.piece_count;
+            if demand.is_reachable {
+                relayed.append(demand.flow, demand.shortfall);
+            } else {
+                direct_count += demand.shortfall;
+            }
+            if demand.is_reachable && self.surviving_share > 0.0 {
+                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss);
+            } else {
+                direct_count_after_loss += demand.shortfall_after_loss;
+            }
+        }
+        let time_s = get_usable_time_s(last.time_left_s);
+        let divide = |count: f64, capacity: f64| if count > 0.0 { count / capacity.max(0.0) } else { 0.0 };
+        Occupancy {
+            bus: divide(bus.total_count(), bus_rate * time_s),
+            firm_origin: divide(relayed.total_count() + direct_count, self.firm_rate * time_s),
+            sharer_loss: divide(
+                relayed_after_loss.total_count() + direct_count_after_loss,
+                self.origin_share_rate * time_s,
+            ),
+            outage: self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S))),
+            origin_only: divide(unicast_count, self.firm_rate * (time_s - OUTAGE_DETECTION_S)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIP_PIECES: f64 = 2233.0;
+    const BUS_RATE: f64 = 2950.0;
+
+    fn create_demand(flow: usize) -> Demand {
+        Demand {
+            flow,
+            time_left_s: 18.8,
+            piece_count: CLIP_PIECES,
+            bus_piece_count: CLIP_PIECES,
+            delivery_ratio: 0.95,
+            is_reachable: true,
+            ..Demand::default()
+        }
+    }
+
+    fn count_admissible(parameters: &VenueParameters, create: impl Fn(usize) -> Demand) -> usize {
+        let envelope = Envelope::new(parameters, true);
+        let demands: Vec<_> = (0..200).map(create).collect();
+        (1..200)
+            .take_while(|&count| envelope.measure_occupancy(&demands[..count], BUS_RATE).get_maximum() <= 1.0)
+            .count()
+    }
+
+    #[test]
+    fn shares_and_reserve_never_exceed_the_origin_cap() {
+        for outage_count in [0, 1, 2, 10, 40, 100] {
+            let parameters = VenueParameters { tolerated_cell_outages: outage_count, ..VenueParameters::reference(50) };
+            let envelope = Envelope::new(&parameters, true);
+            let outage_count = f64::from(outage_count.min(40));
+            let total_rate =
+                (40.0 - outage_count) * envelope.firm_rate + outage_count * envelope.outage_rate.unwrap_or(0.0);
+            assert!(total_rate <= 40.0 * envelope.origin_share_rate + 1e-6, "{outage_count} outages: {total_rate}");
+        }
+    }
+
+    #[test]
+    fn distinct_clips_are_limited_by_plain_airtime() {
+        assert_eq!(count_admissible(&VenueParameters::reference(50), create_demand), 21);
+    }
+
+    #[test]
+    fn requesters_of_one_clip_are_limited_by_the_outage_reserve() {
+        let count = count_admissible(&VenueParameters::reference(50), |_| create_demand(0));
+        assert!((30..60).contains(&count), "admitted {count}");
+    }
+
+    #[test]
+    fn unplaced_clip_is_charged_once_per_cell() {
+        let create = |flow| Demand { shortfall: CLIP_PIECES, shortfall_after_loss: CLIP_PIECES, ..create_demand(flow) };
+        assert_eq!(count_admissible(&VenueParameters::reference(50), create), 1);
+        assert!(count_admissible(&VenueParameters::reference(50), |_| create(0)) >= 30);
+    }
+
+    #[test]
+    fn total_sharer_loss_limits_a_cell_to_its_origin_share() {
+        let parameters = VenueParameters { tolerated_sharer_loss: 1.0, ..VenueParameters::reference(50) };
+        assert_eq!(
+            count_admissible(&parameters, |_| Demand { shortfall_after_loss: CLIP_PIECES, ..create_demand(0) }),
+            3
+        );
+    }
+}

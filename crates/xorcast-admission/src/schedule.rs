@@ -1,0 +1,82 @@
+//! The deadline-ordered schedule of plain multicast.
+
+/// What one request still needs. Functions take slices in deadline order.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Demand {
+    /// A small index that is equal for requests that one plain transmission serves together.
+    pub flow: usize,
+    /// Time until the delivery deadline.
+    pub time_left_s: f64,
+    pub piece_count: f64,
+    /// The part of `piece_count` that the bus has to carry.
+    pub bus_piece_count: f64,
+    /// Share of transmissions that reach the receiver.
+    pub delivery_ratio: f64,
+    /// Pieces that the cell's sharers cannot supply now.
+    pub shortfall: f64,
+    /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
+    pub shortfall_after_loss: f64,
+    /// Whether a copy that another phone fetches for the flow can reach this receiver.
+    pub is_reachable: bool,
+}
+
+/// Accumulates the work of a schedule in which requests of one flow share their transmissions.
+#[derive(Debug, Default)]
+pub struct PlainSchedule {
+    flow_counts: Vec<f64>,
+    total_count: f64,
+}
+
+impl PlainSchedule {
+    /// Appends a request that needs `count` transmissions of `flow`, and returns the length of the schedule.
+    pub fn append(&mut self, flow: usize, count: f64) -> f64 {
+        self.append_within(flow, count, f64::INFINITY);
+        self.total_count
+    }
+
+    /// Appends as much of a request as keeps the schedule's length within `limit`, and returns the excess.
+    pub fn append_within(&mut self, flow: usize, count: f64, limit: f64) -> f64 {
+        if flow >= self.flow_counts.len() {
+            self.flow_counts.resize(flow + 1, 0.0);
+        }
+        let marginal_count = (count - self.flow_counts[flow]).max(0.0);
+        let appended_count = marginal_count.min((limit - self.total_count).max(0.0));
+        self.flow_counts[flow] += appended_count;
+        self.total_count += appended_count;
+        marginal_count - appended_count
+    }
+
+    pub fn total_count(&self) -> f64 {
+        self.total_count
+    }
+}
+
+impl Demand {
+    /// Returns the plain transmissions that deliver `bus_piece_count` pieces after loss.
+    pub fn count_transmissions(&self) -> f64 {
+        self.bus_piece_count / self.delivery_ratio
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_of_one_flow_cost_their_maximum() {
+        let mut schedule = PlainSchedule::default();
+        assert_eq!(schedule.append(3, 40.0), 40.0);
+        assert_eq!(schedule.append(0, 10.0), 50.0);
+        assert_eq!(schedule.append(3, 100.0), 110.0);
+        assert_eq!(schedule.append(3, 70.0), 110.0);
+    }
+
+    #[test]
+    fn work_beyond_the_limit_is_returned_as_excess() {
+        let mut schedule = PlainSchedule::default();
+        assert_eq!(schedule.append_within(0, 100.0, 60.0), 40.0);
+        assert_eq!(schedule.append_within(0, 100.0, 90.0), 10.0);
+        assert_eq!(schedule.append_within(1, 5.0, 20.0), 5.0);
+        assert_eq!(schedule.total_count(), 90.0);
+    }
+}

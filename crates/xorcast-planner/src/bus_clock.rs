@@ -1,0 +1,209 @@
+//! The planner's model of its bus: when it will be free, and how fast it is.
+//!
+//! Rounds are issued open loop at the estimated rate, slightly ahead of the bus. The last few orders of each round
+//! report back. Late or dropped samples lower the rate, timely ones raise it up to the configured rate, and missing
+//! ones reveal crashed senders. The earliest sample of a round counts, so one slow phone cannot slow the cell.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use xorcast_proto::timing::FRAME_LIFETIME;
+use xorcast_proto::{OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters, to_bytes_per_second};
+
+pub const ROUND_DURATION: Duration = Duration::from_millis(50);
+pub const SAMPLES_PER_ROUND: usize = 3;
+/// Orders reach the radio this long before the previous round ends, to absorb jitter.
+const QUEUE_TARGET: Duration = Duration::from_millis(50);
+/// A sample that is later than predicted by more than this indicates a slower bus.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
+/// Time from the end of a round until every receiver has processed its frames.
+const SETTLING_TIME: Duration = Duration::from_millis(60);
+/// Lower limit on `speed`. It keeps a few samples flowing during an outage.
+const MIN_SPEED: f64 = 0.02;
+/// Header bytes of a frame, and of each of its terms, for indexes below 16,384.
+const HEADER_BYTES: (f64, f64) = (4.0, 4.0);
+
+/// Counts rounds. Its low 16 bits are the [`RoundTag`].
+pub type RoundIndex = u64;
+
+#[derive(Debug)]
+struct Round {
+    index: RoundIndex,
+    /// When the round's samples are expected at the planner.
+    due_at: Timestamp,
+    speed: f64,
+    unanswered: ArrayVec<PhoneId, SAMPLES_PER_ROUND>,
+    confirmed_at: Option<Timestamp>,
+    has_dropped_sample: bool,
+    is_overdue: bool,
+}
+
+#[derive(Debug)]
+pub struct BusClock {
+    configured_bytes_per_s: f64,
+    symbol_bytes: f64,
+    stripe_count: f64,
+    turnaround_s: f64,
+    one_way_delay: Duration,
+    /// Estimated rate as a share of the configured rate.
+    speed: f64,
+    /// Recent orders per transmission: the share of transmissions that pay a turnaround.
+    turnaround_share: f64,
+    free_at: Timestamp,
+    congested_at: Timestamp,
+    next_index: RoundIndex,
+    rounds: VecDeque<Round>,
+}
+
+impl BusClock {
+    pub fn new(parameters: &VenueParameters, now: Timestamp) -> Self {
+        Self {
+            configured_bytes_per_s: to_bytes_per_second(parameters.bus_mbit_s).max(1.0),
+            symbol_bytes: parameters.geometry.symbol_bytes.into(),
+            stripe_count: parameters.geometry.stripe_count.into(),
+            turnaround_s: parameters.bus_turnaround_us * 1e-6,
+            one_way_delay: parameters.control_rtt() / 2,
+            speed: 1.0,
+            turnaround_share: 0.5,
+            free_at: now,
+            congested_at: Timestamp::default(),
+            // Time advances faster than rounds do, so tags differ from those of the previous planner's last frames.
+            next_index: now.0 / 1000,
+            rounds: VecDeque::new(),
+        }
+    }
+
+    pub fn bytes_per_s(&self) -> f64 {
+        self.configured_bytes_per_s * self.speed
+    }
+
+    pub fn turnaround_s(&self) -> f64 {
+        self.turnaround_s
+    }
+
+    /// Returns the airtime of one transmission, without turnaround.
+    pub fn get_airtime_s(&self, term_count: usize) -> f64 {
+        self.stripe_count * (self.symbol_bytes + HEADER_BYTES.0 + HEADER_BYTES.1 * term_count as f64)
+            / self.bytes_per_s()
+    }
+
+    /// Returns plain transmissions per second.
+    pub fn get_transmission_rate(&self) -> f64 {
+        1.0 / (self.get_airtime_s(1) + self.turnaround_s * self.turnaround_share)
+    }
+
+    pub fn next_index(&self) -> RoundIndex {
+        self.next_index
+    }
+
+    /// Returns when the next round must be planned to keep the bus busy.
+    pub fn get_next_round_time(&self) -> Timestamp {
+        self.free_at - (self.one_way_delay + QUEUE_TARGET)
+    }
+
+    /// Returns when a round that is planned at `now` goes on air.
+    pub fn get_start_time(&self, now: Timestamp) -> Timestamp {
+        self.free_at.max(now + self.one_way_delay)
+    }
+
+    pub fn record_round(
+        &mut self,
+        now: Timestamp,
+        airtime_s: f64,
+        turnaround_share: f64,
+        sampled: ArrayVec<PhoneId, SAMPLES_PER_ROUND>,
+    ) {
+        self.free_at = self.get_start_time(now) + Duration::from_secs_f64(airtime_s);
+        self.turnaround_share += 0.05 * (turnaround_share - self.turnaround_share);
+        self.rounds.push_back(Round {
+            index: self.next_index,
+            due_at: self.free_at + self.one_way_delay,
+            speed: self.speed,
+            unanswered: sampled,
+            confirmed_at: None,
+            has_dropped_sample: false,
+            is_overdue: false,
+        });
+        self.next_index += 1;
+    }
+
+    /// Returns the recent round that has `tag`.
+    pub fn resolve_tag(&self, tag: RoundTag) -> Option<RoundIndex> {
+        self.find_position(tag).map(|position| self.rounds[position].index)
+    }
+
+    fn find_position(&self, tag: RoundTag) -> Option<usize> {
+        let position = usize::from(tag.0.wrapping_sub(self.rounds.front()?.index as u16));
+        (position < self.rounds.len()).then_some(position)
+    }
+
+    /// Returns the first round whose frames a report that arrives at `now` may not reflect.
+    pub fn get_first_unsettled(&self, now: Timestamp) -> RoundIndex {
+        let is_unsettled = |round: &&Round| {
+            now < round.confirmed_at.map_or(round.due_at + DELAY_TOLERANCE, |at| at.max(round.due_at)) + SETTLING_TIME
+        };
+        self.rounds.iter().find(is_unsettled).map_or(self.next_index, |round| round.index)
+    }
+
+    pub fn handle_result(&mut self, now: Timestamp, phone: PhoneId, tag: RoundTag, outcome: OrderOutcome) {
+        let Some(position) = self.find_position(tag) else { return };
+        let round = &mut self.rounds[position];
+        let Some(sample_index) = round.unanswered.iter().position(|&sampled| sampled == phone) else { return };
+        round.unanswered.swap_remove(sample_index);
+        if round.confirmed_at.is_some() {
+            return;
+        }
+        match outcome {
+            OrderOutcome::Sent => {
+                round.confirmed_at = Some(now);
+                let (delay, speed) = (now - round.due_at, round.speed);
+                let is_overtaken = self.rounds.range(position + 1..).any(|later| later.confirmed_at.is_some());
+                if !is_overtaken {
+                    self.handle_delay(now, position, delay, speed);
+                }
+            }
+            // A frame is dropped only after its lifetime, so an earlier claim is false.
+            OrderOutcome::Dropped if !round.has_dropped_sample && now > round.due_at => {
+                round.has_dropped_sample = true;
+                self.speed = (self.speed * 0.7).max(MIN_SPEED);
+                self.congested_at = now;
+            }
+            OrderOutcome::Dropped | OrderOutcome::Declined => {}
+        }
+    }
+
+    fn handle_delay(&mut self, now: Timestamp, position: usize, delay: Duration, round_speed: f64) {
+        if let Some(excess) = delay.checked_sub(DELAY_TOLERANCE) {
+            self.free_at += excess;
+            self.rounds.range_mut(position..).for_each(|round| round.due_at += excess);
+            // One late round can be a stalled host. Consecutive late rounds measure the bus.
+            if now - self.congested_at < FRAME_LIFETIME {
+                let measured_speed = round_speed * ROUND_DURATION.div_duration_f64(ROUND_DURATION + excess);
+                self.speed = self.speed.min((self.speed + measured_speed) / 2.0).max(MIN_SPEED);
+            }
+            self.congested_at = now;
+        } else if delay < DELAY_TOLERANCE * 3 / 4 {
+            let calm_s = (now - self.congested_at).as_secs_f64();
+            self.speed = (self.speed * (1.0 + (0.01 * calm_s * calm_s).clamp(0.003, 0.2))).min(1.0);
+        }
+    }
+
+    /// Forgets old rounds, and returns the sampled phones whose result has just become overdue.
+    pub fn collect_silent_senders(&mut self, now: Timestamp) -> Vec<PhoneId> {
+        let is_congested = now - self.congested_at < 4 * FRAME_LIFETIME;
+        let timeout = if is_congested { FRAME_LIFETIME + DELAY_TOLERANCE } else { DELAY_TOLERANCE };
+        let mut silent = Vec::new();
+        for round in self.rounds.iter_mut().filter(|round| !round.is_overdue && round.due_at + timeout <= now) {
+            round.is_overdue = true;
+            silent.extend(&round.unanswered);
+        }
+        while self.rounds.pop_front_if(|round| round.due_at + 2 * FRAME_LIFETIME <= now).is_some() {}
+        silent
+    }
+
+    /// Multiplies the estimate by `factor` after a time without samples, so that a recovered bus is tried again.
+    pub fn recover_speed(&mut self, factor: f64) {
+        self.speed = (self.speed * factor).min(1.0);
+    }
+}

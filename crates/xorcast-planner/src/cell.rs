@@ -1,0 +1,191 @@
+//! The planner's knowledge of its cell: phones, requested clips and requests.
+
+use slab::Slab;
+use xorcast_admission::time_budget::get_delivery_deadline;
+use xorcast_admission::{Demand, Envelope};
+use xorcast_proto::{RequestId, Scheme, Timestamp, VenueParameters};
+
+use crate::bits;
+use crate::clip::{Clip, ClipSlot, count_held_pieces};
+use crate::phones::{PhoneSlot, PhoneTable};
+use crate::request::{ReceptionSamples, Request, RequestSlot};
+use crate::{PlacementView, RequestSpec};
+
+/// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
+const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
+
+#[derive(Debug)]
+pub struct Cell {
+    pub parameters: VenueParameters,
+    pub envelope: Envelope,
+    pub phones: PhoneTable,
+    pub clips: Slab<Clip>,
+    pub requests: Slab<Request>,
+    /// All requests, in order of delivery deadline.
+    pub queue: Vec<RequestSlot>,
+    /// Measured share of ordered frames that reach a typical receiver.
+    pub delivery_ratio: f64,
+    is_peering: bool,
+}
+
+impl Cell {
+    pub fn new(parameters: &VenueParameters) -> Self {
+        let mut cell = Self {
+            parameters: parameters.clone(),
+            envelope: Envelope::new(parameters, false),
+            phones: PhoneTable::default(),
+            clips: Slab::new(),
+            requests: Slab::new(),
+            queue: Vec::new(),
+            delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
+            is_peering: false,
+        };
+        cell.set_peering(true);
+        cell
+    }
+
+    pub fn set_peering(&mut self, is_enabled: bool) {
+        self.is_peering = is_enabled && self.parameters.scheme != Scheme::Origin && self.parameters.bus_mbit_s > 0.0;
+        self.envelope = Envelope::new(&self.parameters, self.is_peering);
+    }
+
+    pub fn is_multicast(&self) -> bool {
+        self.parameters.scheme != Scheme::Unicast
+    }
+
+    pub fn is_coding(&self) -> bool {
+        self.is_peering && matches!(self.parameters.scheme, Scheme::Grouped | Scheme::Random | Scheme::Coded)
+    }
+
+    pub fn find_request(&self, id: RequestId) -> Option<RequestSlot> {
+        self.requests.iter().find(|(_, request)| request.id == id).map(|(slot, _)| slot)
+    }
+
+    pub fn insert_request(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        phone: PhoneSlot,
+        spec: &RequestSpec,
+    ) -> RequestSlot {
+        let mut pieces = Vec::new();
+        let clip = match self.clips.iter().find(|(_, clip)| clip.content == spec.content) {
+            Some((slot, _)) => slot,
+            None => {
+                let mut clip =
+                    Clip::new(view, &self.phones, spec, self.estimate_overlap(view.get_forecast_share(spec.content)));
+                for (slot, request) in &self.requests {
+                    clip.load_side_information(slot, request.phone, &mut pieces);
+                }
+                self.clips.insert(clip)
+            }
+        };
+        if count_held_pieces(view, &self.phones[phone], spec.content) < spec.source_piece_count {
+            self.clips[clip].load_holders();
+        }
+        self.clips[clip].list_held_pieces(phone, &mut pieces);
+        let clip_bytes = u64::from(spec.source_piece_count) * self.parameters.geometry.piece_bytes();
+        let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes);
+        let request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
+        let slot = self.requests.insert(request);
+        self.clips[clip].requesters.push(slot);
+        self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
+        let position = self.queue.partition_point(|&other| self.requests[other].delivery_deadline <= delivery_deadline);
+        self.queue.insert(position, slot);
+        slot
+    }
+
+    fn estimate_overlap(&self, forecast_share: f64) -> f64 {
+        let VenueParameters { forecast_request_share, forecast_burst_s, deadline_s, .. } = self.parameters;
+        let request_rate = self.phones.phone_count() as f64 * forecast_request_share / forecast_burst_s;
+        if self.is_multicast() { forecast_share * request_rate * deadline_s / 2.0 } else { 0.0 }
+    }
+
+    /// Removes a request, and its clip if it was the last requester. Returns the removed clip's slot.
+    pub fn remove_request(&mut self, slot: RequestSlot) -> Option<ClipSlot> {
+        let request = self.requests.remove(slot);
+        self.queue.retain(|&other| other != slot);
+        let clip = &mut self.clips[request.clip];
+        clip.requesters.retain(|&other| other != slot);
+        if clip.requesters.is_empty() {
+            self.clips.remove(request.clip);
+            return Some(request.clip);
+        }
+        // A phone that has completed keeps its pieces as a seed; one that has cancelled discards them.
+        if request.estimate_remaining() > 0.0 {
+            clip.remove_fetched_pieces(request.phone);
+        }
+        None
+    }
+
+    /// Rereads what `phone` holds of every requested clip.
+    pub fn reload_phone(&mut self, view: &dyn PlacementView, phone: PhoneSlot) {
+        for (_, clip) in &mut self.clips {
+            if clip.update_phone(view, &self.phones, phone) {
+                for (slot, _) in self.requests.iter().filter(|(_, request)| request.phone == phone) {
+                    clip.load_side_information(slot, phone, &mut Vec::new());
+                }
+            }
+        }
+    }
+
+    /// Brings leases, delivery ratios and piece availability up to date.
+    pub fn refresh(&mut self, now: Timestamp) {
+        self.phones.expire_leases(now);
+        let sharer_count = self.phones.count_sharers();
+        let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
+        for (_, clip) in &mut self.clips {
+            clip.refresh_availability(&self.phones, sharer_count, survival_probability);
+        }
+        // Each receiver's weight is capped, so that one lossy or lying receiver cannot set the cell's ratio.
+        let mut pooled = ReceptionSamples::default();
+        for (_, request) in &self.requests {
+            let scale = (128.0 / request.samples.ordered).min(1.0);
+            pooled.ordered += request.samples.ordered * scale;
+            pooled.heard += request.samples.heard * scale;
+        }
+        self.delivery_ratio = pooled.estimate_ratio(self.delivery_ratio);
+        for (_, request) in &mut self.requests {
+            request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
+        }
+    }
+
+    /// Returns whether transmissions may be ordered for `request`.
+    pub fn is_on_bus(&self, request: &Request) -> bool {
+        self.is_peering && self.phones[request.phone].has_radio && request.airtime_allowance > 0
+    }
+
+    /// Returns the demand of each request in `queue`, for a schedule that starts at `start`.
+    pub fn list_demands(&mut self, start: Timestamp) -> Vec<Demand> {
+        let has_sharers = !bits::is_empty(self.phones.sharers());
+        (0..self.queue.len()).map(|position| self.measure_demand(start, self.queue[position], has_sharers)).collect()
+    }
+
+    fn measure_demand(&mut self, start: Timestamp, slot: RequestSlot, has_sharers: bool) -> Demand {
+        let request = &self.requests[slot];
+        let clip = &self.clips[request.clip];
+        let piece_count = request.estimate_remaining();
+        let is_reachable = has_sharers
+            && self.is_on_bus(request)
+            && request.delivery_ratio >= MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio;
+        let mut demand = Demand {
+            flow: if self.is_multicast() { request.clip } else { slot },
+            time_left_s: request.delivery_deadline.seconds_since(start),
+            piece_count,
+            bus_piece_count: 0.0,
+            delivery_ratio: request.delivery_ratio,
+            shortfall: piece_count,
+            shortfall_after_loss: piece_count,
+            is_reachable,
+        };
+        let supply = f64::from(bits::count_common(&request.unsent, &clip.available));
+        if is_reachable {
+            demand.shortfall = (request.count_distinct_remaining() - supply).max(0.0);
+            demand.shortfall_after_loss = (piece_count - supply * clip.surviving_share).max(0.0);
+            // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
+            demand.bus_piece_count = piece_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
+        }
+        self.requests[slot].is_piece_set_needed = is_reachable && supply * demand.delivery_ratio < piece_count * 1.02;
+        demand
+    }
+}

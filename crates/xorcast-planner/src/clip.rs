@@ -1,0 +1,273 @@
+//! Who holds which piece of a clip version that has requesters in the cell.
+//!
+//! A phone holds a piece if the committed placement says so, if it offers the completed clip as a seed, or if it has
+//! reported fetching the piece under a grant.
+
+use xorcast_placement::list_pieces;
+use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, count_code_pieces};
+
+use crate::bits::{self, BitMatrix};
+use crate::phones::{Phone, PhoneSlot, PhoneTable};
+use crate::request::RequestSlot;
+use crate::{PlacementView, RequestSpec};
+
+/// Identifies what has been loaded for one phone, so that an unchanged phone is not loaded again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Source {
+    role: Role,
+    prefix_length: u32,
+    retracted: Box<[PieceIndex]>,
+    seed_piece_count: u32,
+}
+
+impl Source {
+    fn read(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
+        let seed_piece_count =
+            phone.seeds.iter().find(|seed| seed.content == content).map_or(0, |seed| seed.piece_count);
+        match view.get_record(phone.id, content) {
+            Some(record) => Self {
+                role: record.role,
+                prefix_length: record.prefix_length,
+                retracted: record.retracted.into(),
+                seed_piece_count,
+            },
+            None => Self { seed_piece_count, ..Self::default() },
+        }
+    }
+
+    fn count_cached_pieces(&self) -> u32 {
+        self.prefix_length.saturating_sub(self.retracted.len() as u32)
+    }
+}
+
+/// Returns a lower bound on the pieces of `content` that `phone` holds, without loading the clip.
+pub fn count_held_pieces(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> u32 {
+    let source = Source::read(view, phone, content);
+    source.count_cached_pieces().max(source.seed_piece_count)
+}
+
+/// Index of a clip in its cell.
+pub type ClipSlot = usize;
+
+#[derive(Debug)]
+pub struct Clip {
+    pub content: ContentId,
+    pub clip_hash: Hash,
+    pub source_piece_count: u32,
+    pub requesters: Vec<RequestSlot>,
+    /// Pieces that a sharer held at the last [`Self::refresh_availability`].
+    pub available: Vec<u64>,
+    /// Expected share of `available` that cached copies would still supply after the tolerated sharer loss.
+    pub surviving_share: f64,
+    /// Mean share of the clip that a phone of the cell caches.
+    pub cached_fraction: f64,
+    /// Mean number of sharers that cache an available piece.
+    pub mean_holder_count: f64,
+    /// Forecast number of later requesters that share a plain transmission of the clip.
+    pub expected_overlap: f64,
+    layout: Option<Layout>,
+    /// Peers exchange only pieces with indexes below this.
+    bus_piece_count: usize,
+    /// For each piece, the phones that hold it. Empty until [`Self::load_holders`].
+    holders: BitMatrix,
+    /// For each request slot, the pieces that the requester can cancel from an XOR.
+    side_information: BitMatrix,
+    sources: Vec<Source>,
+    /// Phones that hold pieces outside their cache.
+    seeders: Vec<u64>,
+    /// The phone table's change count and the sharing seeders at the last refresh; `None` if a refresh is due.
+    refreshed_at: Option<(u64, u32)>,
+    is_loaded: bool,
+}
+
+impl Clip {
+    /// Reads the cell's records. Indexing them is left to [`Self::load_holders`], which a cache hit never needs.
+    pub fn new(view: &dyn PlacementView, phones: &PhoneTable, spec: &RequestSpec, expected_overlap: f64) -> Self {
+        let layout = view.get_layout(spec.content);
+        let bus_piece_count = Self::count_bus_pieces(spec.source_piece_count, layout);
+        let mut sources = vec![Source::default(); phones.sharers().len() * 64];
+        phones.iter().for_each(|(slot, phone)| sources[slot] = Source::read(view, phone, spec.content));
+        let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
+        Self {
+            content: spec.content,
+            clip_hash: spec.clip_hash,
+            source_piece_count: spec.source_piece_count,
+            requesters: Vec::new(),
+            available: vec![0; bits::count_words(bus_piece_count)],
+            surviving_share: 0.0,
+            cached_fraction: cached_count / phones.phone_count() as f64 / f64::from(spec.source_piece_count),
+            mean_holder_count: 0.0,
+            expected_overlap,
+            layout,
+            bus_piece_count,
+            holders: BitMatrix::new(0, phones.sharers().len()),
+            side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
+            sources,
+            seeders: vec![0; phones.sharers().len()],
+            refreshed_at: None,
+            is_loaded: false,
+        }
+    }
+
+    /// Returns how many pieces a seed encodes when the caches do not suffice: enough for 20% loss without repeats.
+    pub fn count_seed_pieces(source_piece_count: u32) -> u32 {
+        source_piece_count + source_piece_count / 4 + 8
+    }
+
+    fn count_bus_pieces(source_piece_count: u32, layout: Option<Layout>) -> usize {
+        let placed_count = layout.map_or(0, |layout| layout.placed_piece_count);
+        placed_count.max(Self::count_seed_pieces(source_piece_count)).min(count_code_pieces(source_piece_count))
+            as usize
+    }
+
+    pub fn load_holders(&mut self) {
+        if std::mem::replace(&mut self.is_loaded, true) {
+            return;
+        }
+        self.holders = BitMatrix::new(self.bus_piece_count, self.seeders.len());
+        let placed_count = self.layout.map_or(0, |layout| layout.placed_piece_count);
+        let mut full_holders = vec![0; self.seeders.len()];
+        let mut pieces = Vec::new();
+        for slot in 0..self.sources.len() {
+            let source = &self.sources[slot];
+            if source.count_cached_pieces() >= placed_count && source.seed_piece_count == 0 {
+                bits::insert(&mut full_holders, slot);
+            } else {
+                self.insert_source(slot, &mut pieces);
+            }
+        }
+        if !bits::is_empty(&full_holders) {
+            self.holders.rows_mut().take(placed_count as usize).for_each(|row| bits::unite(row, &full_holders));
+        }
+    }
+
+    /// Reloads one phone. Returns whether its record or its seed had changed.
+    pub fn update_phone(&mut self, view: &dyn PlacementView, phones: &PhoneTable, slot: PhoneSlot) -> bool {
+        let word_count = phones.sharers().len();
+        self.holders.widen_rows(word_count);
+        self.seeders.resize(word_count, 0);
+        self.sources.resize(word_count * 64, Source::default());
+        let source = Source::read(view, &phones[slot], self.content);
+        if source == self.sources[slot] {
+            return false;
+        }
+        self.layout = self.layout.or_else(|| view.get_layout(self.content));
+        self.sources[slot] = source;
+        self.reload_source(slot);
+        true
+    }
+
+    /// Forgets the pieces that `slot` fetched under grants.
+    pub fn remove_fetched_pieces(&mut self, slot: PhoneSlot) {
+        if bits::contains(&self.seeders, slot) {
+            self.reload_source(slot);
+        }
+    }
+
+    pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
+        for piece in pieces.iter().map(|&piece| usize::from(piece)).filter(|&piece| piece < self.bus_piece_count) {
+            bits::insert(self.holders.row_mut(piece), slot);
+            bits::insert(&mut self.available, piece);
+        }
+        bits::insert(&mut self.seeders, slot);
+    }
+
+    fn reload_source(&mut self, slot: PhoneSlot) {
+        if bits::contains(&self.seeders, slot) {
+            bits::remove(&mut self.seeders, slot);
+            self.invalidate_availability();
+        }
+        if self.is_loaded {
+            self.holders.rows_mut().for_each(|row| bits::remove(row, slot));
+            self.insert_source(slot, &mut Vec::new());
+        }
+    }
+
+    fn insert_source(&mut self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
+        self.list_held_pieces(slot, pieces);
+        pieces.iter().for_each(|&piece| bits::insert(self.holders.row_mut(piece.into()), slot));
+        if self.sources[slot].seed_piece_count > 0 {
+            bits::insert(&mut self.seeders, slot);
+        }
+    }
+
+    /// Replaces `pieces` with the cached and seeded pieces of `slot`. A piece that is both appears twice.
+    pub fn list_held_pieces(&self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
+        let source = &self.sources[slot];
+        pieces.clear();
+        if let Some(layout) = self.layout.as_ref().filter(|_| source.prefix_length > 0) {
+            list_pieces(layout, source.role, source.prefix_length, pieces);
+            if !source.retracted.is_empty() || layout.placed_piece_count as usize > self.bus_piece_count {
+                pieces.retain(|piece| {
+                    usize::from(*piece) < self.bus_piece_count && source.retracted.binary_search(piece).is_err()
+                });
+            }
+        }
+        pieces.extend((0..self.bus_piece_count.min(source.seed_piece_count as usize)).map(|piece| piece as PieceIndex));
+    }
+
+    pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
+        self.list_held_pieces(phone, pieces);
+        self.side_information.reserve_rows(request + 1);
+        let row = self.side_information.row_mut(request);
+        row.fill(0);
+        pieces.iter().for_each(|&piece| bits::insert(row, piece.into()));
+    }
+
+    #[inline]
+    pub fn side_information(&self, request: RequestSlot) -> &[u64] {
+        self.side_information.row(request)
+    }
+
+    #[inline]
+    pub fn holders(&self, piece: PieceIndex) -> &[u64] {
+        self.holders.row(piece.into())
+    }
+
+    /// Returns the phone's group if the placement confines XORs to groups.
+    pub fn get_role_group(&self, slot: PhoneSlot) -> Option<u32> {
+        match self.layout?.family {
+            SubsetFamily::Grouped { group_size } => Some(self.sources[slot].role.0 / group_size),
+            _ => None,
+        }
+    }
+
+    pub fn is_seeder(&self, slot: PhoneSlot) -> bool {
+        bits::contains(&self.seeders, slot)
+    }
+
+    fn invalidate_availability(&mut self) {
+        self.refreshed_at = None;
+    }
+
+    /// Recomputes `available` and `surviving_share` if a seeder or more than a few other sharers have changed.
+    pub fn refresh_availability(&mut self, phones: &PhoneTable, sharer_count: usize, survival_probability: f64) {
+        let seeder_count = bits::count_common(&self.seeders, phones.sharers());
+        let is_current = self.refreshed_at.is_some_and(|(change_count, old_seeder_count)| {
+            old_seeder_count == seeder_count && (phones.change_count() - change_count) * 12 <= sharer_count as u64
+        });
+        if is_current || !self.is_loaded {
+            return;
+        }
+        self.refreshed_at = Some((phones.change_count(), seeder_count));
+        // A seeder's pieces vanish together, so only caches count towards what survives.
+        let mut caching_sharers = phones.sharers().to_vec();
+        bits::subtract(&mut caching_sharers, &self.seeders);
+        let mut histogram = [0_u32; 32];
+        self.available.fill(0);
+        for (piece, row) in self.holders.rows().enumerate() {
+            let holder_count = bits::count_common(row, &caching_sharers) as usize;
+            if holder_count > 0 || (seeder_count > 0 && bits::intersects(row, phones.sharers())) {
+                histogram[holder_count.min(histogram.len() - 1)] += 1;
+                bits::insert(&mut self.available, piece);
+            }
+        }
+        let available_count = f64::from(histogram.iter().sum::<u32>().max(1));
+        let get_mean = |function: &dyn Fn(i32) -> f64| {
+            (0..).zip(histogram).map(|(holder_count, count)| function(holder_count) * f64::from(count)).sum::<f64>()
+                / available_count
+        };
+        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
+        self.mean_holder_count = get_mean(&f64::from);
+    }
+}

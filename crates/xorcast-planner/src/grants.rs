@@ -1,0 +1,261 @@
+//! Planned use of the origin.
+//!
+//! Rescue grants cover what the bus cannot deliver in time, and what no sharer holds; the latter is fetched once by a
+//! sharer, which then broadcasts it. Spare grants spend idle origin capacity on the pieces that cost the most airtime.
+//! Only a small window of either is open at a time, so a bus that recovers takes its work back.
+
+use std::time::Duration;
+
+use xorcast_admission::{Demand, PlainSchedule};
+use xorcast_proto::{Grant, GrantSerial, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
+
+use crate::cell::Cell;
+use crate::clip::ClipSlot;
+use crate::phones::PhoneSlot;
+use crate::request::RequestSlot;
+use crate::weights::estimate_price;
+use crate::{PlannerOutput, bits, tune};
+
+/// Open rescue pieces of one request, unless its deadline needs more.
+const RESCUE_WINDOW_PIECES: f64 = 256.0;
+/// A request's open rescue pieces last at least this long at the pace that its deadline needs.
+const RESCUE_WINDOW_S: f64 = 1.0;
+/// A cell's open spare pieces last this long at its share of the origin.
+const SPARE_WINDOW_S: f64 = 0.4;
+const SPARE_LIFETIME: Duration = Duration::from_millis(1200);
+/// The bus leaves granted pieces to the origin for this long.
+const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
+/// A grant to a phone other than the requester is given up after this time.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+struct OpenGrant {
+    serial: GrantSerial,
+    phone: PhoneSlot,
+    clip: ClipSlot,
+    /// The fetching phone's own request for the clip.
+    request: Option<RequestSlot>,
+    pieces: Vec<PieceIndex>,
+    priority: Priority,
+    /// Whether the phone is to broadcast the pieces.
+    is_relayed: bool,
+    issued_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub struct GrantLedger {
+    open: Vec<OpenGrant>,
+    next_serial: u64,
+}
+
+impl GrantLedger {
+    pub fn new(first_serial: u64) -> Self {
+        Self { open: Vec::new(), next_serial: first_serial }
+    }
+
+    /// Returns the pieces that the bus should leave to the origin.
+    pub fn count_exclusive_pieces(&self, now: Timestamp, cell: &Cell, slot: RequestSlot) -> f64 {
+        let is_urgent = cell.requests[slot].delivery_deadline < now + EXCLUSIVE_TIME;
+        self.count_open_pieces(cell, slot, |grant| !is_urgent && now - grant.issued_at < EXCLUSIVE_TIME)
+    }
+
+    fn count_open_pieces(&self, cell: &Cell, slot: RequestSlot, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        let count = self.count_pieces(|grant| grant.request == Some(slot) && is_counted(grant));
+        (count - f64::from(cell.requests[slot].open_fetch_piece_count)).max(0.0)
+    }
+
+    fn count_pieces(&self, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        self.open.iter().filter(|grant| is_counted(grant)).map(|grant| grant.pieces.len()).sum::<usize>() as f64
+    }
+
+    /// Removes the pieces of the open grants of `slot` from its unsent set, after a report has reset that set.
+    pub fn mark_granted_pieces(&self, cell: &mut Cell, slot: RequestSlot) {
+        let pieces = self.open.iter().filter(|grant| grant.request == Some(slot)).flat_map(|grant| &grant.pieces);
+        pieces.for_each(|&piece| bits::remove(&mut cell.requests[slot].unsent, piece.into()));
+    }
+
+    pub fn remove_request(&mut self, slot: RequestSlot, removed_clip: Option<ClipSlot>) {
+        self.open.retain(|grant| grant.request != Some(slot) && Some(grant.clip) != removed_clip);
+    }
+
+    pub fn remove_phone(&mut self, slot: PhoneSlot) {
+        self.open.retain(|grant| grant.phone != slot);
+    }
+
+    pub fn handle_result(&mut self, cell: &mut Cell, phone: PhoneSlot, serial: GrantSerial, fetched_count: u32) {
+        let Some(index) = self.open.iter().position(|grant| grant.serial == serial && grant.phone == phone) else {
+            return;
+        };
+        let grant = self.open.swap_remove(index);
+        let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
+        if grant.is_relayed && cell.phones.is_sharer(phone) {
+            cell.clips[grant.clip].insert_fetched_pieces(phone, fetched);
+        }
+        if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
+            unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
+            request.grant_allowance += if grant.priority == Priority::Spare { unfetched.len() as i64 } else { 0 };
+        }
+    }
+
+    pub fn issue_rescue_grants(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        demands: &[Demand],
+        bus_rate: f64,
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < RELAY_TIMEOUT);
+        let mut schedule = PlainSchedule::default();
+        for (position, demand) in demands.iter().enumerate() {
+            let slot = cell.queue[position];
+            let capacity = demand.time_left_s * bus_rate;
+            let overflow =
+                schedule.append_within(demand.flow, demand.count_transmissions(), capacity) * demand.delivery_ratio;
+            if !cell.requests[slot].is_active() || overflow + demand.shortfall <= 0.0 {
+                continue;
+            }
+            let is_relayed =
+                demand.is_reachable && overflow < demand.shortfall && demand.time_left_s > RELAY_TIMEOUT.as_secs_f64();
+            let origin_count = (overflow + demand.shortfall).min(demand.piece_count);
+            let window =
+                RESCUE_WINDOW_PIECES.max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
+            let clip = cell.requests[slot].clip;
+            let mut open_count = self.count_open_pieces(cell, slot, |grant| grant.priority == Priority::Rescue);
+            if is_relayed {
+                open_count += self.count_pieces(|grant| grant.request != Some(slot) && grant.is_relaying(cell, clip));
+            }
+            let count = (origin_count.min(window) - open_count).ceil();
+            // Waiting for a quarter of the window keeps grants, which are signed, few and large.
+            if count >= origin_count.min(window) / 4.0 {
+                let fetcher = if is_relayed { self.select_fetcher(cell, slot) } else { Fetcher::Requester(slot) };
+                self.issue_grant(now, cell, slot, fetcher, (count as usize, Priority::Rescue), outputs);
+            }
+        }
+    }
+
+    /// Chooses who fetches the shortfall of `slot`: a sharing requester of the clip, or else any sharer if several
+    /// requesters would otherwise fetch a copy each.
+    fn select_fetcher(&self, cell: &Cell, slot: RequestSlot) -> Fetcher {
+        let clip = &cell.clips[cell.requests[slot].clip];
+        let is_waiting =
+            |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
+        let waiting = clip.requesters.iter().copied().filter(is_waiting);
+        if let Some(sharing) = waiting.clone().find(|&other| cell.phones.is_sharer(cell.requests[other].phone)) {
+            return Fetcher::SharingRequester(sharing);
+        }
+        // A relay gets one grant, so that its buffer never evicts a piece before it is sent.
+        let is_unused = |&phone: &PhoneSlot| {
+            !cell.clips.iter().any(|(_, clip)| clip.is_seeder(phone))
+                && self.open.iter().all(|grant| grant.phone != phone)
+                && clip.requesters.iter().all(|&other| cell.requests[other].phone != phone)
+        };
+        let relays =
+            bits::iterate(cell.phones.sharers()).filter(is_unused).take(if waiting.count() > 1 { 16 } else { 0 });
+        cell.phones.select_least_used(relays).map_or(Fetcher::Requester(slot), Fetcher::Relay)
+    }
+
+    pub fn issue_spare_grants(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        demands: &[Demand],
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        let window = (cell.envelope.origin_share_rate * SPARE_WINDOW_S).max(4.0);
+        let is_open_spare =
+            |grant: &OpenGrant| grant.priority == Priority::Spare && now - grant.issued_at < 2 * SPARE_LIFETIME;
+        let free_count = window - self.count_pieces(is_open_spare);
+        if free_count < window / 4.0 {
+            return;
+        }
+        let evaluate = |(&slot, demand): (&RequestSlot, &Demand)| {
+            let request = &cell.requests[slot];
+            let clip = &cell.clips[request.clip];
+            let rivals = clip.requesters.iter().filter(|&&other| other != slot && cell.is_multicast());
+            let rival_count = rivals.map(|&other| cell.requests[other].estimate_remaining()).fold(0.0, f64::max);
+            let count = demand.piece_count - rival_count - self.count_open_pieces(cell, slot, |_| true);
+            let pace = count / f64::from(clip.source_piece_count) / demand.time_left_s;
+            let value = estimate_price(cell, clip) / demand.delivery_ratio / (1.0 + clip.expected_overlap)
+                * pace.powf(tune!("SPACE", 0.05));
+            let is_eligible = request.is_active() && request.grant_allowance > 0 && demand.shortfall == 0.0;
+            (is_eligible && count >= 8.0 && demand.time_left_s > 2.0).then_some((value, slot, count))
+        };
+        let best = cell.queue.iter().zip(demands).filter_map(evaluate).max_by(|left, right| left.0.total_cmp(&right.0));
+        if let Some((_, slot, count)) = best {
+            let amount = (count.min(free_count) as usize, Priority::Spare);
+            self.issue_grant(now, cell, slot, Fetcher::Requester(slot), amount, outputs);
+        }
+    }
+
+    /// Grants `fetcher` up to `count` pieces that `slot` lacks.
+    fn issue_grant(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        slot: RequestSlot,
+        fetcher: Fetcher,
+        (count, priority): (usize, Priority),
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        let (request, phone, limit) = match fetcher {
+            Fetcher::Requester(own) | Fetcher::SharingRequester(own) => {
+                (Some(own), cell.requests[own].phone, usize::MAX)
+            }
+            Fetcher::Relay(phone) => (None, phone, RELAY_BUFFER_PIECES),
+        };
+        let is_relayed = !matches!(fetcher, Fetcher::Requester(_));
+        let count = count.min(limit).min(cell.requests[slot].grant_allowance.max(0) as usize);
+        let pieces = self.select_pieces(cell, slot, count, is_relayed);
+        if pieces.is_empty() {
+            return;
+        }
+        cell.requests[slot].grant_allowance -= pieces.len() as i64;
+        if let Some(own) = request {
+            pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
+        }
+        let clip = cell.requests[slot].clip;
+        self.next_serial += 1;
+        let serial = GrantSerial(self.next_serial);
+        let grant = Grant {
+            phone: cell.phones[phone].id,
+            serial,
+            content: cell.clips[clip].content,
+            clip_hash: cell.clips[clip].clip_hash,
+            piece_count: pieces.len() as u32,
+            priority,
+            deadline: if priority == Priority::Spare { now + SPARE_LIFETIME } else { cell.requests[slot].deadline },
+        };
+        outputs.push(PlannerOutput::Grant { grant, pieces: pieces.clone() });
+        self.open.push(OpenGrant { serial, phone, clip, request, pieces, priority, is_relayed, issued_at: now });
+    }
+
+    /// Prefers pieces that the bus cannot supply, and among them low indexes, which are cheapest to decode.
+    fn select_pieces(&self, cell: &Cell, slot: RequestSlot, count: usize, is_relayed: bool) -> Vec<PieceIndex> {
+        let request = &cell.requests[slot];
+        let clip = &cell.clips[request.clip];
+        let mut unavailable = request.unsent.clone();
+        bits::subtract(&mut unavailable, &clip.available);
+        let relaying = self.open.iter().filter(|grant| grant.is_relaying(cell, request.clip));
+        relaying.flat_map(|grant| &grant.pieces).for_each(|&piece| bits::remove(&mut unavailable, piece.into()));
+        let available =
+            bits::iterate(&clip.available).filter(|&piece| !is_relayed && bits::contains(&request.unsent, piece));
+        bits::iterate(&unavailable).chain(available).take(count).map(|piece| piece as PieceIndex).collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fetcher {
+    /// Fetches for itself alone.
+    Requester(RequestSlot),
+    /// Fetches for itself and for the clip's other requesters.
+    SharingRequester(RequestSlot),
+    /// Fetches into its relay buffer.
+    Relay(PhoneSlot),
+}
+
+impl OpenGrant {
+    fn is_relaying(&self, cell: &Cell, clip: ClipSlot) -> bool {
+        self.clip == clip && self.is_relayed && cell.phones.is_sharer(self.phone)
+    }
+}

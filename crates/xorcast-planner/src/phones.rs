@@ -1,0 +1,187 @@
+//! The cell's phones, their consent leases and their quarantine.
+//!
+//! A phone is in [`PhoneTable::sharers`] only while it consents, its lease runs and it is not quarantined.
+//! Every sender is drawn from that set.
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_proto::{MAX_SEEDS_PER_PHONE, PhoneId, PhoneStatus, Seed, Timestamp};
+
+use crate::bits;
+
+/// A sender is quarantined when this many different receivers have reported it.
+const QUARANTINE_REPORT_COUNT: usize = 3;
+/// One receiver's reports count against at most this many senders.
+const MAX_REPORTS_PER_RECEIVER: usize = 128;
+/// Phone sets grow in steps of this many words, because each step copies every holder matrix.
+const GROWTH_WORDS: usize = 4;
+
+/// Index of a phone in its cell's sets.
+pub type PhoneSlot = usize;
+
+#[derive(Debug)]
+pub struct Phone {
+    pub id: PhoneId,
+    pub has_radio: bool,
+    pub seeds: Vec<Seed>,
+    is_consenting: bool,
+    lease_expires_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub struct PhoneTable {
+    phones: Slab<Phone>,
+    slots: FxHashMap<PhoneId, PhoneSlot>,
+    sharers: Vec<u64>,
+    /// Transmissions ordered from each slot.
+    sent_counts: Vec<u32>,
+    reporters_by_sender: FxHashMap<PhoneId, Vec<PhoneId>>,
+    report_counts: FxHashMap<PhoneId, usize>,
+    /// Counts the insertions into and removals from `sharers`.
+    change_count: u64,
+}
+
+impl Default for PhoneTable {
+    fn default() -> Self {
+        Self {
+            phones: Slab::new(),
+            slots: FxHashMap::default(),
+            sharers: vec![0; GROWTH_WORDS],
+            sent_counts: vec![0; GROWTH_WORDS * 64],
+            reporters_by_sender: FxHashMap::default(),
+            report_counts: FxHashMap::default(),
+            change_count: 0,
+        }
+    }
+}
+
+impl std::ops::Index<PhoneSlot> for PhoneTable {
+    type Output = Phone;
+
+    fn index(&self, slot: PhoneSlot) -> &Phone {
+        &self.phones[slot]
+    }
+}
+
+impl PhoneTable {
+    pub fn find_slot(&self, id: PhoneId) -> Option<PhoneSlot> {
+        self.slots.get(&id).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PhoneSlot, &Phone)> {
+        self.phones.iter()
+    }
+
+    pub fn phone_count(&self) -> usize {
+        self.phones.len()
+    }
+
+    pub fn sharers(&self) -> &[u64] {
+        &self.sharers
+    }
+
+    pub fn is_sharer(&self, slot: PhoneSlot) -> bool {
+        bits::contains(&self.sharers, slot)
+    }
+
+    pub fn count_sharers(&self) -> usize {
+        bits::count_common(&self.sharers, &self.sharers) as usize
+    }
+
+    pub fn count_quarantined(&self) -> usize {
+        self.reporters_by_sender.keys().filter(|&&id| self.is_quarantined(id)).count()
+    }
+
+    pub fn change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    pub fn update(&mut self, now: Timestamp, id: PhoneId, status: &PhoneStatus) -> PhoneSlot {
+        let phone = Phone {
+            id,
+            has_radio: status.has_radio,
+            seeds: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
+            is_consenting: status.is_sharing && status.has_radio,
+            lease_expires_at: now,
+        };
+        let slot = match self.find_slot(id) {
+            Some(slot) => {
+                self.phones[slot] = phone;
+                slot
+            }
+            None => {
+                let slot = self.phones.insert(phone);
+                self.slots.insert(id, slot);
+                if slot == self.sent_counts.len() {
+                    self.sharers.resize(self.sharers.len() + GROWTH_WORDS, 0);
+                    self.sent_counts.resize(self.sharers.len() * 64, 0);
+                }
+                self.sent_counts[slot] = 0;
+                slot
+            }
+        };
+        self.renew_lease(now, slot);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: PhoneSlot) {
+        self.set_sharer(slot, false);
+        self.slots.remove(&self.phones.remove(slot).id);
+    }
+
+    pub fn renew_lease(&mut self, now: Timestamp, slot: PhoneSlot) {
+        self.phones[slot].lease_expires_at = now + LEASE_DURATION;
+        self.set_sharer(slot, self.phones[slot].is_consenting && !self.is_quarantined(self.phones[slot].id));
+    }
+
+    /// Ends the lease of `slot` at `expires_at` unless the phone renews it first.
+    pub fn shorten_lease(&mut self, slot: PhoneSlot, expires_at: Timestamp) {
+        let phone = &mut self.phones[slot];
+        phone.lease_expires_at = phone.lease_expires_at.min(expires_at);
+    }
+
+    pub fn expire_leases(&mut self, now: Timestamp) {
+        let is_expired = |&slot: &PhoneSlot| self.phones[slot].lease_expires_at <= now;
+        for slot in bits::iterate(&self.sharers).filter(is_expired).collect::<Vec<_>>() {
+            self.set_sharer(slot, false);
+        }
+    }
+
+    /// Records that `reporter` received a wrong symbol from `sender`.
+    pub fn report_sender(&mut self, reporter: PhoneId, sender: PhoneId) {
+        let Some(slot) = self.find_slot(sender) else { return };
+        let report_count = self.report_counts.entry(reporter).or_default();
+        if *report_count == MAX_REPORTS_PER_RECEIVER {
+            return;
+        }
+        let reporters = self.reporters_by_sender.entry(sender).or_default();
+        if reporters.len() < QUARANTINE_REPORT_COUNT && !reporters.contains(&reporter) {
+            *report_count += 1;
+            reporters.push(reporter);
+        }
+        if self.is_quarantined(sender) {
+            self.set_sharer(slot, false);
+        }
+    }
+
+    /// Returns the candidate that has been ordered the fewest transmissions.
+    pub fn select_least_used(&self, candidates: impl Iterator<Item = PhoneSlot>) -> Option<PhoneSlot> {
+        candidates.min_by_key(|&slot| self.sent_counts[slot])
+    }
+
+    pub fn record_transmission(&mut self, slot: PhoneSlot) {
+        self.sent_counts[slot] += 1;
+    }
+
+    fn is_quarantined(&self, id: PhoneId) -> bool {
+        self.reporters_by_sender.get(&id).is_some_and(|reporters| reporters.len() >= QUARANTINE_REPORT_COUNT)
+    }
+
+    fn set_sharer(&mut self, slot: PhoneSlot, is_sharer: bool) {
+        if self.is_sharer(slot) != is_sharer {
+            self.sharers[slot / 64] ^= 1 << (slot % 64);
+            self.change_count += 1;
+        }
+    }
+}

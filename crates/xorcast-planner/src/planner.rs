@@ -1,0 +1,438 @@
+//! The planner's state machine: admission, phone messages and the round timer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use xorcast_admission::{AirtimePricing, Demand};
+use xorcast_proto::{
+    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
+    Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
+};
+
+use crate::bus_clock::{BusClock, ROUND_DURATION, SAMPLES_PER_ROUND};
+use crate::cell::Cell;
+use crate::clip::Clip;
+use crate::grants::GrantLedger;
+use crate::groups::GroupPool;
+use crate::matcher::Matcher;
+use crate::request::{RequestSlot, Stage};
+use crate::round::{RoundPlan, RoundPlanner};
+use crate::weights::{Weights, estimate_price};
+use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, bits, tune};
+
+/// A cell refuses new requests above this many open ones.
+const MAX_OPEN_REQUESTS: usize = 2048;
+/// A request whose phone has not reported for this long gets no airtime; after `ABANDON_TIMEOUT` it is forgotten.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// This many sampled senders that are silent within `SILENCE_WINDOW` make the planner probe every sharer.
+const PROBE_SILENT_COUNT: usize = 3;
+const SILENCE_WINDOW: Duration = Duration::from_millis(600);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A probed sharer has this long, beyond the round trip, to keep its lease.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
+/// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
+const ACTIVATION_LIMIT: f64 = 1.03;
+
+/// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
+#[derive(Debug)]
+pub struct Planner {
+    cell_id: CellId,
+    epoch: Epoch,
+    cell: Cell,
+    clock: BusClock,
+    pool: GroupPool,
+    matcher: Matcher,
+    ledger: GrantLedger,
+    pricing: AirtimePricing,
+    search_effort: f64,
+    next_round_at: Timestamp,
+    /// When the bus and loss estimates last got samples or recovered.
+    estimated_at: Timestamp,
+    silence_times: VecDeque<Timestamp>,
+    probed_at: Timestamp,
+    random: fastrand::Rng,
+    counters: PlannerStatistics,
+}
+
+impl Planner {
+    pub fn new(parameters: &VenueParameters, cell: CellId, epoch: Epoch, now: Timestamp) -> Self {
+        let mut random =
+            fastrand::Rng::with_seed(epoch.counter << 20 ^ u64::from(cell.0) << 4 ^ u64::from(epoch.replica.0));
+        Self {
+            cell_id: cell,
+            epoch,
+            cell: Cell::new(parameters),
+            clock: BusClock::new(parameters, now),
+            pool: GroupPool::default(),
+            matcher: Matcher::new(random.u64(..)),
+            // A random start keeps the grant serials of different planners apart.
+            ledger: GrantLedger::new(random.u64(..1 << 55)),
+            pricing: AirtimePricing::default(),
+            search_effort: 1.0,
+            next_round_at: now,
+            estimated_at: now,
+            silence_times: VecDeque::new(),
+            probed_at: Timestamp::default(),
+            random,
+            counters: PlannerStatistics::default(),
+        }
+    }
+
+    /// Adds `phone` to the cell, or updates its consent and seeds.
+    pub fn update_phone(&mut self, now: Timestamp, view: &dyn PlacementView, phone: PhoneId, status: &PhoneStatus) {
+        let slot = self.cell.phones.update(now, phone, status);
+        self.cell.reload_phone(view, slot);
+    }
+
+    /// Forgets a phone that has left the cell or disconnected, and its requests. It resumes them when it returns.
+    pub fn remove_phone(&mut self, phone: PhoneId) {
+        let Some(slot) = self.cell.phones.find_slot(phone) else { return };
+        self.remove_requests(|request| request.phone == slot);
+        self.ledger.remove_phone(slot);
+        self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
+        self.cell.phones.remove(slot);
+    }
+
+    /// Rereads the records of `phone` after a commit has changed them.
+    pub fn refresh_records(&mut self, view: &dyn PlacementView, phone: PhoneId) {
+        if let Some(slot) = self.cell.phones.find_slot(phone) {
+            self.cell.reload_phone(view, slot);
+        }
+    }
+
+    /// With peering off, the origin serves every request.
+    pub fn set_peering(&mut self, is_enabled: bool) {
+        self.cell.set_peering(is_enabled);
+    }
+
+    /// Sets the search effort, from 0 (least) to 1 (the default). The driver lowers it when it is short of CPU.
+    pub fn set_search_effort(&mut self, effort: f64) {
+        self.search_effort = effort.clamp(0.0, 1.0);
+    }
+
+    /// Reserves capacity for a request of a known phone while its admission commits.
+    pub fn admit(&mut self, now: Timestamp, view: &dyn PlacementView, spec: RequestSpec) -> Result<(), Refusal> {
+        if self.cell.find_request(spec.id).is_some() {
+            return Ok(());
+        }
+        let phone = self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
+        if self.cell.requests.iter().filter(|(_, request)| request.phone == phone).count()
+            >= MAX_OPEN_REQUESTS_PER_PHONE
+        {
+            return Err(self.refuse(RefusalReason::TooManyRequests));
+        }
+        if self.cell.requests.len() >= MAX_OPEN_REQUESTS {
+            return Err(self.refuse(RefusalReason::Overloaded));
+        }
+        self.recover_estimates(now);
+        let slot = self.cell.insert_request(now, view, phone, &spec);
+        let (position, mut demands) = self.list_demands(now, slot);
+        if demands[position].piece_count == 0.0 {
+            return Ok(());
+        }
+        let is_feasible = self.measure_occupancy_from(&demands, position) <= 1.0;
+        let limit = self.pricing.get_occupancy_limit(self.estimate_cost(slot), tune!("RES", 0.3), tune!("FREEQ", 0.5));
+        // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
+        demands[position] =
+            Demand { time_left_s: demands[position].time_left_s, delivery_ratio: 1.0, ..Demand::default() };
+        if is_feasible && self.measure_congestion(&demands) <= limit {
+            return Ok(());
+        }
+        self.remove_request(slot);
+        Err(self.refuse(RefusalReason::Overloaded))
+    }
+
+    /// Starts to deliver an admitted request, or refuses and forgets it if the capacity has vanished since.
+    pub fn activate(&mut self, now: Timestamp, request: RequestId) -> Result<Activation, Refusal> {
+        let slot = self.cell.find_request(request).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
+        let (position, demands) = self.list_demands(now, slot);
+        if !self.cell.requests[slot].is_active() {
+            if demands[position].piece_count > 0.0 && self.measure_occupancy_from(&demands, position) > ACTIVATION_LIMIT
+            {
+                self.remove_request(slot);
+                return Err(self.refuse(RefusalReason::Overloaded));
+            }
+            self.cell.requests[slot].stage = Stage::Activated;
+            self.cell.requests[slot].reported_at = now;
+        }
+        let clip = &self.cell.clips[self.cell.requests[slot].clip];
+        let cached_supply = clip.cached_fraction * self.cell.phones.count_sharers() as f64;
+        let count = clip.source_piece_count;
+        Ok(Activation { seed_piece_count: if cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count } })
+    }
+
+    /// Takes over a request of a known phone that some planner has accepted. Idempotent.
+    pub fn resume(&mut self, now: Timestamp, view: &dyn PlacementView, spec: RequestSpec, progress: &Progress) {
+        let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return };
+        let slot = self.cell.find_request(spec.id).unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
+        if !self.cell.requests[slot].is_active() {
+            self.cell.requests[slot].stage = Stage::Activated;
+        }
+        self.handle_progress(now, slot, progress);
+    }
+
+    /// Forgets a request, whether admitted or active. Idempotent.
+    pub fn close(&mut self, request: RequestId) {
+        self.remove_requests(|open| open.id == request);
+    }
+
+    /// Handles `RenewLease`, `Progress`, `OrderResult`, `FetchResult` and `ReportSenders`; ignores other messages.
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        phone: PhoneId,
+        message: &PhoneMessage,
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        let Some(phone_slot) = self.cell.phones.find_slot(phone) else { return };
+        match *message {
+            PhoneMessage::RenewLease => self.cell.phones.renew_lease(now, phone_slot),
+            PhoneMessage::Progress(ref progress) => {
+                let Some(slot) = self.cell.find_request(RequestId { phone, serial: progress.serial }) else { return };
+                self.handle_progress(now, slot, progress);
+                let is_piece_set_requested = self.cell.requests[slot].is_piece_set_needed;
+                let message = CoordinatorMessage::ProgressAck {
+                    epoch: self.epoch,
+                    serial: progress.serial,
+                    is_piece_set_requested,
+                };
+                outputs.push(PlannerOutput::Send { phone, message });
+            }
+            PhoneMessage::OrderResult { round, outcome } => self.clock.handle_result(now, phone, round, outcome),
+            PhoneMessage::FetchResult { grant, fetched_count } => {
+                self.ledger.handle_result(&mut self.cell, phone_slot, grant, fetched_count);
+            }
+            PhoneMessage::ReportSenders { serial, ref senders }
+                if self.cell.find_request(RequestId { phone, serial }).is_some() =>
+            {
+                senders.iter().for_each(|&sender| self.cell.phones.report_sender(phone, sender));
+            }
+            _ => {}
+        }
+    }
+
+    /// Plans the next round if it is due.
+    pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
+        if now < self.next_round_at {
+            return;
+        }
+        self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
+        self.detect_silent_senders(now, outputs);
+        self.cell.refresh(now);
+        let demands = self.cell.list_demands(self.clock.get_start_time(now));
+        let backlog_share = self.measure_backlog_share(&demands);
+        self.issue_grants(now, &demands, backlog_share, outputs);
+        self.next_round_at = now + ROUND_DURATION;
+        if now >= self.clock.get_next_round_time() {
+            self.search_groups();
+            let unplanned_counts = self.list_unplanned_counts(now, &demands);
+            let weights = Weights::new(&self.cell, &demands, &unplanned_counts, backlog_share);
+            let round_planner =
+                RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
+            let plan = round_planner.plan_round(demands);
+            self.issue_orders(now, plan, outputs);
+        }
+        self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
+    }
+
+    /// Returns when to call [`Self::handle_timeout`]; `None` while no request is active.
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        (!self.cell.queue.is_empty()).then_some(self.next_round_at)
+    }
+
+    pub fn get_statistics(&self) -> PlannerStatistics {
+        PlannerStatistics {
+            phone_count: self.cell.phones.phone_count(),
+            sharer_count: self.cell.phones.count_sharers(),
+            quarantined_count: self.cell.phones.count_quarantined(),
+            open_request_count: self.cell.requests.len(),
+            bus_mbit_s: self.clock.bytes_per_s() / xorcast_proto::to_bytes_per_second(1.0),
+            delivery_ratio: self.cell.delivery_ratio,
+            ..self.counters
+        }
+    }
+
+    fn refuse(&mut self, reason: RefusalReason) -> Refusal {
+        Refusal { reason, retry_after: Duration::from_millis(self.random.u64(2000..10_000)) }
+    }
+
+    fn remove_request(&mut self, slot: RequestSlot) {
+        if self.cell.requests[slot].stage == Stage::Searched {
+            self.pool.remove_request(slot);
+        }
+        let removed_clip = self.cell.remove_request(slot);
+        self.ledger.remove_request(slot, removed_clip);
+    }
+
+    fn remove_requests(&mut self, is_removed: impl Fn(&crate::request::Request) -> bool) {
+        while let Some((slot, _)) = self.cell.requests.iter().find(|(_, request)| is_removed(request)) {
+            self.remove_request(slot);
+        }
+    }
+
+    fn handle_progress(&mut self, now: Timestamp, slot: RequestSlot, progress: &Progress) {
+        let stripe_count = self.cell.parameters.geometry.stripe_count.into();
+        let request = &mut self.cell.requests[slot];
+        request.handle_progress(now, &self.clock, stripe_count, progress);
+        if progress.deficit > 0 {
+            self.cell.clips[request.clip].load_holders();
+        }
+        if progress.pieces.is_some() {
+            self.ledger.mark_granted_pieces(&mut self.cell, slot);
+        }
+    }
+
+    /// Returns the cell's demands and the position of `slot` among them.
+    fn list_demands(&mut self, now: Timestamp, slot: RequestSlot) -> (usize, Vec<Demand>) {
+        self.cell.refresh(now);
+        let position = self.cell.queue.iter().position(|&other| other == slot).expect("every request is in the queue");
+        (position, self.cell.list_demands(self.clock.get_start_time(now)))
+    }
+
+    /// Returns the highest occupancy among the prefixes of `demands` that include `position`.
+    fn measure_occupancy_from(&self, demands: &[Demand], position: usize) -> f64 {
+        let bus_rate = self.clock.get_transmission_rate() * tune!("CREDIT", 1.0);
+        let measure = |last| self.cell.envelope.measure_occupancy(&demands[..=last], bus_rate).get_maximum();
+        (position..demands.len()).map(measure).fold(0.0, f64::max)
+    }
+
+    /// Returns the occupancy of the limits that all requests compete for.
+    fn measure_congestion(&self, demands: &[Demand]) -> f64 {
+        let occupancy =
+            self.cell.envelope.measure_occupancy(demands, self.clock.get_transmission_rate() * tune!("CREDIT", 1.0));
+        occupancy.bus.max(occupancy.outage)
+    }
+
+    /// Returns the airtime of the plain schedule as a share of the venue's deadline.
+    fn measure_backlog_share(&self, demands: &[Demand]) -> f64 {
+        let mut schedule = xorcast_admission::PlainSchedule::default();
+        demands.iter().for_each(|demand| _ = schedule.append(demand.flow, demand.count_transmissions()));
+        schedule.total_count() / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
+    }
+
+    /// Returns the airtime that accepting `slot` is expected to add, in transmissions.
+    fn estimate_cost(&self, slot: RequestSlot) -> f64 {
+        let request = &self.cell.requests[slot];
+        let clip = &self.cell.clips[request.clip];
+        let rivals = clip.requesters.iter().filter(|&&other| other != slot && self.cell.is_multicast());
+        let rival_count = rivals.map(|&other| self.cell.requests[other].estimate_remaining()).fold(0.0, f64::max);
+        let marginal_count = (request.estimate_remaining() - rival_count).max(0.0);
+        marginal_count * estimate_price(&self.cell, clip) / (1.0 + clip.expected_overlap)
+    }
+
+    /// Lets the estimates of an idle bus double each second. The next accepted request then measures them again.
+    fn recover_estimates(&mut self, now: Timestamp) {
+        let idle_s = (now - self.estimated_at).as_secs_f64();
+        if idle_s > 1.0 {
+            let factor = idle_s.min(16.0).exp2();
+            self.clock.recover_speed(factor);
+            let configured_ratio = 1.0 - self.cell.parameters.bus_loss;
+            self.cell.delivery_ratio =
+                (self.cell.delivery_ratio * factor).min(configured_ratio).max(self.cell.delivery_ratio);
+            self.estimated_at = now;
+        }
+    }
+
+    fn detect_silent_senders(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
+        for slot in self
+            .clock
+            .collect_silent_senders(now)
+            .into_iter()
+            .filter_map(|id| self.cell.phones.find_slot(id))
+            .collect::<Vec<_>>()
+        {
+            if self.cell.phones.is_sharer(slot) {
+                self.cell.phones.shorten_lease(slot, now);
+                self.silence_times.push_back(now);
+                outputs
+                    .push(PlannerOutput::Send { phone: self.cell.phones[slot].id, message: CoordinatorMessage::Probe });
+            }
+        }
+        while self.silence_times.pop_front_if(|&mut time| now - time > SILENCE_WINDOW).is_some() {}
+        if self.silence_times.len() >= PROBE_SILENT_COUNT && now - self.probed_at >= PROBE_INTERVAL {
+            self.probed_at = now;
+            let expires_at = now + self.cell.parameters.control_rtt() + PROBE_TIMEOUT;
+            for slot in bits::iterate(self.cell.phones.sharers()).collect::<Vec<_>>() {
+                self.cell.phones.shorten_lease(slot, expires_at);
+                outputs
+                    .push(PlannerOutput::Send { phone: self.cell.phones[slot].id, message: CoordinatorMessage::Probe });
+            }
+        }
+    }
+
+    fn issue_grants(
+        &mut self,
+        now: Timestamp,
+        demands: &[Demand],
+        backlog_share: f64,
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        let first_output = outputs.len();
+        self.ledger.issue_rescue_grants(now, &mut self.cell, demands, self.clock.get_transmission_rate(), outputs);
+        if backlog_share > tune!("SPARE", 0.35) {
+            self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
+        }
+        for output in &outputs[first_output..] {
+            if let PlannerOutput::Grant { grant, .. } = output {
+                let counter = match grant.priority {
+                    Priority::Rescue => &mut self.counters.rescue_piece_count,
+                    Priority::Spare | Priority::Fill => &mut self.counters.spare_piece_count,
+                };
+                *counter += u64::from(grant.piece_count);
+            }
+        }
+    }
+
+    /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
+    fn search_groups(&mut self) {
+        let test_limit = 1 + (tune!("TESTS", 8000.0) * self.search_effort) as usize;
+        let mut test_count = 0;
+        for position in 0..self.cell.queue.len() {
+            let slot = self.cell.queue[position];
+            let request = &self.cell.requests[slot];
+            let is_due = request.stage == Stage::Activated && request.estimate_remaining() > 0.0;
+            if is_due && test_count < test_limit.max(500) && self.cell.is_coding() && self.cell.is_on_bus(request) {
+                test_count += self.pool.add_request(&self.cell, &mut self.matcher, slot, test_limit);
+                self.cell.requests[slot].stage = Stage::Searched;
+            }
+        }
+    }
+
+    /// Returns the pieces that the bus should still deliver to each request of the queue.
+    fn list_unplanned_counts(&self, now: Timestamp, demands: &[Demand]) -> Vec<f64> {
+        let count_unplanned = |(&slot, demand): (&RequestSlot, &Demand)| {
+            let request = &self.cell.requests[slot];
+            if !request.is_active() || !self.cell.is_on_bus(request) || now - request.reported_at > REPORT_TIMEOUT {
+                return 0.0;
+            }
+            // Close to the deadline a few extra pieces are cheaper than another round trip.
+            let margin = if demand.time_left_s < 0.6 { 3.0 } else { 0.0 };
+            request.estimate_remaining_with_margin(margin) - self.ledger.count_exclusive_pieces(now, &self.cell, slot)
+        };
+        self.cell.queue.iter().zip(demands).map(count_unplanned).collect()
+    }
+
+    fn issue_orders(&mut self, now: Timestamp, plan: RoundPlan, outputs: &mut Vec<PlannerOutput>) {
+        let order_count = plan.orders.len();
+        if order_count == 0 {
+            return;
+        }
+        let round = RoundTag(self.clock.next_index() as u16);
+        let mut sampled = arrayvec::ArrayVec::new();
+        let mut transmission_count = 0;
+        for (index, (sender, transmissions)) in plan.orders.into_iter().enumerate() {
+            let phone = self.cell.phones[sender].id;
+            let is_result_requested = index + SAMPLES_PER_ROUND >= order_count;
+            sampled.extend(is_result_requested.then_some(phone));
+            transmission_count += transmissions.len();
+            transmissions
+                .iter()
+                .for_each(|transmission| self.counters.transmission_counts[transmission.terms.len() - 1] += 1);
+            let order = Order { cell: self.cell_id, epoch: self.epoch, round, is_result_requested, transmissions };
+            outputs.push(PlannerOutput::Send { phone, message: CoordinatorMessage::Order(order) });
+        }
+        self.clock.record_round(now, plan.airtime_s, order_count as f64 / transmission_count as f64, sampled);
+        self.estimated_at = now;
+    }
+}
