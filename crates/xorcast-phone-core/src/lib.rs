@@ -1,1 +1,17 @@
-//! Phone logic without I/O: requests, consent, sending and decoding.
+//! The phone's state machines, without I/O.
+//!
+//! [`Phone`] handles delivery. Its driver passes each input with the current time, performs the [`Output`]s in order,
+//! and calls [`Phone::handle_timeout`] at [`Phone::next_timeout`], which any input can change.
+
+mod download;
+mod interface;
+mod job;
+mod phone;
+mod seed;
+mod storage;
+mod symbol_store;
+
+pub use interface::*;
+pub use job::{Job, JobResult, JobWorkspace};
+pub use phone::Phone;
+pub use storage::*;

@@ -1,0 +1,119 @@
+//! The configuration and the outputs of [`crate::Phone`].
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_coding::{ManifestError, VerifyingKey};
+use xorcast_proto::{
+    CellId, ContentId, Geometry, Hash, OriginRequest, PhoneId, PhoneMessage, RefusalReason, ReplicaIndex,
+    RequestSerial, SourceBytes, Term,
+};
+use xorcast_radio::RadioCommand;
+
+use crate::{Buffer, Job};
+
+/// An origin's index in the cluster configuration.
+pub type OriginIndex = usize;
+
+#[derive(Clone, Debug)]
+pub struct PhoneConfig {
+    pub phone: PhoneId,
+    pub ticket_cell: CellId,
+    /// The geometry of the payloads that this phone handles.
+    pub geometry: Geometry,
+    /// The time from a request to its deadline.
+    pub deadline: Duration,
+    pub origin_count: usize,
+    /// Verifies manifests.
+    pub origin_key: Arc<VerifyingKey>,
+    /// Random bytes that no peer knows. Symbol hash keys and jitter are derived from them.
+    pub secret: [u8; 32],
+}
+
+/// The conditions under which the phone transmits. The default does not consent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SharingPolicy {
+    pub has_consent: bool,
+    /// The phone does not transmit while its battery is below this level and not charging.
+    pub min_battery_percent: u8,
+    /// Limit on [`crate::Phone::get_uploaded_bytes`].
+    pub upload_budget_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Battery {
+    pub percent: u8,
+    pub is_charging: bool,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// The replica is connected, as far as the phone has been told.
+    SendToReplica {
+        replica: ReplicaIndex,
+        message: PhoneMessage,
+    },
+    /// The driver connects on demand, and reports a failure with [`crate::Phone::handle_origin_disconnected`].
+    SendToOrigin {
+        origin: OriginIndex,
+        request: OriginRequest,
+    },
+    Radio(RadioCommand),
+    /// The driver runs the job off its event loop, and passes the result to [`crate::Phone::handle_job_result`].
+    RunJob(Job),
+    Request {
+        serial: RequestSerial,
+        event: RequestEvent,
+    },
+    /// A read of this cached piece returned [`crate::PieceRead::Damaged`]. Placement must retract it.
+    PieceDamaged(Term),
+}
+
+/// Unless the app cancels it, a request ends with exactly one of `Refused`, `Completed` and `Failed`.
+#[derive(Clone, Debug)]
+pub enum RequestEvent {
+    Accepted(ClipVersion),
+    Refused {
+        reason: RefusalReason,
+        retry_after: Duration,
+    },
+    Completed(CompletedClip),
+    /// Replaces `Accepted` if the download cannot start. No failure of a peer, a replica, an origin or the network causes it.
+    Failed(DownloadError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClipVersion {
+    pub content: ContentId,
+    pub version: u32,
+    pub clip_hash: Hash,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct CompletedClip {
+    pub clip: ClipVersion,
+    /// Its first `clip.size_bytes` bytes match `clip.clip_hash`. The phone no longer writes to it.
+    pub buffer: Arc<dyn Buffer>,
+    /// Requests that share a download report the same values.
+    pub source_bytes: SourceBytes,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DownloadError {
+    #[error("the clip's manifest is invalid: {0}")]
+    InvalidManifest(#[from] ManifestError),
+    #[error("the clip's manifest has {actual:?}; this phone is configured for {expected:?}")]
+    GeometryMismatch { expected: Geometry, actual: Geometry },
+    #[error("the phone cannot store the clip: {0}")]
+    Storage(Arc<io::Error>),
+    #[error("verified symbols did not give the published hash in {attempt_count} attempts; the storage is faulty")]
+    RepeatedHashMismatch { attempt_count: u32 },
+}
+
+impl From<io::Error> for DownloadError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(Arc::new(error))
+    }
+}

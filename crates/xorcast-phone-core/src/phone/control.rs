@@ -1,0 +1,231 @@
+//! The connections to the replicas: epochs, status reports, and detection of an unresponsive planner.
+
+use xorcast_proto::timing::{FALLBACK_TIMEOUT, PLANNER_TIMEOUT, PROGRESS_INTERVAL};
+use xorcast_proto::{
+    CellId, CloseOutcome, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus,
+    ReplicaIndex, RequestSerial, Timestamp,
+};
+
+use super::Phone;
+use crate::Output;
+
+/// A request has been waiting for a reply of the planner.
+#[derive(Clone, Copy)]
+struct Silence {
+    started_at: Timestamp,
+    next_report_at: Timestamp,
+}
+
+/// A `Close` that no planner may have received.
+struct RecentClose {
+    serial: RequestSerial,
+    outcome: CloseOutcome,
+    sent_at: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(super) struct PlannerLink {
+    connected_replicas: Vec<ReplicaIndex>,
+    /// The highest epoch seen for the phone's cell.
+    epoch: Option<Epoch>,
+    silence: Option<Silence>,
+    recent_closes: Vec<RecentClose>,
+}
+
+impl PlannerLink {
+    pub fn get_timeout(&self) -> Option<Timestamp> {
+        self.silence.map(|silence| silence.next_report_at)
+    }
+
+    pub fn get_planner(&self) -> Option<ReplicaIndex> {
+        self.epoch.map(|epoch| epoch.replica)
+    }
+
+    /// Returns whether `replica` is connected; otherwise the message is dropped.
+    pub fn send_to_replica(&self, replica: ReplicaIndex, message: PhoneMessage, outputs: &mut Vec<Output>) -> bool {
+        let is_connected = self.connected_replicas.contains(&replica);
+        if is_connected {
+            outputs.push(Output::SendToReplica { replica, message });
+        }
+        is_connected
+    }
+
+    pub fn send_to_planner(&self, message: PhoneMessage, outputs: &mut Vec<Output>) -> bool {
+        self.get_planner().is_some_and(|planner| self.send_to_replica(planner, message, outputs))
+    }
+
+    /// Sends `Close`, and repeats it to a new planner if the current one fails at about this time.
+    pub fn send_close(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        outcome: CloseOutcome,
+        outputs: &mut Vec<Output>,
+    ) {
+        let is_sent = self.send_to_planner(PhoneMessage::Close { serial, outcome }, outputs);
+        if self.recent_closes.len() == MAX_OPEN_REQUESTS_PER_PHONE {
+            self.recent_closes.remove(0);
+        }
+        self.recent_closes.push(RecentClose { serial, outcome, sent_at: is_sent.then_some(now) });
+    }
+
+    fn repeat_closes(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        for RecentClose { serial, outcome, sent_at } in std::mem::take(&mut self.recent_closes) {
+            if sent_at.is_none_or(|sent_at| now - sent_at <= FALLBACK_TIMEOUT) {
+                self.send_to_planner(PhoneMessage::Close { serial, outcome }, outputs);
+            }
+        }
+    }
+
+    pub fn expect_reply(&mut self, now: Timestamp) {
+        self.silence.get_or_insert(Silence { started_at: now, next_report_at: now + PLANNER_TIMEOUT });
+    }
+
+    pub fn stop_expecting_reply(&mut self) {
+        self.silence = None;
+    }
+
+    /// Returns whether no planner has replied for so long that the phone fetches from the origin by itself.
+    pub fn is_fallback_due(&self, now: Timestamp) -> bool {
+        self.silence.is_some_and(|silence| now - silence.started_at >= FALLBACK_TIMEOUT)
+    }
+}
+
+impl Phone {
+    /// Returns the radio's cell, or the ticket's cell without a radio link.
+    pub fn get_cell(&self) -> CellId {
+        self.radio_cell.unwrap_or(self.config.ticket_cell)
+    }
+
+    /// Returns the highest epoch announced for the phone's cell.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        self.link.epoch
+    }
+
+    pub fn get_status(&self) -> PhoneStatus {
+        let (cell, has_radio) = (self.get_cell(), self.radio_cell.is_some());
+        PhoneStatus { cell, has_radio, is_sharing: self.is_sharing(), seeds: self.retained.list_seeds() }
+    }
+
+    pub fn handle_replica_connected(&mut self, now: Timestamp, replica: ReplicaIndex, outputs: &mut Vec<Output>) {
+        self.handle_replica_disconnected(replica);
+        self.link.connected_replicas.push(replica);
+        self.send_status(replica, outputs);
+        if self.link.get_planner() == Some(replica) {
+            self.synchronize_planner(now, outputs);
+        }
+    }
+
+    pub fn handle_replica_disconnected(&mut self, replica: ReplicaIndex) {
+        self.link.connected_replicas.retain(|&connected| connected != replica);
+    }
+
+    /// The messages about placement are ignored.
+    pub fn handle_coordinator_message(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        message: CoordinatorMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        // Orders, grants and probes do not show that the planner hears this phone, so they are not replies.
+        match message {
+            CoordinatorMessage::Order(order) => {
+                let is_current = (order.cell, Some(order.epoch)) == (self.get_cell(), self.link.epoch)
+                    || self.adopt_epoch(now, replica, order.cell, order.epoch, outputs);
+                return self.execute_order(now, replica, order, is_current, outputs);
+            }
+            CoordinatorMessage::Fetch { grant, pieces } => {
+                return self.start_granted_fetch(now, replica, *grant, pieces, outputs);
+            }
+            CoordinatorMessage::Probe => return self.send_status(replica, outputs),
+            CoordinatorMessage::Announce { cell, epoch } => {
+                if !self.adopt_epoch(now, replica, cell, epoch, outputs) {
+                    return;
+                }
+            }
+            CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),
+            CoordinatorMessage::Refused { serial, reason, retry_after } => {
+                self.handle_refused(now, replica, serial, reason, retry_after, outputs);
+            }
+            CoordinatorMessage::ProgressAck { epoch, serial, is_piece_set_requested } => {
+                if Some(epoch) != self.link.epoch {
+                    return;
+                }
+                self.handle_progress_ack(serial, is_piece_set_requested);
+            }
+            _ => return,
+        }
+        if self.link.get_planner() == Some(replica) {
+            self.link.stop_expecting_reply();
+            if !self.undecided_requests.is_empty() {
+                self.link.expect_reply(now);
+            }
+        }
+    }
+
+    /// Returns whether `epoch` is now the phone's. If so, the planner receives the phone's whole state.
+    fn adopt_epoch(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        cell: CellId,
+        epoch: Epoch,
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        if cell != self.get_cell() {
+            return false;
+        }
+        if let Some(highest) = self.link.epoch.filter(|&highest| highest > epoch) {
+            self.link.send_to_replica(replica, PhoneMessage::Superseded { cell, epoch: highest }, outputs);
+            return false;
+        }
+        self.link.epoch = Some(epoch);
+        self.send_status(replica, outputs);
+        self.synchronize_planner(now, outputs);
+        true
+    }
+
+    fn synchronize_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        self.link.repeat_closes(now, outputs);
+        self.repeat_requests(now, outputs);
+    }
+
+    pub(super) fn change_cell(&mut self, now: Timestamp, radio_cell: Option<CellId>, outputs: &mut Vec<Output>) {
+        let previous_cell = self.get_cell();
+        let previous_radio_cell = std::mem::replace(&mut self.radio_cell, radio_cell);
+        if previous_radio_cell == radio_cell {
+            return;
+        }
+        if previous_radio_cell.is_none() && !self.downloads.is_empty() {
+            self.update_subscriptions(outputs);
+        }
+        self.decline_unconfirmed_orders(outputs);
+        if self.get_cell() != previous_cell {
+            self.link.epoch = None;
+            self.link.recent_closes.retain(|close| close.sent_at.is_none());
+        }
+        if !self.update_sharing(now, outputs) {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    fn send_status(&self, replica: ReplicaIndex, outputs: &mut Vec<Output>) {
+        self.link.send_to_replica(replica, PhoneMessage::Status(self.get_status()), outputs);
+    }
+
+    pub(super) fn broadcast_status(&self, outputs: &mut Vec<Output>) {
+        self.link.connected_replicas.iter().for_each(|&replica| self.send_status(replica, outputs));
+    }
+
+    pub(super) fn report_unresponsive_planner(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        let Some(silence) = self.link.silence.as_mut().filter(|silence| silence.next_report_at <= now) else { return };
+        silence.next_report_at = now + PROGRESS_INTERVAL;
+        let message = PhoneMessage::PlannerUnresponsive { cell: self.get_cell(), epoch: self.link.epoch };
+        for &replica in &self.link.connected_replicas {
+            if Some(replica) != self.link.get_planner() {
+                self.link.send_to_replica(replica, message.clone(), outputs);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The delivery state machine. This file holds its state and timers; each submodule handles one kind of input.
+
+mod control;
+mod downloads;
+mod fetches;
+mod pieces;
+mod receive;
+mod requests;
+mod sharing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_coding::hash_bytes;
+use xorcast_proto::{CellId, Timestamp};
+use xorcast_radio::RadioEvent;
+
+use self::control::PlannerLink;
+use self::fetches::Fetch;
+use self::pieces::RetainedPieces;
+use self::receive::SideInformation;
+use self::requests::{AcceptedRequest, UndecidedRequest};
+use self::sharing::Sharing;
+use crate::download::Download;
+use crate::{OriginIndex, Output, PhoneConfig, Storage};
+
+/// A new phone has no connections, no radio link and no consent.
+pub struct Phone {
+    config: PhoneConfig,
+    storage: Arc<dyn Storage>,
+    radio_cell: Option<CellId>,
+    link: PlannerLink,
+    sharing: Sharing,
+    undecided_requests: Vec<UndecidedRequest>,
+    /// Each of these has a download of its clip version, and each download has at least one of these.
+    accepted_requests: Vec<AcceptedRequest>,
+    downloads: Vec<Download>,
+    fetches: Vec<Fetch>,
+    preferred_origin: OriginIndex,
+    retained: RetainedPieces,
+    side_information: SideInformation,
+    last_id: u64,
+}
+
+impl Phone {
+    pub fn new(mut config: PhoneConfig, storage: Arc<dyn Storage>) -> Self {
+        config.origin_count = config.origin_count.max(1);
+        Self {
+            preferred_origin: 0,
+            config,
+            storage,
+            radio_cell: None,
+            link: PlannerLink::default(),
+            sharing: Sharing::default(),
+            undecided_requests: Vec::new(),
+            accepted_requests: Vec::new(),
+            downloads: Vec::new(),
+            fetches: Vec::new(),
+            retained: RetainedPieces::default(),
+            side_information: SideInformation::default(),
+            last_id: 0,
+        }
+    }
+
+    /// A [`RadioEvent::Frame`] that produces no output does not change [`Self::next_timeout`].
+    pub fn handle_radio_event(&mut self, now: Timestamp, event: RadioEvent<'_>, outputs: &mut Vec<Output>) {
+        match event {
+            RadioEvent::Frame { sender, frame } => self.receive_frame(now, sender, frame, outputs),
+            RadioEvent::Cell(cell) => self.change_cell(now, cell, outputs),
+            RadioEvent::Confirmation { id, outcome } => self.confirm_order(id, outcome, outputs),
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        let decisions = self.undecided_requests.iter().map(UndecidedRequest::get_timeout);
+        let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
+        let fetches = self.fetches.iter().map(Fetch::get_timeout);
+        let others = [self.sharing.get_timeout(), self.link.get_timeout(), self.retained.get_timeout()];
+        decisions.chain(reports).chain(fetches).chain(others.into_iter().flatten()).min()
+    }
+
+    /// An early call is harmless. A driver that has fallen behind passes the queued messages first, so that the phone
+    /// does not take its own delay for the silence of a server.
+    pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        self.renew_lease(now, outputs);
+        self.refuse_expired_requests(now, outputs);
+        self.report_unresponsive_planner(now, outputs);
+        self.handle_fetch_timers(now, outputs);
+        self.handle_request_timers(now, outputs);
+        self.retained.remove_expired_stores(now);
+        self.advance_downloads(now, outputs);
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Returns up to 32 bytes that a peer cannot predict.
+    fn draw_random_bytes<const N: usize>(&mut self) -> [u8; N] {
+        let counter = self.allocate_id().to_le_bytes();
+        let hash = hash_bytes(&[&self.config.secret[..], &self.config.phone.0.to_le_bytes(), &counter].concat());
+        std::array::from_fn(|index| hash[index])
+    }
+
+    /// Returns a uniformly distributed duration of at most `limit`.
+    fn draw_jitter(&mut self, limit: Duration) -> Duration {
+        limit * u32::from(u16::from_le_bytes(self.draw_random_bytes())) / u32::from(u16::MAX)
+    }
+}

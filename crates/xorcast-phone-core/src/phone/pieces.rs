@@ -1,0 +1,163 @@
+//! The verified pieces that a phone holds outside its cache, and the lookup of a piece in all sources.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use xorcast_proto::{
+    ContentId, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, RELAY_BUFFER_PIECES, Seed,
+    Signed, Term, Timestamp,
+};
+
+use super::Phone;
+use crate::job::{Task, TaskOutcome};
+use crate::seed::SeedClip;
+use crate::symbol_store::SymbolStore;
+use crate::{Buffer, Output, PieceRead};
+
+/// The symbols of a download that has ended. Orders can still name the pieces that it fetched under a grant.
+struct RetainedStore {
+    content: ContentId,
+    store: SymbolStore,
+    expires_at: Timestamp,
+}
+
+/// Each list is in order of age.
+#[derive(Default)]
+pub(super) struct RetainedPieces {
+    seeds: Vec<SeedClip>,
+    relay_buffer: VecDeque<(Term, Box<[u8]>)>,
+    stores: Vec<RetainedStore>,
+}
+
+impl RetainedPieces {
+    pub fn get_timeout(&self) -> Option<Timestamp> {
+        self.stores.first().map(|retained| retained.expires_at)
+    }
+
+    pub fn remove_expired_stores(&mut self, now: Timestamp) {
+        self.stores.retain(|retained| retained.expires_at > now);
+    }
+
+    pub fn retain_store(&mut self, content: ContentId, store: SymbolStore, expires_at: Timestamp) {
+        if self.stores.len() == MAX_OPEN_REQUESTS_PER_PHONE {
+            self.stores.remove(0);
+        }
+        self.stores.push(RetainedStore { content, store, expires_at });
+    }
+
+    pub fn push_relay_piece(&mut self, term: Term, data: &[u8]) {
+        if self.relay_buffer.len() == RELAY_BUFFER_PIECES {
+            self.relay_buffer.pop_front();
+        }
+        self.relay_buffer.push_back((term, data.into()));
+    }
+
+    pub fn list_relay_pieces(&self, content: ContentId) -> impl Iterator<Item = (PieceIndex, &[u8])> {
+        let pieces = self.relay_buffer.iter().rev().filter(move |(term, _)| term.content == content);
+        pieces.map(|(term, data)| (term.piece, &**data))
+    }
+
+    pub fn list_seeds(&self) -> Vec<Seed> {
+        self.seeds.iter().map(|seed| Seed { content: seed.content, piece_count: seed.count_pieces() }).collect()
+    }
+
+    pub fn find_completed_clip(&self, content: ContentId, manifest: &Manifest) -> Option<Arc<dyn Buffer>> {
+        let seed = self.seeds.iter().find(|seed| seed.content == content && seed.manifest.payload == *manifest);
+        seed.map(|seed| seed.clip.clone())
+    }
+
+    fn read_piece(&self, Term { content, piece }: Term, output: &mut [u8]) -> bool {
+        if let Some((_, data)) = self.list_relay_pieces(content).find(|&(relayed, _)| relayed == piece) {
+            output.copy_from_slice(data);
+            return true;
+        }
+        let mut seeds = self.seeds.iter().filter(|seed| seed.content == content);
+        let mut stores = self.stores.iter().filter(|retained| retained.content == content);
+        seeds.any(|seed| u32::from(piece) < seed.count_pieces() && seed.read_piece(piece, output).is_ok())
+            || stores.any(|retained| retained.store.read_verified_piece(piece, output))
+    }
+}
+
+impl Phone {
+    /// Reads a whole piece into `output`, and returns whether the phone holds it. Unverified symbols do not count.
+    pub(super) fn read_verified_piece(&self, term: Term, output: &mut [u8], outputs: &mut Vec<Output>) -> bool {
+        match self.storage.read_piece(term, output) {
+            PieceRead::Intact => return true,
+            PieceRead::Damaged => outputs.push(Output::PieceDamaged(term)),
+            PieceRead::Absent => {}
+        }
+        let download = self.find_download(term.content).map(|index| &self.downloads[index]);
+        download.is_some_and(|download| download.store.read_verified_piece(term.piece, output))
+            || self.retained.read_piece(term, output)
+    }
+
+    /// Deletes the seed and the fetched pieces of a clip version, such as one that was taken down.
+    /// Accepted requests for it still finish.
+    pub fn remove_clip(&mut self, content: ContentId, outputs: &mut Vec<Output>) {
+        self.retained.relay_buffer.retain(|(term, _)| term.content != content);
+        self.retained.stores.retain(|retained| retained.content != content);
+        if self.retained.seeds.extract_if(.., |seed| seed.content == content).count() > 0 {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    pub(super) fn add_seed(
+        &mut self,
+        content: ContentId,
+        manifest: Arc<Signed<Manifest>>,
+        clip: Arc<dyn Buffer>,
+        piece_count: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        let seeds = &mut self.retained.seeds;
+        let previous = seeds.extract_if(.., |seed| seed.content == content).next();
+        let mut seed = previous.filter(|seed| Arc::ptr_eq(&seed.clip, &clip)).unwrap_or(SeedClip {
+            content,
+            manifest,
+            clip,
+            recovery: None,
+            pending_piece_count: None,
+            is_encoding: false,
+        });
+        seed.pending_piece_count = (piece_count > seed.count_pieces() && !seed.is_encoding).then_some(piece_count);
+        let is_full = seeds.len() == MAX_SEEDS_PER_PHONE;
+        if is_full {
+            seeds.remove(0);
+        }
+        seeds.push(seed);
+        // The end of an encoding job sends the status too.
+        if !self.start_seed_encoding(outputs) || is_full {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    /// Returns whether a job has started. A phone that does not share spends no energy on encoding.
+    pub(super) fn start_seed_encoding(&mut self, outputs: &mut Vec<Output>) -> bool {
+        let output_count = outputs.len();
+        for index in 0..if self.is_sharing() { self.retained.seeds.len() } else { 0 } {
+            let seed = &mut self.retained.seeds[index];
+            let Some(piece_count) = seed.pending_piece_count.take() else { continue };
+            seed.is_encoding = true;
+            let (content, manifest) = (seed.content, seed.manifest.clone());
+            let task = Task::EncodeSeed { clip: seed.clip.clone(), piece_count };
+            outputs.push(self.build_job(content, None, manifest, task));
+        }
+        outputs.len() > output_count
+    }
+
+    /// After a failure, such as a full disk, the seed offers the pieces that it had.
+    pub(super) fn finish_seed_encoding(
+        &mut self,
+        content: ContentId,
+        outcome: io::Result<TaskOutcome>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(seed) = self.retained.seeds.iter_mut().find(|seed| seed.content == content) else { return };
+        seed.is_encoding = false;
+        if let Ok(TaskOutcome::SeedEncoded(recovery)) = outcome {
+            seed.recovery = Some(recovery);
+        }
+        self.broadcast_status(outputs);
+    }
+}

@@ -1,0 +1,110 @@
+//! The receive path: from a frame to a symbol of a download. Frames are untrusted; a malformed one is ignored.
+
+use xorcast_coding::xor_into;
+use xorcast_proto::{FrameHeader, PhoneId, StripeIndex, Term, Timestamp};
+
+use super::Phone;
+use crate::Output;
+use crate::symbol_store::{Entry, Source, Validity};
+
+/// Buffers of the receive path.
+#[derive(Default)]
+pub(super) struct SideInformation {
+    symbol: Vec<u8>,
+    /// The piece last read for each known term of a frame. The frames of a transmission arrive consecutively,
+    /// so a piece is read and verified once for all of its stripes.
+    pieces: Vec<KnownPiece>,
+}
+
+struct KnownPiece {
+    /// The term that `data` holds.
+    term: Option<Term>,
+    data: Box<[u8]>,
+}
+
+impl Phone {
+    pub(super) fn receive_frame(&mut self, now: Timestamp, sender: PhoneId, frame: &[u8], outputs: &mut Vec<Output>) {
+        let Ok((header, payload)) = FrameHeader::parse(frame) else { return };
+        if payload.len() != self.config.geometry.symbol_bytes as usize {
+            return;
+        }
+        for request in &mut self.accepted_requests {
+            if header.terms.iter().any(|term| term.content == request.content) {
+                request.frames.count_frame(header.round);
+            }
+        }
+        let mut needed_terms = header.terms.iter().filter_map(|&term| {
+            let index = self.find_download(term.content)?;
+            self.downloads[index].accepts_symbol(header.stripe, term.piece).then_some((term, index))
+        });
+        let (Some((target, index)), None) = (needed_terms.next(), needed_terms.next()) else { return };
+
+        let (validity, symbol) = if header.terms.len() == 1 {
+            (Validity::Unverified, payload)
+        } else {
+            let mut buffers = std::mem::take(&mut self.side_information);
+            let validity = self.cancel_known_terms(&header, target, payload, &mut buffers, outputs);
+            self.side_information = buffers;
+            let Some(validity) = validity else { return };
+            (validity, &self.side_information.symbol[..])
+        };
+        let is_coded = header.terms.iter().any(|term| term.content != target.content);
+        let source = if is_coded { Source::Xor } else { Source::Plain };
+        let entry = Entry { piece: target.piece, source, validity, sender };
+        let store = &mut self.downloads[index].store;
+        if let Err(error) = store.append_symbol(header.stripe, entry, symbol) {
+            self.fail_requests(now, target.content, error.into(), outputs);
+        } else if store.get_stripe_deficit(header.stripe) == 0 {
+            if store.get_deficit() == 0 {
+                self.report_progress(now, target.content, outputs);
+            }
+            self.advance_downloads(now, outputs);
+        }
+    }
+
+    /// Computes the symbol of `target` in `buffers.symbol`. Returns `None` if another term is unknown.
+    fn cancel_known_terms(
+        &self,
+        header: &FrameHeader,
+        target: Term,
+        payload: &[u8],
+        buffers: &mut SideInformation,
+        outputs: &mut Vec<Output>,
+    ) -> Option<Validity> {
+        payload.clone_into(&mut buffers.symbol);
+        while buffers.pieces.len() < header.terms.len() - 1 {
+            let data = vec![0; self.config.geometry.piece_bytes() as usize].into();
+            buffers.pieces.push(KnownPiece { term: None, data });
+        }
+        let mut validity = Validity::Unverified;
+        for (&term, known) in header.terms.iter().filter(|&&term| term != target).zip(&mut buffers.pieces) {
+            let (symbol, is_verified) = self.read_known_symbol(term, header.stripe, known, outputs)?;
+            xor_into(&mut buffers.symbol, symbol);
+            if !is_verified {
+                validity = Validity::Unattributable;
+            }
+        }
+        Some(validity)
+    }
+
+    /// Returns a symbol of `term` and whether it is verified.
+    fn read_known_symbol<'a>(
+        &self,
+        term: Term,
+        stripe: StripeIndex,
+        known: &'a mut KnownPiece,
+        outputs: &mut Vec<Output>,
+    ) -> Option<(&'a [u8], bool)> {
+        if known.term != Some(term) {
+            known.term = self.read_verified_piece(term, &mut known.data, outputs).then_some(term);
+        }
+        let symbol_bytes = self.config.geometry.symbol_bytes as usize;
+        let symbol = &mut known.data[usize::from(stripe) * symbol_bytes..][..symbol_bytes];
+        if known.term.is_some() {
+            return Some((symbol, true));
+        }
+        let validity =
+            self.downloads[self.find_download(term.content)?].store.read_symbol(stripe, term.piece, symbol)?;
+        Some((symbol, validity == Validity::Verified))
+    }
+}

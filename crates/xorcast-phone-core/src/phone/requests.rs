@@ -1,0 +1,327 @@
+//! The life of a request, from the fan's call to its `Close`. Only the app can end an accepted request early.
+
+use std::time::Duration;
+
+use xorcast_coding::verify_manifest;
+use xorcast_proto::timing::{DECISION_TIMEOUT, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL};
+use xorcast_proto::{
+    Acceptance, Accepted, CloseOutcome, ContentId, Epoch, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage,
+    Progress, RefusalReason, ReplicaIndex, RequestSerial, RoundTag, Signed, Timestamp,
+};
+
+use super::Phone;
+use crate::{ClipVersion, DownloadError, Output, RequestEvent};
+
+/// A local refusal suggests a retry after one to two times this.
+const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// After this many unacknowledged reports, the planner may have lost the request, so the next one is a `Resume`.
+const MAX_UNACKNOWLEDGED_REPORTS: u32 = 5;
+/// A frame of one of this many latest rounds does not count as a first appearance of its round.
+const RECENT_ROUND_COUNT: usize = 16;
+
+pub(super) struct UndecidedRequest {
+    serial: RequestSerial,
+    clip_id: String,
+    requested_at: Timestamp,
+    /// The epoch of the first planner to which the request was sent.
+    first_epoch: Option<Epoch>,
+}
+
+impl UndecidedRequest {
+    pub fn get_timeout(&self) -> Timestamp {
+        self.requested_at + DECISION_TIMEOUT
+    }
+}
+
+/// The frame statistics of [`Progress`].
+#[derive(Default)]
+pub(super) struct FrameCounter {
+    frame_count: u32,
+    latest_round: Option<(RoundTag, u32)>,
+    earlier_rounds: [Option<RoundTag>; RECENT_ROUND_COUNT],
+}
+
+impl FrameCounter {
+    pub fn count_frame(&mut self, round: RoundTag) {
+        self.frame_count = self.frame_count.wrapping_add(1);
+        match &mut self.latest_round {
+            Some((latest, count)) if *latest == round => *count = count.wrapping_add(1),
+            _ if self.earlier_rounds.contains(&Some(round)) => {}
+            latest => {
+                self.earlier_rounds.copy_within(..RECENT_ROUND_COUNT - 1, 1);
+                self.earlier_rounds[0] = latest.replace((round, 1)).map(|(previous, _)| previous);
+            }
+        }
+    }
+}
+
+pub(super) struct AcceptedRequest {
+    pub serial: RequestSerial,
+    pub content: ContentId,
+    pub acceptance: Box<Signed<Acceptance>>,
+    /// On the phone's clock.
+    pub deadline: Timestamp,
+    pub frames: FrameCounter,
+    pub is_final_fetch_due: bool,
+    next_report_at: Timestamp,
+    unacknowledged_report_count: u32,
+    is_piece_set_requested: bool,
+}
+
+impl AcceptedRequest {
+    pub fn get_timeout(&self) -> Timestamp {
+        match self.is_final_fetch_due {
+            true => self.next_report_at,
+            false => self.next_report_at.min(self.deadline - FINAL_FETCH_MARGIN),
+        }
+    }
+
+    pub fn describe_clip(&self, size_bytes: u64) -> ClipVersion {
+        let Acceptance { content, version, clip_hash, .. } = self.acceptance.payload;
+        ClipVersion { content, version, clip_hash, size_bytes }
+    }
+}
+
+impl Phone {
+    /// Requests the current version of a clip. `serial` must exceed every earlier one, across restarts too.
+    pub fn request_clip(&mut self, now: Timestamp, serial: RequestSerial, clip_id: String, outputs: &mut Vec<Output>) {
+        if clip_id.len() > MAX_CLIP_ID_BYTES {
+            return self.refuse_locally(serial, RefusalReason::UnknownClip, outputs);
+        }
+        if self.count_open_requests() >= MAX_OPEN_REQUESTS_PER_PHONE {
+            return self.refuse_locally(serial, RefusalReason::TooManyRequests, outputs);
+        }
+        self.undecided_requests.push(UndecidedRequest { serial, clip_id, requested_at: now, first_epoch: None });
+        self.send_request(now, self.undecided_requests.len() - 1, outputs);
+    }
+
+    /// Returns whether the request was open. It produces no further [`RequestEvent`].
+    pub fn cancel_request(&mut self, now: Timestamp, serial: RequestSerial, outputs: &mut Vec<Output>) -> bool {
+        let open_count = self.count_open_requests();
+        self.undecided_requests.retain(|request| request.serial != serial);
+        self.accepted_requests.retain(|request| request.serial != serial);
+        let was_open = self.count_open_requests() < open_count;
+        if was_open {
+            self.remove_unrequested_downloads(now, outputs);
+            self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
+        }
+        was_open
+    }
+
+    /// Returns the share, from 0 to 1, of an accepted request's symbols that the phone has.
+    pub fn get_received_share(&self, serial: RequestSerial) -> Option<f64> {
+        let request = &self.accepted_requests[self.find_accepted_request(serial)?];
+        let download = &self.downloads[self.find_download(request.content)?];
+        Some(1.0 - f64::from(download.get_deficit()) / f64::from(download.manifest.payload.source_piece_count))
+    }
+
+    pub fn count_open_requests(&self) -> usize {
+        self.undecided_requests.len() + self.accepted_requests.len()
+    }
+
+    fn find_accepted_request(&self, serial: RequestSerial) -> Option<usize> {
+        self.accepted_requests.iter().position(|request| request.serial == serial)
+    }
+
+    fn take_undecided_request(&mut self, serial: RequestSerial) -> Option<UndecidedRequest> {
+        self.undecided_requests.extract_if(.., |request| request.serial == serial).next()
+    }
+
+    fn send_request(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let epoch = self.get_epoch();
+        let request = &mut self.undecided_requests[index];
+        request.first_epoch = request.first_epoch.or(epoch);
+        let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
+        self.link.send_to_planner(PhoneMessage::Request { serial, clip_id, age }, outputs);
+        self.link.expect_reply(now);
+    }
+
+    fn refuse_locally(&mut self, serial: RequestSerial, reason: RefusalReason, outputs: &mut Vec<Output>) {
+        let retry_after = LOCAL_RETRY_DELAY + self.draw_jitter(LOCAL_RETRY_DELAY);
+        outputs.push(Output::Request { serial, event: RequestEvent::Refused { reason, retry_after } });
+    }
+
+    pub(super) fn refuse_expired_requests(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        while let Some(index) = self.undecided_requests.iter().position(|request| request.get_timeout() <= now) {
+            let serial = self.undecided_requests[index].serial;
+            self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
+            self.cancel_request(now, serial, outputs);
+        }
+    }
+
+    /// Sends every open request to the planner.
+    pub(super) fn repeat_requests(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        (0..self.accepted_requests.len()).for_each(|index| self.send_resume(now, index, outputs));
+        (0..self.undecided_requests.len()).for_each(|index| self.send_request(now, index, outputs));
+    }
+
+    /// An acceptance has committed, so it is valid even if its sender is no longer the planner.
+    pub(super) fn handle_accepted(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        accepted: Accepted,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Acceptance { request: id, content, .. } = accepted.acceptance.payload;
+        let (serial, is_from_planner) = (id.serial, self.link.get_planner() == Some(replica));
+        let Some(undecided) = self.take_undecided_request(serial) else {
+            match self.find_accepted_request(serial) {
+                Some(index) if is_from_planner => self.send_resume(now, index, outputs),
+                Some(_) => {}
+                None => {
+                    let message = PhoneMessage::Close { serial, outcome: CloseOutcome::Cancelled };
+                    self.link.send_to_replica(replica, message, outputs);
+                }
+            }
+            return;
+        };
+        let request = AcceptedRequest {
+            serial,
+            content,
+            acceptance: Box::new(accepted.acceptance.clone()),
+            deadline: undecided.requested_at + self.config.deadline,
+            frames: FrameCounter::default(),
+            is_final_fetch_due: false,
+            next_report_at: now + PROGRESS_INTERVAL,
+            unacknowledged_report_count: 0,
+            is_piece_set_requested: false,
+        };
+        let event = RequestEvent::Accepted(request.describe_clip(accepted.manifest.payload.size_bytes));
+        let index = self.accepted_requests.len();
+        self.accepted_requests.push(request);
+        if self.find_download(content).is_none()
+            && let Err(error) = self.verify_accepted(&accepted).and_then(|()| self.start_download(&accepted, outputs))
+        {
+            return self.fail_requests(now, content, error, outputs);
+        }
+        outputs.push(Output::Request { serial, event });
+        if is_from_planner && undecided.first_epoch == self.get_epoch() {
+            self.send_progress(now, index, outputs);
+        } else {
+            self.send_resume(now, index, outputs);
+        }
+        self.advance_downloads(now, outputs);
+    }
+
+    fn verify_accepted(&self, accepted: &Accepted) -> Result<(), DownloadError> {
+        let clip_hash = &accepted.acceptance.payload.clip_hash;
+        let actual = verify_manifest(&self.config.origin_key, &accepted.manifest, clip_hash)?.geometry;
+        let expected = self.config.geometry;
+        if actual == expected { Ok(()) } else { Err(DownloadError::GeometryMismatch { expected, actual }) }
+    }
+
+    /// A former planner's refusal is ignored, because the request has been or will be repeated to the current one.
+    pub(super) fn handle_refused(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        serial: RequestSerial,
+        reason: RefusalReason,
+        retry_after: Duration,
+        outputs: &mut Vec<Output>,
+    ) {
+        if self.link.get_planner() != Some(replica) {
+            return;
+        }
+        if self.take_undecided_request(serial).is_some() {
+            outputs.push(Output::Request { serial, event: RequestEvent::Refused { reason, retry_after } });
+        } else if let Some(index) = self.find_accepted_request(serial) {
+            self.send_resume(now, index, outputs);
+        }
+    }
+
+    pub(super) fn handle_progress_ack(&mut self, serial: RequestSerial, is_piece_set_requested: bool) {
+        if let Some(index) = self.find_accepted_request(serial) {
+            let request = &mut self.accepted_requests[index];
+            request.unacknowledged_report_count = 0;
+            request.is_piece_set_requested |= is_piece_set_requested;
+        }
+    }
+
+    pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        for index in 0..self.accepted_requests.len() {
+            let request = &mut self.accepted_requests[index];
+            request.is_final_fetch_due = now >= request.deadline - FINAL_FETCH_MARGIN;
+            if request.next_report_at > now {
+                continue;
+            }
+            self.downloads.iter_mut().for_each(|download| download.is_fetch_delayed = false);
+            request.unacknowledged_report_count += 1;
+            if request.unacknowledged_report_count > MAX_UNACKNOWLEDGED_REPORTS {
+                self.send_resume(now, index, outputs);
+            } else {
+                self.send_progress(now, index, outputs);
+            }
+        }
+    }
+
+    /// Reports the progress of each request for `content` at once.
+    pub(super) fn report_progress(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
+        for index in 0..self.accepted_requests.len() {
+            if self.accepted_requests[index].content == content {
+                self.send_progress(now, index, outputs);
+            }
+        }
+    }
+
+    fn send_progress(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let progress = self.build_progress(now, index);
+        self.link.send_to_planner(PhoneMessage::Progress(progress), outputs);
+        self.link.expect_reply(now);
+    }
+
+    fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let request = &mut self.accepted_requests[index];
+        request.frames = FrameCounter::default();
+        request.unacknowledged_report_count = 0;
+        request.is_piece_set_requested = true;
+        let acceptance = request.acceptance.clone();
+        let progress = self.build_progress(now, index);
+        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress }, outputs);
+    }
+
+    /// Also schedules the next report.
+    fn build_progress(&mut self, now: Timestamp, index: usize) -> Progress {
+        let content = self.accepted_requests[index].content;
+        let open_fetch_piece_count = self.count_open_fetch_pieces(content);
+        let download = &self.downloads[self.find_download(content).expect("an accepted request has a download")];
+        let request = &mut self.accepted_requests[index];
+        request.next_report_at = now + PROGRESS_INTERVAL;
+        Progress {
+            serial: request.serial,
+            deficit: download.get_reported_deficit(),
+            open_fetch_piece_count,
+            frame_count: request.frames.frame_count,
+            latest_round: request.frames.latest_round,
+            pieces: std::mem::take(&mut request.is_piece_set_requested).then(|| download.store.build_piece_set()),
+        }
+    }
+
+    pub(super) fn fail_requests(
+        &mut self,
+        now: Timestamp,
+        content: ContentId,
+        error: DownloadError,
+        outputs: &mut Vec<Output>,
+    ) {
+        self.close_requests(now, content, CloseOutcome::Cancelled, |_| RequestEvent::Failed(error.clone()), outputs);
+    }
+
+    /// Ends each accepted request for `content`, and its download.
+    pub(super) fn close_requests(
+        &mut self,
+        now: Timestamp,
+        content: ContentId,
+        outcome: CloseOutcome,
+        build_event: impl Fn(&AcceptedRequest) -> RequestEvent,
+        outputs: &mut Vec<Output>,
+    ) {
+        let requests: Vec<_> = self.accepted_requests.extract_if(.., |request| request.content == content).collect();
+        self.remove_unrequested_downloads(now, outputs);
+        for request in requests {
+            outputs.push(Output::Request { serial: request.serial, event: build_event(&request) });
+            self.link.send_close(now, request.serial, outcome, outputs);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The storage that a driver provides. The event loop and jobs use it concurrently.
+
+use std::any::Any;
+use std::fmt::Debug;
+use std::io;
+use std::sync::{Arc, PoisonError, RwLock};
+
+use xorcast_proto::{ContentId, PieceIndex, Term};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PieceRead {
+    /// The output holds the piece, and it matches its stored hash.
+    Intact,
+    Absent,
+    /// The piece is unreadable or does not match its stored hash.
+    Damaged,
+}
+
+pub trait Storage: Send + Sync {
+    /// Appends the cached pieces of `content`, in any order.
+    fn list_pieces(&self, content: ContentId, pieces: &mut Vec<PieceIndex>);
+
+    /// Reads and verifies one cached piece. `output` is one piece long.
+    /// The phone calls this for each term of each frame that it needs, so `Absent` should cost no I/O.
+    fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead;
+
+    /// Returns an empty temporary buffer, which is freed when dropped. It can grow beyond `expected_bytes`.
+    fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>>;
+}
+
+/// Bytes with positional access, such as an unlinked file. The phone reads only what it has written.
+pub trait Buffer: Any + Debug + Send + Sync {
+    /// Fills all of `output`.
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`. `offset` can be beyond the end.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+}
+
+/// A [`Buffer`] on the heap.
+#[derive(Default)]
+pub struct MemoryBuffer(RwLock<Vec<u8>>);
+
+impl Debug for MemoryBuffer {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("MemoryBuffer").finish_non_exhaustive()
+    }
+}
+
+impl Buffer for MemoryBuffer {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let bytes = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        io::Read::read_exact(&mut bytes.get(offset as usize..).unwrap_or_default(), output)
+    }
+
+    fn write_at(&self, offset: u64, source: &[u8]) -> io::Result<()> {
+        let mut bytes = self.0.write().unwrap_or_else(PoisonError::into_inner);
+        let mut cursor = io::Cursor::new(&mut *bytes);
+        cursor.set_position(offset);
+        io::Write::write_all(&mut cursor, source)
+    }
+}

@@ -1,0 +1,286 @@
+//! The symbols that one download has collected, and where each came from.
+//!
+//! Each stripe is an append-only log, so a job can read a prefix while frames keep arriving. The buffer starts with
+//! the copies of cached pieces, stripe by stripe; blocks of received symbols follow, one block of each stripe in turn.
+//! Only each stripe's last block is on the heap.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use xorcast_proto::{Manifest, PhoneId, PieceIndex, PieceSet, StripeIndex};
+
+use crate::Buffer;
+
+const MAX_BLOCK_BYTES: usize = 64 << 10;
+/// Limit on the last blocks of all stripes together.
+const MAX_TAIL_BYTES: usize = 2 << 20;
+const ABSENT: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Cache,
+    Origin,
+    Xor,
+    Plain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Validity {
+    Verified,
+    /// If the symbol is wrong, its sender's frame was wrong.
+    Unverified,
+    /// Decoded with unverified side information, so its sender may be honest even if it is wrong.
+    Unattributable,
+    Discarded,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub piece: PieceIndex,
+    pub source: Source,
+    pub validity: Validity,
+    /// Meaningful for symbols from frames.
+    pub sender: PhoneId,
+}
+
+impl Entry {
+    pub fn new_verified(piece: PieceIndex, source: Source) -> Self {
+        Self { piece, source, validity: Validity::Verified, sender: PhoneId::default() }
+    }
+
+    pub fn needs_verification(&self) -> bool {
+        matches!(self.validity, Validity::Unverified | Validity::Unattributable)
+    }
+}
+
+/// Some entries of one stripe with their log positions, all of which are in the buffer.
+#[derive(Clone, Debug)]
+pub(crate) struct Selection {
+    pub stripe: StripeIndex,
+    pub entries: Vec<(u32, Entry)>,
+}
+
+/// Maps log positions to the buffer.
+#[derive(Clone, Debug)]
+pub(crate) struct SymbolLog {
+    buffer: Arc<dyn Buffer>,
+    symbol_bytes: usize,
+    stripe_count: usize,
+    cached_count: usize,
+    block_symbols: usize,
+}
+
+impl SymbolLog {
+    /// Returns the offset of a symbol, and the number of consecutive positions that are stored from there.
+    fn locate_symbol(&self, stripe: StripeIndex, position: usize) -> (u64, usize) {
+        let stripe = usize::from(stripe);
+        let (index, run_length) = match position.checked_sub(self.cached_count) {
+            None => (stripe * self.cached_count + position, self.cached_count - position),
+            Some(received) => {
+                let (block, index_in_block) = (received / self.block_symbols, received % self.block_symbols);
+                let block_start = (block * self.stripe_count + stripe) * self.block_symbols;
+                let index = self.cached_count * self.stripe_count + block_start + index_in_block;
+                (index, self.block_symbols - index_in_block)
+            }
+        };
+        (index as u64 * self.symbol_bytes as u64, run_length)
+    }
+
+    /// Writes symbols that do not cross the end of a block or of the cached positions.
+    pub fn write_symbols(&self, stripe: StripeIndex, position: usize, symbols: &[u8]) -> io::Result<()> {
+        self.buffer.write_at(self.locate_symbol(stripe, position).0, symbols)
+    }
+
+    /// Reads the selected symbols into `scratch` and iterates over them.
+    pub fn read_selection<'a>(
+        &self,
+        selection: &'a Selection,
+        scratch: &'a mut Vec<u8>,
+    ) -> io::Result<impl Iterator<Item = (PieceIndex, &'a [u8])> + use<'a>> {
+        let symbol_bytes = self.symbol_bytes;
+        let end = selection.entries.iter().map(|&(position, _)| position as usize + 1).max().unwrap_or(0);
+        scratch.reserve_exact((end * symbol_bytes).saturating_sub(scratch.len()));
+        scratch.resize(end * symbol_bytes, 0);
+        let mut position = 0;
+        while position < end {
+            let (offset, run_length) = self.locate_symbol(selection.stripe, position);
+            let run_end = end.min(position + run_length);
+            self.buffer.read_at(offset, &mut scratch[position * symbol_bytes..run_end * symbol_bytes])?;
+            position = run_end;
+        }
+        let symbols: &[u8] = scratch;
+        Ok(selection
+            .entries
+            .iter()
+            .map(move |&(position, entry)| (entry.piece, &symbols[position as usize * symbol_bytes..][..symbol_bytes])))
+    }
+}
+
+#[derive(Default)]
+struct Stripe {
+    entries: Vec<Entry>,
+    /// The log position of each piece's symbol, or [`ABSENT`].
+    positions: Vec<u32>,
+    /// Entries that are not discarded.
+    symbol_count: u32,
+    /// The symbols of the last block, if it is incomplete.
+    tail: Vec<u8>,
+}
+
+pub(crate) struct SymbolStore {
+    log: SymbolLog,
+    stripes: Vec<Stripe>,
+    source_piece_count: u32,
+    code_piece_count: u32,
+}
+
+impl SymbolStore {
+    /// Creates a store that counts the distinct `cached_pieces` as present. A job copies them to its first positions.
+    pub fn new(manifest: &Manifest, cached_pieces: &[PieceIndex], buffer: Arc<dyn Buffer>) -> Self {
+        let symbol_bytes = manifest.geometry.symbol_bytes as usize;
+        let stripe_count = usize::from(manifest.geometry.stripe_count);
+        let block_symbols = (MAX_BLOCK_BYTES.min(MAX_TAIL_BYTES / stripe_count) / symbol_bytes).max(1);
+        let create_stripe = |_| {
+            let entries = Vec::with_capacity(manifest.source_piece_count as usize);
+            let mut stripe = Stripe { entries, ..Stripe::default() };
+            cached_pieces.iter().for_each(|&piece| stripe.push_entry(Entry::new_verified(piece, Source::Cache)));
+            stripe
+        };
+        Self {
+            log: SymbolLog { buffer, symbol_bytes, stripe_count, cached_count: cached_pieces.len(), block_symbols },
+            stripes: (0..stripe_count).map(create_stripe).collect(),
+            source_piece_count: manifest.source_piece_count,
+            code_piece_count: manifest.code_piece_count,
+        }
+    }
+
+    pub fn clone_log(&self) -> SymbolLog {
+        self.log.clone()
+    }
+
+    pub fn list_stripes(&self) -> Range<StripeIndex> {
+        0..self.stripes.len() as StripeIndex
+    }
+
+    pub fn get_stripe_deficit(&self, stripe: StripeIndex) -> u32 {
+        self.source_piece_count.saturating_sub(self.stripes[usize::from(stripe)].symbol_count)
+    }
+
+    /// Returns the number of symbols that the least complete stripe lacks.
+    pub fn get_deficit(&self) -> u32 {
+        self.list_stripes().map(|stripe| self.get_stripe_deficit(stripe)).max().unwrap_or(0)
+    }
+
+    /// Returns whether the symbol would reduce its stripe's deficit. The indexes can be out of range.
+    pub fn needs_symbol(&self, stripe: StripeIndex, piece: PieceIndex) -> bool {
+        u32::from(piece) < self.code_piece_count
+            && self.stripes.get(usize::from(stripe)).is_some_and(|stripe| {
+                stripe.symbol_count < self.source_piece_count && stripe.find_position(piece).is_none()
+            })
+    }
+
+    /// Returns the number of stripes that have a symbol of `piece`.
+    pub fn count_symbols(&self, piece: PieceIndex) -> usize {
+        self.stripes.iter().filter(|stripe| stripe.find_position(piece).is_some()).count()
+    }
+
+    /// Returns the pieces of which more than half of the symbols are present.
+    pub fn build_piece_set(&self) -> PieceSet {
+        let piece_end = self.stripes.iter().map(|stripe| stripe.positions.len()).max().unwrap_or(0);
+        let pieces = (0..piece_end).map(|piece| piece as PieceIndex);
+        pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
+    }
+
+    /// Adds a symbol, unless a verified one is present. It replaces an unverified one.
+    pub fn append_symbol(&mut self, stripe_index: StripeIndex, entry: Entry, symbol: &[u8]) -> io::Result<()> {
+        let stripe = &mut self.stripes[usize::from(stripe_index)];
+        match stripe.find_position(entry.piece) {
+            Some(position) if stripe.entries[position].validity == Validity::Verified => return Ok(()),
+            Some(position) => stripe.discard_entry(position),
+            None if u32::from(entry.piece) >= self.code_piece_count => return Ok(()),
+            None => {}
+        }
+        stripe.push_entry(entry);
+        let block_bytes = self.log.block_symbols * symbol.len();
+        if stripe.tail.capacity() == 0 {
+            stripe.tail.reserve_exact(block_bytes.min(self.source_piece_count as usize * symbol.len()));
+        }
+        stripe.tail.extend_from_slice(symbol);
+        if stripe.tail.len() == block_bytes {
+            self.log.write_symbols(stripe_index, stripe.entries.len() - self.log.block_symbols, &stripe.tail)?;
+            stripe.tail.clear();
+        }
+        Ok(())
+    }
+
+    /// Reads a symbol that came from an origin or a peer. Returns `None` if it is absent or unreadable.
+    pub fn read_symbol(&self, stripe_index: StripeIndex, piece: PieceIndex, output: &mut [u8]) -> Option<Validity> {
+        let stripe = &self.stripes[usize::from(stripe_index)];
+        let position = stripe.find_position(piece).filter(|&position| position >= self.log.cached_count)?;
+        match stripe.tail.len().checked_sub((stripe.entries.len() - position) * output.len()) {
+            Some(offset) => output.copy_from_slice(&stripe.tail[offset..][..output.len()]),
+            None => self.log.buffer.read_at(self.log.locate_symbol(stripe_index, position).0, output).ok()?,
+        }
+        Some(stripe.entries[position].validity)
+    }
+
+    /// Reads a whole piece, and returns whether all of its symbols are present and verified.
+    pub fn read_verified_piece(&self, piece: PieceIndex, output: &mut [u8]) -> bool {
+        let mut symbols = self.list_stripes().zip(output.chunks_mut(self.log.symbol_bytes));
+        symbols.all(|(stripe, symbol)| self.read_symbol(stripe, piece, symbol) == Some(Validity::Verified))
+    }
+
+    /// Marks the symbol at `position` as verified, or discards it.
+    pub fn record_verification(&mut self, stripe: StripeIndex, position: u32, is_correct: bool) {
+        let (stripe, position) = (&mut self.stripes[usize::from(stripe)], position as usize);
+        match stripe.entries[position].validity {
+            Validity::Discarded => {}
+            _ if is_correct => stripe.entries[position].validity = Validity::Verified,
+            _ => stripe.discard_entry(position),
+        }
+    }
+
+    /// Selects the symbols from which to decode a complete stripe, verified ones first.
+    pub fn select_for_decoding(&self, stripe: StripeIndex) -> io::Result<Selection> {
+        let mut selection = self.select_entries(stripe, |entry| entry.validity != Validity::Discarded)?;
+        if selection.entries.len() > self.source_piece_count as usize {
+            selection.entries.sort_by_key(|(_, entry)| entry.needs_verification());
+            selection.entries.truncate(self.source_piece_count as usize);
+        }
+        Ok(selection)
+    }
+
+    /// Writes the stripe's last block to the buffer, and selects the entries that satisfy `predicate`.
+    pub fn select_entries(&self, stripe: StripeIndex, predicate: impl Fn(&Entry) -> bool) -> io::Result<Selection> {
+        let Stripe { entries, tail, .. } = &self.stripes[usize::from(stripe)];
+        if !tail.is_empty() {
+            self.log.write_symbols(stripe, entries.len() - tail.len() / self.log.symbol_bytes, tail)?;
+        }
+        let entries = (0..).zip(entries.iter().copied()).filter(|(_, entry)| predicate(entry)).collect();
+        Ok(Selection { stripe, entries })
+    }
+}
+
+impl Stripe {
+    fn find_position(&self, piece: PieceIndex) -> Option<usize> {
+        self.positions.get(usize::from(piece)).filter(|&&position| position != ABSENT).map(|&found| found as usize)
+    }
+
+    fn push_entry(&mut self, entry: Entry) {
+        let piece = usize::from(entry.piece);
+        if piece >= self.positions.len() {
+            self.positions.resize(piece + 1, ABSENT);
+        }
+        self.positions[piece] = self.entries.len() as u32;
+        self.entries.push(entry);
+        self.symbol_count += 1;
+    }
+
+    fn discard_entry(&mut self, position: usize) {
+        let entry = &mut self.entries[position];
+        entry.validity = Validity::Discarded;
+        self.positions[usize::from(entry.piece)] = ABSENT;
+        self.symbol_count -= 1;
+    }
+}
