@@ -1,1 +1,26 @@
-//! Cluster configuration, TLS, tokens and message framing.
+//! What every networked node shares: the cluster configuration, secrets, tokens, TLS and message framing.
+
+mod address;
+mod config;
+mod connection;
+mod delay;
+mod framing;
+mod http;
+mod init;
+mod process;
+mod secrets;
+mod tls;
+mod token;
+mod validation;
+
+pub use address::*;
+pub use config::*;
+pub use connection::*;
+pub use framing::*;
+pub use http::*;
+pub use init::*;
+pub use process::*;
+pub use secrets::*;
+pub use tls::*;
+pub use token::*;
+pub use validation::*;

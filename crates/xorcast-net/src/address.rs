@@ -1,0 +1,116 @@
+//! Network addresses and listening sockets.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// Every phone reconnects when a server restarts. The kernel lowers this to its own limit.
+const LISTEN_BACKLOG: u32 = 65_535;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// `HOST:PORT`, where the host is a name, an IPv4 address or a bracketed IPv6 address.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    pub host: String,
+    pub port: u16,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("invalid address {0:?}; expected HOST:PORT")]
+pub struct InvalidAddress(String);
+
+impl Address {
+    pub fn new(host: &str, port: u16) -> Self {
+        Self { host: host.to_owned(), port }
+    }
+
+    /// Listens on the port: on loopback if the host is a loopback address, and otherwise on every interface.
+    pub fn listen(&self) -> io::Result<TcpListener> {
+        let ip: IpAddr = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let open_listener = || {
+            let socket = if ip.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(SocketAddr::new(ip, self.port))?;
+            socket.listen(LISTEN_BACKLOG)
+        };
+        open_listener().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {self}: {error}")))
+    }
+
+    /// Opens a TCP connection with `TCP_NODELAY`.
+    pub async fn connect(&self) -> io::Result<TcpStream> {
+        let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+
+    /// Returns `https://HOST:PORT` followed by `path`.
+    pub fn format_url(&self, path: &str) -> String {
+        format!("https://{self}{path}")
+    }
+}
+
+/// Returns the next connection, with `TCP_NODELAY`. Logs and retries after errors, such as the file limit.
+pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, peer)) if stream.set_nodelay(true).is_ok() => return (stream, peer),
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl std::str::FromStr for Address {
+    type Err = InvalidAddress;
+
+    fn from_str(text: &str) -> Result<Self, InvalidAddress> {
+        if let Ok(address) = text.parse::<SocketAddr>() {
+            return Ok(address.into());
+        }
+        text.rsplit_once(':')
+            .filter(|(host, _)| rustls::pki_types::DnsName::try_from(*host).is_ok())
+            .and_then(|(host, port)| Some(Self::new(host, port.parse().ok()?)))
+            .ok_or_else(|| InvalidAddress(text.to_owned()))
+    }
+}
+
+impl std::fmt::Display for Address {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.host.contains(':') {
+            true => write!(formatter, "[{}]:{}", self.host, self.port),
+            false => write!(formatter, "{}:{}", self.host, self.port),
+        }
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        Self { host: address.ip().to_string(), port: address.port() }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = InvalidAddress;
+
+    fn try_from(text: String) -> Result<Self, InvalidAddress> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}

@@ -1,0 +1,148 @@
+//! The cluster configuration. It holds no secret, so every node and every phone can have a copy.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_coding::VerifyingKey;
+use xorcast_proto::{CellId, VenueParameters};
+
+use crate::{Address, InvalidSetting, validate_config};
+
+/// File name of the cluster configuration within the directory that `xorcast init` creates.
+pub const CONFIG_FILE: &str = "cluster.toml";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    /// Makes phones add `venue.control_rtt_ms` to their connections. For tests on a network without that latency.
+    #[serde(default)]
+    pub emulate_control_rtt: bool,
+    pub venue: VenueParameters,
+    /// Indexed by `ReplicaIndex`.
+    pub coordinators: Vec<CoordinatorConfig>,
+    pub origins: Vec<OriginConfig>,
+    /// The simulated buses. Empty in a venue with another radio back end.
+    #[serde(default)]
+    pub radios: Vec<RadioConfig>,
+    pub trust: TrustAnchors,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// Framed messages from phones.
+    pub phone_address: Address,
+    /// Framed messages from other replicas, over mutual TLS.
+    pub peer_address: Address,
+    /// The HTTPS API and the dashboard.
+    pub api_address: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OriginConfig {
+    /// Framed messages from phones.
+    pub fetch_address: Address,
+    /// HTTPS: publishing and fills.
+    pub http_address: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadioConfig {
+    pub address: Address,
+    /// The cells that this process simulates; `end` is exclusive.
+    pub cells: Range<u32>,
+}
+
+/// The public keys that nodes verify against.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrustAnchors {
+    /// Verifies what origins sign: manifests and piece hashes.
+    pub origin_key: VerifyingKey,
+    /// Verifies what coordinators sign: acceptances and grants.
+    pub coordinator_key: VerifyingKey,
+    /// Verifies tokens.
+    pub token_key: VerifyingKey,
+    /// The certificate of the cluster's certificate authority, in PEM.
+    pub ca_certificate: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot access {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: std::io::Error },
+    #[error("{}: {cause}", path.display())]
+    File { path: PathBuf, cause: Box<ConfigError> },
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error(transparent)]
+    Setting(#[from] InvalidSetting),
+    #[error("invalid certificate or private key: {0}")]
+    Tls(String),
+}
+
+impl ConfigError {
+    pub(crate) fn from_io(path: &Path) -> impl Fn(std::io::Error) -> Self {
+        move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn from_tls(cause: impl std::fmt::Display) -> Self {
+        Self::Tls(cause.to_string())
+    }
+}
+
+impl ClusterConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_toml(path, validate_config)
+    }
+
+    /// Parses and validates the text of a configuration file.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        parse_toml(text, validate_config)
+    }
+
+    pub fn to_toml(&self) -> String {
+        format_toml(self)
+    }
+
+    /// Writes the configuration to `path`, replacing any file there.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        std::fs::write(path, self.to_toml()).map_err(ConfigError::from_io(path))
+    }
+
+    pub fn find_radio(&self, cell: CellId) -> Option<&RadioConfig> {
+        self.radios.iter().find(|radio| radio.cells.contains(&cell.0))
+    }
+
+    /// Returns the round trip time that a phone adds to its connections: zero without `emulate_control_rtt`.
+    pub fn get_emulated_rtt(&self) -> Duration {
+        if self.emulate_control_rtt { self.venue.control_rtt() } else { Duration::ZERO }
+    }
+}
+
+pub(crate) fn format_toml<T: Serialize>(value: &T) -> String {
+    toml::to_string_pretty(value).expect("configuration types are representable in TOML")
+}
+
+pub(crate) fn load_toml<T: DeserializeOwned>(
+    path: &Path,
+    validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
+) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(ConfigError::from_io(path))?;
+    parse_toml(&text, validate).map_err(|cause| ConfigError::File { path: path.to_owned(), cause: Box::new(cause) })
+}
+
+fn parse_toml<T: DeserializeOwned>(
+    text: &str,
+    validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
+) -> Result<T, ConfigError> {
+    let value = toml::from_str(text)?;
+    validate(&value)?;
+    Ok(value)
+}

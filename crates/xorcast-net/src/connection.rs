@@ -1,0 +1,169 @@
+//! Authenticated message connections: TCP, TLS, then a handshake with the protocol version and a token.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use xorcast_coding::VerifyingKey;
+use xorcast_proto::wire::PROTOCOL_VERSION;
+
+use crate::delay::delay_stream;
+use crate::{
+    Address, Claims, ClusterConfig, ConfigError, MessageReader, MessageWriter, ReceiveError, ServerRole, TlsIdentity,
+    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, split_stream,
+};
+
+/// Both ends abandon a connection whose handshake takes longer.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_HANDSHAKE_BYTES: usize = 512;
+
+/// The client's first message. Its encoding is the same in every protocol version.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    protocol_version: u16,
+    token: Option<Token>,
+}
+
+/// Why a server refused a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the client has protocol version {client_version} and the server has {server_version}")]
+    ProtocolVersion { client_version: u16, server_version: u16 },
+    #[error(transparent)]
+    Token(#[from] TokenError),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Receive(#[from] ReceiveError),
+    #[error("the handshake took longer than {HANDSHAKE_TIMEOUT:?}")]
+    Timeout,
+    /// A retry with the same token and program version fails again.
+    #[error("the server refused the connection: {0}")]
+    Rejected(Rejection),
+}
+
+/// Opens connections to servers of one role. Cheap to clone.
+#[derive(Clone)]
+pub struct Connector {
+    tls: TlsConnector,
+    role: ServerRole,
+    token: Option<Token>,
+    emulated_rtt: Duration,
+}
+
+impl Connector {
+    /// Returns a phone's connector. It adds the configuration's emulated round trip time.
+    pub fn for_phone(config: &ClusterConfig, role: ServerRole, token: Token) -> Result<Self, ConfigError> {
+        let tls = Arc::new(build_client_tls(&config.trust, role, None)?).into();
+        Ok(Self { tls, role, token: Some(token), emulated_rtt: config.get_emulated_rtt() })
+    }
+
+    /// Returns a replica's connector to other replicas, which authenticates with `identity`.
+    pub fn for_replica(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
+        let role = ServerRole::Coordinator;
+        let tls = Arc::new(build_client_tls(&config.trust, role, Some(identity))?).into();
+        Ok(Self { tls, role, token: None, emulated_rtt: Duration::ZERO })
+    }
+
+    /// Connects to `address`. The reader refuses messages above `max_message_bytes`.
+    pub async fn connect(
+        &self,
+        address: &Address,
+        max_message_bytes: usize,
+    ) -> Result<(MessageReader, MessageWriter), ConnectError> {
+        run_handshake(async {
+            let stream = address.connect().await?;
+            let name = self.role.get_server_name();
+            let (mut reader, mut writer) = if self.emulated_rtt.is_zero() {
+                split_stream(self.tls.connect(name, stream).await?, max_message_bytes)
+            } else {
+                // The TCP handshake takes one round trip.
+                tokio::time::sleep(self.emulated_rtt).await;
+                let stream = delay_stream(stream, self.emulated_rtt / 2);
+                split_stream(self.tls.connect(name, stream).await?, max_message_bytes)
+            };
+            writer.send(&Hello { protocol_version: PROTOCOL_VERSION, token: self.token.clone() }).await?;
+            reader.receive::<Result<(), Rejection>>().await?.map_err(ConnectError::Rejected)?;
+            Ok((reader, writer))
+        })
+        .await
+    }
+}
+
+/// Accepts connections of clients that present a token. Cheap to clone.
+#[derive(Clone)]
+pub struct Acceptor {
+    tls: TlsAcceptor,
+    token_key: Arc<VerifyingKey>,
+}
+
+impl Acceptor {
+    pub fn new(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
+        Ok(Self { tls: build_server_tls(identity, None)?.into(), token_key: Arc::new(config.trust.token_key) })
+    }
+
+    /// Runs the server's side of the handshake. `authorize` gets the claims of an authentic, unexpired token;
+    /// it checks their scope and revocation.
+    pub async fn accept<T>(
+        &self,
+        stream: TcpStream,
+        max_message_bytes: usize,
+        authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
+    ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
+        let check_token = |token: Option<Token>| {
+            authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp())?)
+        };
+        run_handshake(answer_hello(&self.tls, stream, max_message_bytes, check_token)).await
+    }
+}
+
+/// Accepts connections of other replicas, over mutual TLS. Cheap to clone.
+#[derive(Clone)]
+pub struct ReplicaAcceptor(TlsAcceptor);
+
+impl ReplicaAcceptor {
+    pub fn new(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
+        Ok(Self(build_server_tls(identity, Some(&config.trust))?.into()))
+    }
+
+    pub async fn accept(
+        &self,
+        stream: TcpStream,
+        max_message_bytes: usize,
+    ) -> Result<(MessageReader, MessageWriter), ConnectError> {
+        let ((), reader, writer) = run_handshake(answer_hello(&self.0, stream, max_message_bytes, |_| Ok(()))).await?;
+        Ok((reader, writer))
+    }
+}
+
+/// Applies the timeout. The future is boxed, so that its several kilobytes are freed when the handshake ends.
+fn run_handshake<T>(
+    handshake: impl Future<Output = Result<T, ConnectError>>,
+) -> impl Future<Output = Result<T, ConnectError>> {
+    Box::pin(async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::Timeout)? })
+}
+
+async fn answer_hello<T>(
+    tls: &TlsAcceptor,
+    stream: TcpStream,
+    max_message_bytes: usize,
+    check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
+) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
+    let (mut reader, mut writer) = split_stream(tls.accept(stream).await?, MAX_HANDSHAKE_BYTES);
+    let hello: Hello = reader.receive().await?;
+    let verdict = match hello.protocol_version {
+        PROTOCOL_VERSION => check_token(hello.token).map_err(Rejection::Token),
+        client_version => Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION }),
+    };
+    writer.enqueue(&verdict.as_ref().map(|_| ()));
+    writer.flush().await?;
+    reader.max_message_bytes = max_message_bytes;
+    Ok((verdict.map_err(ConnectError::Rejected)?, reader, writer))
+}

@@ -1,0 +1,177 @@
+//! Messages on a byte stream. Each is a 32-bit little-endian length followed by its postcard encoding.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use xorcast_proto::wire::{DecodeError, decode_message, encode_message};
+
+/// Bytes that framing adds to each message.
+pub const LENGTH_PREFIX_BYTES: usize = 4;
+const MIN_READ_BYTES: usize = 512;
+const MAX_READ_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReceiveError {
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("a message of {byte_count} bytes exceeds the limit of {max_message_bytes}")]
+    TooLarge { byte_count: usize, max_message_bytes: usize },
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// Splits `stream` into its message halves. The reader refuses messages above `max_message_bytes`.
+pub fn split_stream<S>(stream: S, max_message_bytes: usize) -> (MessageReader, MessageWriter)
+where
+    S: AsyncRead + AsyncWrite + Send + Sync + 'static,
+{
+    let (reader, writer) = tokio::io::split(stream);
+    (MessageReader::new(reader, max_message_bytes), MessageWriter::new(writer))
+}
+
+pub struct MessageReader {
+    stream: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    buffer: BytesMut,
+    pub(crate) max_message_bytes: usize,
+}
+
+impl MessageReader {
+    pub fn new(stream: impl AsyncRead + Send + Sync + Unpin + 'static, max_message_bytes: usize) -> Self {
+        Self { stream: Box::new(stream), buffer: BytesMut::new(), max_message_bytes }
+    }
+
+    /// Returns the next message. Cancel safe. After an error, the caller closes the connection.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, ReceiveError> {
+        loop {
+            if let Some(message) = self.take_buffered()? {
+                return Ok(message);
+            }
+            let missing_bytes = self.get_frame_bytes()?.saturating_sub(self.buffer.len());
+            self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
+            match self.stream.read_buf(&mut self.buffer).await {
+                Ok(0) => return Err(ReceiveError::Closed),
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Err(ReceiveError::Closed),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Returns the next message if it has been read from the stream already.
+    pub fn take_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, ReceiveError> {
+        let frame_bytes = self.get_frame_bytes()?;
+        let Some(payload) = self.buffer.get(LENGTH_PREFIX_BYTES..frame_bytes) else { return Ok(None) };
+        let message = decode_message(payload)?;
+        self.buffer.advance(frame_bytes);
+        if frame_bytes > MIN_READ_BYTES && self.buffer.len() < MIN_READ_BYTES {
+            // An idle connection must not keep the memory of its largest message.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some(message))
+    }
+
+    /// Returns the length of the next frame with its prefix, or of the prefix alone while that is incomplete.
+    fn get_frame_bytes(&self) -> Result<usize, ReceiveError> {
+        let byte_count = self.buffer.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix) as usize);
+        if byte_count > self.max_message_bytes {
+            return Err(ReceiveError::TooLarge { byte_count, max_message_bytes: self.max_message_bytes });
+        }
+        Ok(LENGTH_PREFIX_BYTES + byte_count)
+    }
+}
+
+pub struct MessageWriter {
+    stream: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    buffer: BytesMut,
+}
+
+impl MessageWriter {
+    pub fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: BytesMut::new() }
+    }
+
+    /// Buffers `message` until [`Self::flush`], and returns its framed length.
+    pub fn enqueue<T: Serialize>(&mut self, message: &T) -> usize {
+        append_frame(&mut self.buffer, &encode_message(message))
+    }
+
+    /// Writes the buffered messages. Cancel safe.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.stream.write_all_buf(&mut self.buffer).await?;
+        self.buffer = BytesMut::new();
+        self.stream.flush().await
+    }
+
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        self.enqueue(message);
+        self.flush().await
+    }
+
+    /// Moves the writer to a task that batches queued messages into single writes.
+    ///
+    /// The task ends after the last clone of the sender is dropped, after a write error, or when more than
+    /// `max_queue_bytes` are waiting because the peer does not read.
+    pub fn spawn_sender(mut self, max_queue_bytes: usize) -> MessageSender {
+        let queue = Arc::new(Mutex::new(BytesMut::new()));
+        let (wakeup, mut wakeups) = mpsc::channel(1);
+        let task_queue = queue.clone();
+        let task = tokio::spawn(async move {
+            while wakeups.recv().await.is_some() {
+                self.buffer = std::mem::take(&mut *task_queue.lock().expect("no holder of the queue panics"));
+                self.flush().await?;
+            }
+            self.stream.shutdown().await
+        });
+        MessageSender { queue, wakeup, task: task.abort_handle(), max_queue_bytes }
+    }
+}
+
+/// Sends messages without waiting. The task that owns the reader selects on [`Self::wait_until_closed`].
+#[derive(Clone, Debug)]
+pub struct MessageSender {
+    queue: Arc<Mutex<BytesMut>>,
+    wakeup: mpsc::Sender<()>,
+    task: AbortHandle,
+    max_queue_bytes: usize,
+}
+
+impl MessageSender {
+    /// Queues `message`. Returns `false` if the sender is closed; a full queue closes it.
+    pub fn send<T: Serialize>(&self, message: &T) -> bool {
+        let payload = encode_message(message);
+        let mut queue = self.queue.lock().expect("no holder of the queue panics");
+        if queue.len() > self.max_queue_bytes {
+            self.close();
+            return false;
+        }
+        append_frame(&mut queue, &payload);
+        drop(queue);
+        !matches!(self.wakeup.try_send(()), Err(mpsc::error::TrySendError::Closed(())))
+    }
+
+    /// Discards the queued messages and ends the writing task.
+    pub fn close(&self) {
+        self.task.abort();
+    }
+
+    pub async fn wait_until_closed(&self) {
+        self.wakeup.closed().await;
+    }
+}
+
+fn append_frame(buffer: &mut BytesMut, payload: &[u8]) -> usize {
+    let length = u32::try_from(payload.len()).expect("messages are smaller than 4 GiB");
+    let frame_bytes = LENGTH_PREFIX_BYTES + payload.len();
+    buffer.reserve(frame_bytes);
+    buffer.extend_from_slice(&length.to_le_bytes());
+    buffer.extend_from_slice(payload);
+    frame_bytes
+}

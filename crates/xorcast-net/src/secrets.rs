@@ -1,0 +1,81 @@
+//! Secret files. Each role has its own, so a host needs only the file of the role that it runs.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use xorcast_coding::{SigningKey, VerifyingKey};
+
+use crate::{ClusterConfig, ConfigError, InvalidSetting, Token, check_setting, load_toml};
+
+/// The secret files that `xorcast init` writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SecretFile {
+    Coordinator,
+    Origin,
+    OperatorToken,
+    EditorToken,
+}
+
+impl SecretFile {
+    /// Returns the default path: in the directory `secrets` beside the cluster configuration.
+    pub fn get_path(self, config_path: &Path) -> PathBuf {
+        config_path.with_file_name("secrets").join(match self {
+            Self::Coordinator => "coordinator.toml",
+            Self::Origin => "origin.toml",
+            Self::OperatorToken => "operator.token",
+            Self::EditorToken => "editor.token",
+        })
+    }
+}
+
+/// A certificate and its private key, in PEM.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsIdentity {
+    pub certificate: String,
+    pub private_key: String,
+}
+
+/// Shared by all coordinator replicas.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorSecrets {
+    /// Signs acceptances and grants.
+    pub signing_key: SigningKey,
+    /// Signs tokens.
+    pub token_key: SigningKey,
+    pub tls: TlsIdentity,
+}
+
+/// Shared by all origins.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OriginSecrets {
+    /// Signs manifests and piece hashes.
+    pub signing_key: SigningKey,
+    /// Authenticates an origin at the coordinator's API.
+    pub token: Token,
+    pub tls: TlsIdentity,
+}
+
+impl CoordinatorSecrets {
+    /// Reads the file at `path` and checks that it belongs to the cluster of `config`.
+    pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
+        load_toml(path, |secrets: &Self| {
+            check_key_pair("signing_key", &secrets.signing_key, &config.trust.coordinator_key)?;
+            check_key_pair("token_key", &secrets.token_key, &config.trust.token_key)
+        })
+    }
+}
+
+impl OriginSecrets {
+    /// Reads the file at `path` and checks that it belongs to the cluster of `config`.
+    pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
+        load_toml(path, |secrets: &Self| check_key_pair("signing_key", &secrets.signing_key, &config.trust.origin_key))
+    }
+}
+
+fn check_key_pair(key: &str, secret: &SigningKey, public: &VerifyingKey) -> Result<(), InvalidSetting> {
+    let expected = "the key that matches `trust` in the cluster configuration";
+    check_setting(secret.verifying_key() == *public, key, "the key of another cluster", expected)
+}

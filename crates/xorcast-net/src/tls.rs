@@ -1,0 +1,152 @@
+//! TLS 1.3 configuration.
+//!
+//! A certificate names a role, and clients verify the role instead of the host that they dialed. Nodes can therefore
+//! change address without new certificates, and an origin's key cannot impersonate a coordinator.
+
+use std::sync::Arc;
+
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+
+use crate::{ConfigError, TlsIdentity, TrustAnchors};
+
+/// The role that a server's certificate must name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ServerRole {
+    Coordinator,
+    Origin,
+}
+
+impl ServerRole {
+    pub(crate) fn get_dns_name(self) -> &'static str {
+        match self {
+            Self::Coordinator => "coordinator.xorcast.internal",
+            Self::Origin => "origin.xorcast.internal",
+        }
+    }
+
+    pub(crate) fn get_server_name(self) -> ServerName<'static> {
+        self.get_dns_name().try_into().expect("role names are valid DNS names")
+    }
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/transport.md")]
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, ConfigError> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(ConfigError::from_tls)
+}
+
+fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(parse_certificate(&trust.ca_certificate)?).map_err(ConfigError::from_tls)?;
+    Ok(Arc::new(roots))
+}
+
+fn parse_identity(
+    identity: &TlsIdentity,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), ConfigError> {
+    let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes()).map_err(ConfigError::from_tls)?;
+    Ok((vec![parse_certificate(&identity.certificate)?], key))
+}
+
+/// Returns a client configuration that accepts only servers of `role`, and presents `identity` if given.
+pub fn build_client_tls(
+    trust: &TrustAnchors,
+    role: ServerRole,
+    identity: Option<&TlsIdentity>,
+) -> Result<ClientConfig, ConfigError> {
+    let provider = create_provider();
+    let inner = WebPkiServerVerifier::builder_with_provider(parse_roots(trust)?, provider.clone())
+        .build()
+        .map_err(ConfigError::from_tls)?;
+    let builder = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(ConfigError::from_tls)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(RoleVerifier { inner, role }));
+    let mut config = match identity.map(parse_identity).transpose()? {
+        Some((chain, key)) => builder.with_client_auth_cert(chain, key).map_err(ConfigError::from_tls)?,
+        None => builder.with_no_client_auth(),
+    };
+    config.resumption = rustls::client::Resumption::disabled();
+    Ok(config)
+}
+
+/// Returns a server configuration. With `client_trust`, clients must present a coordinator's certificate,
+/// which is the only one that permits client authentication.
+pub fn build_server_tls(
+    identity: &TlsIdentity,
+    client_trust: Option<&TrustAnchors>,
+) -> Result<Arc<ServerConfig>, ConfigError> {
+    let provider = create_provider();
+    let client_verifier = match client_trust {
+        Some(trust) => WebPkiClientVerifier::builder_with_provider(parse_roots(trust)?, provider.clone())
+            .build()
+            .map_err(ConfigError::from_tls)?,
+        None => WebPkiClientVerifier::no_client_auth(),
+    };
+    let (chain, key) = parse_identity(identity)?;
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .and_then(|builder| builder.with_client_cert_verifier(client_verifier).with_single_cert(chain, key))
+        .map_err(ConfigError::from_tls)?;
+    // Phones reconnect mostly after a server's restart, when its session cache is empty.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// The standard verifier, applied to the role's name.
+#[derive(Debug)]
+struct RoleVerifier {
+    inner: Arc<WebPkiServerVerifier>,
+    role: ServerRole,
+}
+
+impl ServerCertVerifier for RoleVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _dialed_name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.inner.verify_server_cert(end_entity, intermediates, &self.role.get_server_name(), ocsp_response, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.inner.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.inner.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.inner.supported_verify_schemes()
+    }
+}
+
+/// Installs the process's default provider, which `reqwest` needs to build a client even for plain HTTP.
+pub(crate) fn install_default_provider() {
+    // An error means that a provider is installed already.
+    let _ = Arc::unwrap_or_clone(create_provider()).install_default();
+}

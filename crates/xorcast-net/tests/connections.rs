@@ -1,0 +1,142 @@
+//! Handshakes, framing and HTTPS over loopback sockets.
+
+use std::time::{Duration, Instant};
+
+use axum::http::{HeaderMap, StatusCode};
+use xorcast_net::*;
+use xorcast_proto::{PhoneId, VenueParameters};
+
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+const PHONE: PhoneId = PhoneId(7);
+
+fn generate_setup() -> ClusterSetup {
+    ClusterSetup::generate(VenueParameters::reference(50), Topology::allocate_loopback(1, 1, 40).unwrap()).unwrap()
+}
+
+/// Serves phones with the coordinator's certificate, and echoes each message with the sender's ID.
+fn start_echo_server() -> ClusterSetup {
+    let setup = generate_setup();
+    let listener = setup.config.coordinators[0].phone_address.listen().unwrap();
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    tokio::spawn(async move {
+        loop {
+            let (stream, _) = accept_connection(&listener).await;
+            let connection = acceptor.accept(stream, MAX_MESSAGE_BYTES, |claims| claims.require_phone()).await;
+            let Ok((phone, mut reader, writer)) = connection else { continue };
+            let sender = writer.spawn_sender(4 * MAX_MESSAGE_BYTES);
+            while let Ok(message) = reader.receive::<Vec<u8>>().await {
+                sender.send(&(phone, message));
+            }
+        }
+    });
+    setup
+}
+
+async fn connect_phone(
+    setup: &ClusterSetup,
+    role: ServerRole,
+    token: Token,
+) -> Result<(MessageReader, MessageWriter), ConnectError> {
+    let connector = Connector::for_phone(&setup.config, role, token).unwrap();
+    connector.connect(&setup.config.coordinators[0].phone_address, MAX_MESSAGE_BYTES).await
+}
+
+#[tokio::test]
+async fn messages_arrive_in_order_after_the_emulated_round_trip() {
+    let mut setup = start_echo_server();
+    for is_emulated in [false, true] {
+        setup.config.emulate_control_rtt = is_emulated;
+        let token = setup.issue_token(Scope::Phone(PHONE));
+        let (mut reader, mut writer) = connect_phone(&setup, ServerRole::Coordinator, token).await.unwrap();
+        let messages = [0, 1, 600_000, 3, 511].map(|length: usize| vec![length as u8; length]);
+        let start = Instant::now();
+        for message in &messages {
+            writer.send(message).await.unwrap();
+        }
+        for message in messages {
+            assert_eq!(reader.receive::<(PhoneId, Vec<u8>)>().await.unwrap(), (PHONE, message));
+        }
+        assert!(start.elapsed() >= setup.config.get_emulated_rtt());
+    }
+}
+
+#[tokio::test]
+async fn invalid_tokens_are_rejected_with_the_cause() {
+    let setup = start_echo_server();
+    let expired_token = Token::issue(Claims::new(Scope::Phone(PHONE), Duration::ZERO), &setup.coordinator.token_key);
+    for (token, expected) in [
+        (Token::from("xc1.text"), TokenError::Malformed),
+        (generate_setup().issue_token(Scope::Phone(PHONE)), TokenError::InvalidSignature),
+        (expired_token, TokenError::Expired),
+        (setup.issue_token(Scope::Operator), TokenError::WrongScope),
+    ] {
+        let error = connect_phone(&setup, ServerRole::Coordinator, token).await.err().unwrap();
+        assert!(matches!(error, ConnectError::Rejected(Rejection::Token(actual)) if actual == expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn server_of_another_role_or_cluster_is_rejected() {
+    let setup = start_echo_server();
+    let mut other_setup = generate_setup();
+    other_setup.config.coordinators = setup.config.coordinators.clone();
+    for (client_setup, role) in [(&setup, ServerRole::Origin), (&other_setup, ServerRole::Coordinator)] {
+        let error = connect_phone(client_setup, role, setup.issue_token(Scope::Phone(PHONE))).await.err().unwrap();
+        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_coordinator_identity_connects_as_a_replica() {
+    let setup = generate_setup();
+    let address = &setup.config.coordinators[0].peer_address;
+    let listener = address.listen().unwrap();
+    let acceptor = ReplicaAcceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    for (identity, expected) in
+        [(&setup.coordinator.tls, true), (&setup.origin.tls, false), (&generate_setup().coordinator.tls, false)]
+    {
+        let connector = Connector::for_replica(&setup.config, identity).unwrap();
+        let server = async { acceptor.accept(accept_connection(&listener).await.0, 100).await };
+        let (server_result, client_result) = tokio::join!(server, connector.connect(address, 100));
+        assert_eq!((server_result.is_ok(), client_result.is_ok()), (expected, expected));
+    }
+}
+
+#[tokio::test]
+async fn oversized_message_is_refused_from_its_prefix() {
+    let mut reader = MessageReader::new(&[101u8, 0, 0, 0][..], 100);
+    assert!(matches!(reader.receive::<u8>().await, Err(ReceiveError::TooLarge { byte_count: 101, .. })));
+}
+
+#[tokio::test]
+async fn sender_closes_when_the_peer_does_not_read() {
+    let (stream, _peer) = tokio::io::duplex(16);
+    let sender = MessageWriter::new(stream).spawn_sender(1000);
+    let accepted_count = (0..100).take_while(|_| sender.send(&vec![0u8; 95])).count();
+    assert_eq!(accepted_count, 11);
+    sender.wait_until_closed().await;
+}
+
+#[tokio::test]
+async fn https_server_checks_the_token_scope() {
+    let setup = generate_setup();
+    let config = setup.config.clone();
+    let address = &setup.config.origins[0].http_address;
+    let handler = move |headers: HeaderMap| {
+        let result = authenticate_request(&headers, &config).and_then(|claims| claims.require_scope(Scope::Editor));
+        std::future::ready(result.map_err(TokenError::get_http_status))
+    };
+    let listener = HttpsListener::new(address.listen().unwrap(), &setup.origin.tls).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handler)).into_future());
+    for (scope, expected) in [
+        (None, StatusCode::UNAUTHORIZED),
+        (Some(Scope::Phone(PHONE)), StatusCode::FORBIDDEN),
+        (Some(Scope::Editor), StatusCode::OK),
+        (Some(Scope::Operator), StatusCode::OK),
+    ] {
+        let token = scope.map(|scope| setup.issue_token(scope));
+        let client = build_https_client(&setup.config, ServerRole::Origin, token.as_ref()).unwrap();
+        assert_eq!(client.get(address.format_url("/")).send().await.unwrap().status(), expected);
+    }
+    assert!(build_loopback_client().get(format!("http://{address}/")).send().await.is_err());
+}
