@@ -10,11 +10,13 @@
 mod allocation;
 mod assignment;
 mod complete;
+mod coverage;
 mod optimizer;
 mod permutation;
 mod piece_list;
 
 pub use allocation::*;
 pub use assignment::*;
-pub use complete::CompleteFamily;
+pub use complete::*;
+pub use coverage::*;
 pub use piece_list::list_pieces;
