@@ -95,6 +95,8 @@ pub enum ReplicaTarget {
     Index(u8),
     /// The Raft leader at the time of the event.
     Leader,
+    /// The running replica with the lowest index that is not the leader.
+    Follower,
 }
 
 /// The traffic of a replica that a partition blocks.
@@ -131,6 +133,7 @@ impl Event {
         let format_target = |target| match target {
             ReplicaTarget::Index(index) => Some(index.to_string()),
             ReplicaTarget::Leader => Some("leader".to_owned()),
+            ReplicaTarget::Follower => Some("follower".to_owned()),
         };
         let (name, clip, cell, value) = match self.kind {
             Request { clip, .. } => ("request", Some(clip), None, None),
@@ -196,9 +199,10 @@ impl EventParser<'_> {
         let parse_cells = || parse_cell(row, "cell", self.scenario);
         let parse_share = || parse_in_range(row, "value", 0.0, 1.0);
         let value = row.get_text("value");
-        let parse_target = || match value.eq_ignore_ascii_case("leader") {
-            true => Ok(ReplicaTarget::Leader),
-            false => parse_index(row, "value", self.scenario.coordinator_count.into())
+        let parse_target = || match value.to_ascii_lowercase().as_str() {
+            "leader" => Ok(ReplicaTarget::Leader),
+            "follower" => Ok(ReplicaTarget::Follower),
+            _ => parse_index(row, "value", self.scenario.coordinator_count.into())
                 .map(|index| ReplicaTarget::Index(index as u8)),
         };
         let parse_partition = |direction| parse_target().map(|target| CoordinatorPartition { target, direction });

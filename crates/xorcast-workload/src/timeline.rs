@@ -23,6 +23,10 @@ impl<T: Copy> Timeline<T> {
         self.0[self.find_index(start_s)..=self.find_index(end_s)].iter().map(|&(_, value)| value)
     }
 
+    pub fn list_change_times(&self) -> impl Iterator<Item = f64> {
+        self.0[1..].iter().map(|&(time_s, _)| time_s)
+    }
+
     fn find_index(&self, time_s: f64) -> usize {
         self.0.partition_point(|&(change_s, _)| change_s <= time_s).saturating_sub(1)
     }
