@@ -5,9 +5,7 @@
 use xorcast_proto::{Layout, PieceIndex, Role, SubsetFamily};
 
 use crate::CompleteFamily;
-use crate::permutation::{Permutation, derive_key};
-
-const MAX_PLACED_PIECES: u32 = 1 << PieceIndex::BITS;
+use crate::permutation::{LANE_COUNT, Permutation, derive_key};
 
 /// Replaces the contents of `pieces` with the first `count` pieces of the list of `role`.
 ///
@@ -16,7 +14,7 @@ const MAX_PLACED_PIECES: u32 = 1 << PieceIndex::BITS;
 /// list has all placed pieces.
 pub fn list_pieces(layout: &Layout, role: Role, count: u32, pieces: &mut Vec<PieceIndex>) {
     pieces.clear();
-    let placed_count = layout.placed_piece_count.min(MAX_PLACED_PIECES);
+    let placed_count = layout.placed_piece_count.min(Permutation::MAX_LENGTH);
     let count = count.min(placed_count);
     if count == 0 {
         return;
@@ -49,13 +47,14 @@ pub(crate) struct RolePosition {
 impl RolePosition {
     pub(crate) fn new(layout: &Layout, role: Role) -> Self {
         let (block_size, is_repeated) = match layout.family {
-            SubsetFamily::Balanced { role_count } => (role_count.max(1), false),
-            SubsetFamily::Grouped { group_size } => (group_size.max(1), true),
+            SubsetFamily::Balanced { role_count } => (role_count, false),
+            SubsetFamily::Grouped { group_size } => (group_size, true),
             SubsetFamily::Random | SubsetFamily::Complete { .. } => (1, false),
         };
+        let block_size = block_size.clamp(1, Permutation::MAX_LENGTH);
         let block_index = if is_repeated { 0 } else { role.0 / block_size };
         let block_key = derive_key(0, u64::from(layout.content.0) << 32 | u64::from(block_index));
-        let index = Permutation::new(block_size).permute_index(block_key, role.0 % block_size);
+        let index = Permutation::new(block_size).permute_index(block_key, (role.0 % block_size) as u16).into();
         Self { block_key, index, block_size }
     }
 
@@ -77,28 +76,38 @@ fn list_balanced_pieces(
     pieces: &mut Vec<PieceIndex>,
 ) {
     let permutation = Permutation::new(placed_count);
-    let mut append_piece = |pieces: &mut Vec<PieceIndex>, piece: u32| {
-        let (word, bit) = (&mut bitmap[piece as usize / 64], 1 << (piece % 64));
-        if *word & bit == 0 {
-            *word |= bit;
-            pieces.push(piece as PieceIndex);
+    let mut append_pieces = |pieces: &mut Vec<PieceIndex>, candidates: [PieceIndex; LANE_COUNT], max_count: usize| {
+        for piece in candidates {
+            let (word, bit) = (&mut bitmap[usize::from(piece / 64)], 1 << (piece % 64));
+            if *word & bit == 0 {
+                *word |= bit;
+                pieces.push(piece);
+                if pieces.len() == max_count {
+                    break;
+                }
+            }
         }
     };
     let (permutation_step, offset_step) = (position.block_size / placed_count, position.block_size % placed_count);
     let (mut permutation_index, mut offset) = (u64::from(position.index / placed_count), position.index % placed_count);
-    while pieces.len() < count.min(placed_count.div_ceil(2)) as usize {
-        append_piece(pieces, permutation.permute_index(derive_key(position.block_key, permutation_index), offset));
-        offset += offset_step;
-        let has_wrapped = offset >= placed_count;
-        offset -= u32::from(has_wrapped) * placed_count;
-        permutation_index += u64::from(permutation_step) + u64::from(has_wrapped);
-    }
-    // Beyond half of the pieces, most slots would be duplicates. One permutation of the role's own orders the rest.
-    let role_key = derive_key(!position.block_key, position.index.into());
-    for index in 0..placed_count {
-        if pieces.len() == count as usize {
-            break;
+    let balanced_count = count.min(placed_count.div_ceil(2)) as usize;
+    while pieces.len() < balanced_count {
+        let (mut keys, mut offsets) = ([0; LANE_COUNT], [0; LANE_COUNT]);
+        for lane in 0..LANE_COUNT {
+            (keys[lane], offsets[lane]) = (derive_key(position.block_key, permutation_index), offset as u16);
+            offset += offset_step;
+            let has_wrapped = offset >= placed_count;
+            offset -= u32::from(has_wrapped) * placed_count;
+            permutation_index += u64::from(permutation_step) + u64::from(has_wrapped);
         }
-        append_piece(pieces, permutation.permute_index(role_key, index));
+        append_pieces(pieces, permutation.permute_indexes(keys, offsets), balanced_count);
+    }
+    // Beyond half of the pieces, most slots would be duplicates. One permutation per role orders the rest.
+    let role_key = derive_key(!position.block_key, position.index.into());
+    let mut first_index = 0;
+    while pieces.len() < count as usize {
+        let indexes = std::array::from_fn(|lane| (first_index + lane as u32).min(placed_count - 1) as u16);
+        append_pieces(pieces, permutation.permute_indexes([role_key; LANE_COUNT], indexes), count as usize);
+        first_index += LANE_COUNT as u32;
     }
 }
