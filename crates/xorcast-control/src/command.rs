@@ -15,6 +15,8 @@ use crate::AllocationUpdate;
 
 /// Limit on the clips in the catalog.
 pub const MAX_CLIP_COUNT: usize = 10_000;
+/// Limit on a forecast weight. It keeps the sum of the weights finite.
+pub const MAX_FORECAST_WEIGHT: f64 = 1e300;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -42,6 +44,7 @@ pub enum Command {
     RecordPlacement {
         phone: PhoneId,
         sequence: u64,
+        is_full: bool,
         holdings: Vec<Holding>,
     },
     /// Opens the request if `content` is the clip's current version.
@@ -88,14 +91,16 @@ pub enum CommandError {
     DuplicateClipId(String),
     #[error("clip {0:?} is not in the catalog")]
     UnknownClip(String),
-    #[error("the forecast weight of clip {clip_id:?} is {weight}; expected a finite number of at least 0")]
+    #[error("the forecast weight of clip {clip_id:?} is {weight}; expected 0 to {MAX_FORECAST_WEIGHT:e}")]
     InvalidWeight { clip_id: String, weight: f64 },
     #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
     CatalogFull(usize),
     #[error("seat {seat:?} is in both cell {first_cell} and cell {second_cell}")]
     ConflictingSeat { seat: String, first_cell: CellId, second_cell: CellId },
+    #[error("report {sequence} is older than the phone's recorded report {recorded_sequence}")]
+    StaleReport { sequence: u64, recorded_sequence: u64 },
     #[error("phone {0} is not enrolled")]
     NotEnrolled(PhoneId),
-    #[error("the allocation was computed from revision {base_revision}; the current revision is {current_revision}")]
-    StaleAllocation { base_revision: u64, current_revision: u64 },
+    #[error("the state has changed since the allocation was computed from revision {base_revision}")]
+    StaleAllocation { base_revision: u64 },
 }

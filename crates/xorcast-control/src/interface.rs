@@ -1,5 +1,7 @@
 //! What passes between the state machines and their driver.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use xorcast_coding::SigningKey;
 use xorcast_proto::{
@@ -84,8 +86,18 @@ pub struct OwnershipView {
     pub is_preferred: bool,
     /// This replica is ready and is not shutting down.
     pub is_available: bool,
-    /// The highest epoch with which a reachable replica plans the cell.
-    pub peer_epoch: Option<Epoch>,
+    /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
+    pub peer_planner: Option<PlannerSummary>,
+}
+
+/// What a replica tells the others about a cell that it plans.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannerSummary {
+    pub epoch: Epoch,
+    pub phone_count: u32,
+    pub has_open_requests: bool,
+    /// The replica is shutting down, and waits for a successor.
+    pub is_leaving: bool,
 }
 
 /// Drivers only forward these.
@@ -107,10 +119,10 @@ pub enum ReplicaInput {
         serial: u64,
         response: Box<Response>,
     },
-    /// This replica has started (`Some`) or stopped (`None`) planning `cell`.
-    EpochChanged {
+    /// `None` means that this replica has stopped planning `cell`.
+    PlannerChanged {
         cell: CellId,
-        epoch: Option<Epoch>,
+        summary: Option<PlannerSummary>,
     },
     Optimized(Box<crate::AllocationUpdate>),
 }
@@ -122,7 +134,7 @@ pub struct Heartbeat {
     pub(crate) sent_at: Timestamp,
     /// `sent_at` of the newest heartbeat that the sender has from the receiver.
     pub(crate) acknowledged: Option<Timestamp>,
-    /// The sender is available and in two-way contact with a majority.
-    pub(crate) is_eligible: bool,
-    pub(crate) planned_cells: Vec<(CellId, Epoch)>,
+    /// Among the sender and the replicas that it reaches, those that are available and reach a majority.
+    pub(crate) eligible_replicas: Vec<ReplicaIndex>,
+    pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
 }

@@ -10,13 +10,19 @@
 //! The last three push [`Output`]s, which the driver delivers in order. They share no mutable state, so they can run
 //! on different threads. They detect changes of the [`VenueState`] themselves.
 
+mod cell;
 mod command;
 mod interface;
+mod replica;
 mod session;
-mod stubs;
+mod state;
+mod succession;
 
+pub use cell::*;
 pub use command::*;
 pub use interface::*;
+pub use replica::*;
 pub use session::*;
-pub use stubs::*;
+pub use state::*;
+pub use succession::*;
 pub use xorcast_api::{Forecast, Phase, Publication};

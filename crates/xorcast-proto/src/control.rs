@@ -28,8 +28,9 @@ pub enum PhoneMessage {
     Enrol { ticket_cell: CellId, quota_bytes: u64 },
     /// To any one replica, repeated at another until `PlacementRecorded` answers. A phone has one report in flight.
     /// Each holding replaces the record of its clip version. `sequence` increases, across restarts too, and the
-    /// replicated state ignores a report that is not newer than the phone's last.
-    ReportPlacement { sequence: u64, holdings: Vec<Holding> },
+    /// replicated state rejects a report that is older than the phone's last.
+    /// With `is_full`, the holdings replace all of the phone's records.
+    ReportPlacement { sequence: u64, is_full: bool, holdings: Vec<Holding> },
     /// To every replica on connecting and on each change; to the sender of `Probe` or `Announce`.
     Status(PhoneStatus),
     /// To the planner, while the phone consents. A `Status` that consents also renews the lease.
@@ -59,12 +60,17 @@ pub enum PhoneMessage {
 pub enum CoordinatorMessage {
     /// The phone's whole assignment. The phone evicts what is not in it.
     Assignment(Box<Assignment>),
-    /// The allocation has this revision. A phone whose assignment is older sends `Enrol` again.
+    /// Sent on connecting and on each change. A phone whose assignment is older sends `Enrol` again.
     AllocationChanged {
         revision: u64,
     },
     /// A majority has recorded the report.
     PlacementRecorded {
+        sequence: u64,
+    },
+    /// The report is older than the phone's last recorded one, or the phone is not enrolled. If that report is still
+    /// in flight, the phone enrols again and sends a full report with a sequence above `report_sequence`.
+    PlacementRejected {
         sequence: u64,
     },
     /// Asks for `Status`.
@@ -100,6 +106,8 @@ pub enum CoordinatorMessage {
 pub struct Assignment {
     pub role: Role,
     pub revision: u64,
+    /// The `sequence` of the phone's last recorded report, or 0.
+    pub report_sequence: u64,
     /// In download order.
     pub entries: Vec<AssignmentEntry>,
     /// Present during a live match.

@@ -1,0 +1,182 @@
+//! The path of a new request: reserve capacity, commit, activate, and answer with a signed acceptance.
+//!
+//! The local catalog can lag, so it only supplies a first guess of the clip's version. The commit decides the version,
+//! and also whether the clip is unknown or the match is closed. Every request of a phone that stays in the cell gets
+//! `Accepted` or `Refused` within [`COMMIT_TIMEOUT`], or is repeated to the next planner.
+
+use std::time::Duration;
+
+use xorcast_planner::{Refusal, RequestSpec};
+use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
+use xorcast_proto::{
+    Acceptance, Accepted, CoordinatorMessage, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, RefusalReason, RequestId,
+    Timestamp,
+};
+
+use super::tenure::{ActiveRequest, Tenure, get_request_range};
+use super::{Context, TICK_INTERVAL};
+use crate::{ClipVersion, Command, Phase, Response};
+
+/// An admission is proposed again after this long without a response, because the leader may have changed.
+const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// Range of `retry_after` in the refusals that are not the planner's.
+const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
+
+pub(super) struct PendingRequest {
+    clip_id: String,
+    /// The time of the fan's request.
+    requested_at: Timestamp,
+    /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
+    acknowledge_at: Timestamp,
+    /// `None` during the warm-up.
+    proposal: Option<Proposal>,
+}
+
+struct Proposal {
+    serial: u64,
+    command: Command,
+    retry_at: Timestamp,
+    /// The version for which the planner has reserved capacity.
+    version: Option<ClipVersion>,
+}
+
+pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
+    let manifest = &version.manifest.payload;
+    let (clip_hash, source_piece_count) = (manifest.clip_hash, manifest.source_piece_count);
+    RequestSpec { id, content: version.content, clip_hash, source_piece_count, deadline }
+}
+
+impl Tenure {
+    pub(super) fn handle_request(&mut self, context: &mut Context, id: RequestId, clip_id: String, age: Duration) {
+        if let Some(request) = self.active_requests.get(&id) {
+            return context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(request.accepted.clone())));
+        }
+        if self.pending_requests.contains_key(&id) {
+            return;
+        }
+        let range = get_request_range(id.phone);
+        let open_count = self.active_requests.range(range.clone()).count() + self.pending_requests.range(range).count();
+        if open_count >= MAX_OPEN_REQUESTS_PER_PHONE {
+            return self.refuse_with_jitter(context, id, RefusalReason::TooManyRequests);
+        }
+        if clip_id.len() > MAX_CLIP_ID_BYTES {
+            return self.refuse_with_jitter(context, id, RefusalReason::UnknownClip);
+        }
+        if age >= COMMIT_TIMEOUT {
+            return self.refuse_with_jitter(context, id, RefusalReason::Unavailable);
+        }
+        let requested_at = context.now - (age + context.shared.config.parameters.control_rtt() / 2);
+        let acknowledge_at = context.now + PROGRESS_INTERVAL;
+        self.pending_requests.insert(id, PendingRequest { clip_id, requested_at, acknowledge_at, proposal: None });
+        if self.warm_up.is_none() {
+            self.admit_local_version(context, id);
+        }
+    }
+
+    /// Admits the requests that arrived during the warm-up, oldest first.
+    pub(super) fn admit_held_requests(&mut self, context: &mut Context) {
+        let mut held: Vec<_> = self.pending_requests.iter().map(|(&id, request)| (request.requested_at, id)).collect();
+        held.sort_unstable();
+        held.into_iter().for_each(|(_, id)| self.admit_local_version(context, id));
+    }
+
+    fn admit_local_version(&mut self, context: &mut Context, id: RequestId) {
+        let state = context.state;
+        let version = state.get_current_version(&self.pending_requests[&id].clip_id);
+        self.admit_version(context, id, version.filter(|_| state.get_phase() != Phase::Closed).cloned());
+    }
+
+    fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
+        let request = self.pending_requests.get_mut(&id).expect("the caller passes a pending request");
+        let deadline = request.requested_at + context.shared.config.parameters.deadline();
+        if let Some(version) = &version
+            && let Err(refusal) =
+                self.planner.admit(context.now, context.state, build_request_spec(id, version, deadline))
+        {
+            return self.refuse_request(context, id, refusal);
+        }
+        let content = version.as_ref().map(|version| version.content);
+        let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline };
+        let serial = context.allocate_proposal_serial();
+        context.propose_command(serial, command.clone());
+        request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });
+    }
+
+    pub(super) fn handle_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
+        let Some((id, version)) = self.pending_requests.iter().find_map(|(&id, request)| {
+            let proposal = request.proposal.as_ref().filter(|proposal| proposal.serial == serial)?;
+            Some((id, proposal.version.clone()))
+        }) else {
+            return;
+        };
+        match (response, version) {
+            (Response::Admitted, Some(version)) => self.activate_request(context, id, version),
+            (Response::VersionChanged(current), _) => {
+                self.planner.close(id);
+                self.admit_version(context, id, Some(current));
+            }
+            (Response::Refused(reason), _) => self.refuse_with_jitter(context, id, reason),
+            _ => self.refuse_with_jitter(context, id, RefusalReason::Unavailable),
+        }
+    }
+
+    fn activate_request(&mut self, context: &mut Context, id: RequestId, version: ClipVersion) {
+        let seed_piece_count = match self.planner.activate(context.now, id) {
+            Ok(activation) => activation.seed_piece_count,
+            Err(refusal) => return self.refuse_request(context, id, refusal),
+        };
+        let request = self.pending_requests.remove(&id).expect("the caller passes a pending request");
+        let config = &context.shared.config;
+        let acceptance = config.signing_key.sign(Acceptance {
+            request: id,
+            content: version.content,
+            version: version.version,
+            clip_hash: version.manifest.payload.clip_hash,
+            deadline: request.requested_at + config.parameters.deadline(),
+        });
+        let accepted = Accepted { acceptance, manifest: version.manifest, seed_piece_count };
+        context.shared.counters.accepted_count += 1;
+        context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(accepted.clone())));
+        self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });
+    }
+
+    /// Repeats the proposals that have no response, and refuses the requests that would time out before the next tick.
+    pub(super) fn check_pending_requests(&mut self, context: &mut Context) {
+        let mut expired_ids = Vec::new();
+        for (&id, request) in &mut self.pending_requests {
+            if context.now >= request.acknowledge_at {
+                request.acknowledge_at = context.now + PROGRESS_INTERVAL;
+                let message = CoordinatorMessage::ProgressAck {
+                    epoch: self.epoch,
+                    serial: id.serial,
+                    is_piece_set_requested: false,
+                };
+                context.send_message(id.phone, message);
+            }
+            if context.now + TICK_INTERVAL > request.requested_at + COMMIT_TIMEOUT {
+                expired_ids.push(id);
+            } else if let Some(proposal) = request.proposal.as_mut().filter(|proposal| context.now >= proposal.retry_at)
+            {
+                proposal.retry_at = context.now + PROPOSAL_RETRY_INTERVAL;
+                context.propose_command(proposal.serial, proposal.command.clone());
+            }
+        }
+        expired_ids.into_iter().for_each(|id| self.refuse_with_jitter(context, id, RefusalReason::Unavailable));
+    }
+
+    fn refuse_with_jitter(&mut self, context: &mut Context, id: RequestId, reason: RefusalReason) {
+        let retry_after = Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS));
+        self.refuse_request(context, id, Refusal { reason, retry_after });
+    }
+
+    fn refuse_request(&mut self, context: &mut Context, id: RequestId, Refusal { reason, retry_after }: Refusal) {
+        let proposal = self.pending_requests.remove(&id).and_then(|request| request.proposal);
+        if proposal.is_some_and(|proposal| proposal.version.is_some()) {
+            self.planner.close(id);
+            self.closed_requests.push(id);
+        }
+        context.shared.counters.refused_count += 1;
+        context.shared.counters.overloaded_count += u64::from(reason == RefusalReason::Overloaded);
+        context.send_message(id.phone, CoordinatorMessage::Refused { serial: id.serial, reason, retry_after });
+    }
+}

@@ -1,0 +1,264 @@
+//! One replica's part in one cell. As a standby it tracks the cell's phones; as the planner it also serves them.
+
+mod admission;
+mod ownership;
+mod resumption;
+mod statistics;
+mod tenure;
+mod warm_up;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ownership::{Decision, Ownership};
+use rustc_hash::FxHashMap;
+pub use statistics::*;
+use tenure::Tenure;
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Timestamp};
+
+use crate::{
+    CellInput, Command, ControlConfig, Output, PlannerSummary, ProposalId, ReplicaInput, SessionId, VenueState,
+};
+
+/// Resolution of the controller's own timeouts.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A planner that has not run for this long is discarded: its queued input would renew leases that have expired.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct CellController {
+    shared: Shared,
+    /// The phones whose last `Status` names this cell.
+    sessions: FxHashMap<PhoneId, SessionId>,
+    ownership: Ownership,
+    tenure: Option<Tenure>,
+    /// What the failure detector was last told.
+    summary: Option<PlannerSummary>,
+    next_tick_at: Timestamp,
+    last_call_at: Timestamp,
+    search_effort: f64,
+    retired_totals: PlannerTotals,
+}
+
+/// What a [`Tenure`] uses but outlives it.
+struct Shared {
+    config: Arc<ControlConfig>,
+    cell: CellId,
+    counters: RequestCounters,
+    last_proposal_serial: u64,
+    random: fastrand::Rng,
+}
+
+/// The arguments of one call into a [`Tenure`].
+struct Context<'a> {
+    now: Timestamp,
+    state: &'a VenueState,
+    outputs: &'a mut Vec<Output>,
+    shared: &'a mut Shared,
+}
+
+impl Context<'_> {
+    fn send_message(&mut self, phone: PhoneId, message: CoordinatorMessage) {
+        self.outputs.push(Output::Phone { phone, message });
+    }
+
+    fn allocate_proposal_serial(&mut self) -> u64 {
+        self.shared.last_proposal_serial += 1;
+        self.shared.last_proposal_serial
+    }
+
+    fn propose_command(&mut self, serial: u64, command: Command) {
+        self.outputs.push(Output::Propose { id: ProposalId { cell: Some(self.shared.cell), serial }, command });
+    }
+}
+
+impl CellController {
+    pub fn new(config: Arc<ControlConfig>, cell: CellId, now: Timestamp) -> Self {
+        let random = fastrand::Rng::with_seed(u64::from(cell.0) << 8 | u64::from(config.replica.0));
+        Self {
+            ownership: Ownership::new(&config, cell, now),
+            // Serials start at the time, so that no response matches a proposal from before a restart.
+            shared: Shared { config, cell, counters: RequestCounters::default(), last_proposal_serial: now.0, random },
+            sessions: FxHashMap::default(),
+            tenure: None,
+            summary: None,
+            next_tick_at: now,
+            last_call_at: now,
+            search_effort: 1.0,
+            retired_totals: PlannerTotals::default(),
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, state: &VenueState, input: CellInput, outputs: &mut Vec<Output>) {
+        self.begin_call(now, state, outputs);
+        match input {
+            CellInput::Message { phone, session, message } => {
+                if self.check_session(phone, session, &message, outputs) {
+                    self.handle_message(now, state, phone, message, outputs);
+                }
+            }
+            CellInput::PhoneLeft { phone, session } => {
+                if self.sessions.get(&phone).is_some_and(|&current| current <= session) {
+                    self.remove_phone(phone);
+                }
+            }
+            CellInput::Committed { serial, response } => {
+                if let Some(tenure) = &mut self.tenure {
+                    tenure.handle_commit(
+                        &mut Context { now, state, outputs, shared: &mut self.shared },
+                        serial,
+                        *response,
+                    );
+                }
+            }
+            CellInput::Ownership(view) => {
+                self.ownership.set_view(now, view);
+                self.update_ownership(now, state, outputs);
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
+        self.begin_call(now, state, outputs);
+        let is_tick = now >= self.next_tick_at;
+        if is_tick {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.update_ownership(now, state, outputs);
+        }
+        if let Some(tenure) = &mut self.tenure {
+            let context = &mut Context { now, state, outputs, shared: &mut self.shared };
+            if is_tick {
+                tenure.handle_tick(context);
+            }
+            tenure.handle_timeout(context);
+        }
+    }
+
+    /// Any call can change the result, which is never before the time of that call.
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        let tick = self.ownership.needs_timer().then_some(self.next_tick_at);
+        let earliest = self.tenure.as_ref().and_then(Tenure::next_timeout).into_iter().chain(tick).min();
+        earliest.map(|timeout| timeout.max(self.last_call_at))
+    }
+
+    /// See [`xorcast_planner::Planner::set_search_effort`].
+    pub fn set_search_effort(&mut self, effort: f64) {
+        self.search_effort = effort;
+        if let Some(tenure) = &mut self.tenure {
+            tenure.planner.set_search_effort(effort);
+        }
+    }
+
+    pub fn get_statistics(&self) -> CellStatistics {
+        let planner = self.tenure.as_ref().map(|tenure| (tenure.epoch, tenure.planner.get_statistics()));
+        let mut planner_totals = self.retired_totals;
+        planner.iter().for_each(|(_, statistics)| planner_totals.add_planner(statistics));
+        CellStatistics { cell: self.shared.cell, planner, counters: self.shared.counters.clone(), planner_totals }
+    }
+
+    fn begin_call(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
+        let idle_duration = now - std::mem::replace(&mut self.last_call_at, now);
+        let Some(tenure) = &mut self.tenure else { return };
+        if idle_duration < STALL_TIMEOUT {
+            tenure.follow_state(state);
+        } else {
+            self.ownership.record_stall(now);
+            self.end_tenure();
+            self.publish_summary(outputs);
+        }
+    }
+
+    /// Tells whether `session` is the phone's current one. A `Status` of a newer session replaces the current one.
+    fn check_session(
+        &mut self,
+        phone: PhoneId,
+        session: SessionId,
+        message: &PhoneMessage,
+        outputs: &mut Vec<Output>,
+    ) -> bool {
+        let current = self.sessions.get(&phone).copied();
+        let is_arrival = current < Some(session) && matches!(message, PhoneMessage::Status(_));
+        if is_arrival {
+            self.remove_phone(phone);
+            self.sessions.insert(phone, session);
+            if let Some(tenure) = &self.tenure {
+                let message = CoordinatorMessage::Announce { cell: self.shared.cell, epoch: tenure.epoch };
+                outputs.push(Output::Phone { phone, message });
+            }
+        }
+        is_arrival || current == Some(session)
+    }
+
+    fn remove_phone(&mut self, phone: PhoneId) {
+        self.sessions.remove(&phone);
+        if let Some(tenure) = &mut self.tenure {
+            tenure.remove_phone(phone);
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        state: &VenueState,
+        phone: PhoneId,
+        message: PhoneMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        match message {
+            PhoneMessage::Status(_) => self.ownership.record_status(phone),
+            PhoneMessage::Superseded { cell, epoch } if cell == self.shared.cell => {
+                self.ownership.record_superseded(now, phone, epoch);
+                self.update_ownership(now, state, outputs);
+            }
+            PhoneMessage::PlannerUnresponsive { cell, epoch } if cell == self.shared.cell => {
+                self.ownership.record_unresponsive(now, phone, epoch);
+                self.update_ownership(now, state, outputs);
+            }
+            _ => {}
+        }
+        if let Some(tenure) = &mut self.tenure {
+            tenure.handle_message(&mut Context { now, state, outputs, shared: &mut self.shared }, phone, message);
+        }
+    }
+
+    fn update_ownership(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
+        let (cell, phone_count) = (self.shared.cell, self.sessions.len());
+        match self.ownership.poll_decision(now, phone_count) {
+            Some(Decision::Claim(epoch)) => {
+                let parameters = &self.shared.config.parameters;
+                let create_tenure = || Tenure::new(now, parameters, state, cell, epoch, phone_count);
+                self.tenure.get_or_insert_with(create_tenure).epoch = epoch;
+                self.set_search_effort(self.search_effort);
+                self.shared.counters.takeover_count += 1;
+                // The heartbeat goes first, so that the previous planner stops before the new one starts.
+                self.publish_summary(outputs);
+                self.broadcast_message(&CoordinatorMessage::Announce { cell, epoch }, outputs);
+            }
+            Some(Decision::Probe) => self.broadcast_message(&CoordinatorMessage::Probe, outputs),
+            Some(Decision::Resign) => self.end_tenure(),
+            None => {}
+        }
+        self.publish_summary(outputs);
+    }
+
+    fn end_tenure(&mut self) {
+        if let Some(tenure) = self.tenure.take() {
+            self.retired_totals.add_planner(&tenure.planner.get_statistics());
+        }
+    }
+
+    fn broadcast_message(&self, message: &CoordinatorMessage, outputs: &mut Vec<Output>) {
+        outputs.extend(self.sessions.keys().map(|&phone| Output::Phone { phone, message: message.clone() }));
+    }
+
+    fn publish_summary(&mut self, outputs: &mut Vec<Output>) {
+        let summary = self.tenure.as_ref().map(|tenure| PlannerSummary {
+            epoch: tenure.epoch,
+            phone_count: tenure.phones.len() as u32,
+            has_open_requests: !tenure.active_requests.is_empty(),
+            is_leaving: self.ownership.is_leaving(),
+        });
+        if std::mem::replace(&mut self.summary, summary) != summary {
+            outputs.push(Output::Replica(ReplicaInput::PlannerChanged { cell: self.shared.cell, summary }));
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Decides when this replica starts and stops planning one cell.
+//!
+//! No decision here affects safety: phones obey only the highest epoch, and bring their accepted requests to each new
+//! planner. A needless takeover costs about two round trips of airtime, so the rules bound how often phones, which can
+//! lie, may cause one.
+
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use xorcast_proto::timing::{PLANNER_TIMEOUT, REPLICA_TIMEOUT};
+use xorcast_proto::{CellId, Epoch, PhoneId, ReplicaIndex, Timestamp};
+
+use crate::{ControlConfig, OwnershipView, PlannerSummary, list_successors};
+
+/// The least time for which a replica is preferred before it takes a cell from a working planner.
+const MIN_HOLD_DOWN: Duration = Duration::from_secs(2);
+/// The hold-down doubles up to this limit while tenures end within [`STABLE_TENURE`].
+const MAX_HOLD_DOWN: Duration = Duration::from_secs(64);
+const STABLE_TENURE: Duration = Duration::from_secs(10);
+/// A cell moves back when this share of its current planner's phones have answered a probe.
+const MOVE_BACK_ANSWER_SHARE: f64 = 0.9;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each standby waits this much longer than its predecessor before it acts on `PlannerUnresponsive`.
+const STAGGER_DELAY: Duration = Duration::from_millis(150);
+/// A phone's report counts for this long.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// Reports of this many phones override the failure detector.
+const REPORTER_QUORUM: usize = 3;
+/// Fewer phones override it after they have reported for this long, at most once in [`MINORITY_CLAIM_INTERVAL`].
+const MINORITY_REPORT_DURATION: Duration = Duration::from_millis(400);
+const MINORITY_CLAIM_INTERVAL: Duration = Duration::from_secs(30);
+/// The least time between a claim and a further one that phones cause.
+const REPORTED_CLAIM_INTERVAL: Duration = Duration::from_secs(2);
+/// Epoch counters follow the replicas' clocks, so a phone has invented one that is this far ahead.
+const MAX_EPOCH_LEAD: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// Announce this epoch, and start a planner unless one is running.
+    Claim(Epoch),
+    Probe,
+    Resign,
+}
+
+/// The phones that have recently made the same report.
+#[derive(Default)]
+struct Reports {
+    /// The times of each phone's first and last report.
+    intervals: FxHashMap<PhoneId, (Timestamp, Timestamp)>,
+}
+
+impl Reports {
+    fn insert(&mut self, now: Timestamp, phone: PhoneId) {
+        self.remove_expired(now);
+        self.intervals.entry(phone).or_insert((now, now)).1 = now;
+    }
+
+    fn remove_expired(&mut self, now: Timestamp) {
+        self.intervals.retain(|_, (_, last)| now - *last < REPORT_LIFETIME);
+    }
+}
+
+struct Probe {
+    expires_at: Timestamp,
+    responders: FxHashSet<PhoneId>,
+}
+
+pub(super) struct Ownership {
+    replica: ReplicaIndex,
+    stagger_delay: Duration,
+    /// The hold-down of a cell with open requests. It equals the deadline, so a request sees at most one move back.
+    busy_hold_down: Duration,
+    hold_down: Duration,
+    view: OwnershipView,
+    own_epoch: Option<Epoch>,
+    claimed_at: Option<Timestamp>,
+    highest_counter: u64,
+    /// The start of the current hold-down.
+    waiting_since: Timestamp,
+    /// Until then, the absence of a peer planner from `view` does not show that the cell has no planner.
+    view_distrusted_until: Timestamp,
+    /// Until then, phones may not have heard of the peer planner's epoch.
+    reports_ignored_until: Timestamp,
+    minority_ignored_until: Timestamp,
+    probe: Option<Probe>,
+    unresponsive_reports: Reports,
+    superseded_reports: Reports,
+}
+
+impl Ownership {
+    pub(super) fn new(config: &ControlConfig, cell: CellId, now: Timestamp) -> Self {
+        let rank = list_successors(cell, config.replica_count).take_while(|&other| other != config.replica).count();
+        Self {
+            replica: config.replica,
+            stagger_delay: STAGGER_DELAY * rank.saturating_sub(1) as u32,
+            busy_hold_down: config.parameters.deadline(),
+            hold_down: MIN_HOLD_DOWN,
+            view: OwnershipView::default(),
+            own_epoch: None,
+            claimed_at: None,
+            highest_counter: 0,
+            waiting_since: now,
+            view_distrusted_until: now,
+            reports_ignored_until: now,
+            minority_ignored_until: now,
+            probe: None,
+            unresponsive_reports: Reports::default(),
+            superseded_reports: Reports::default(),
+        }
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        !self.view.is_available
+    }
+
+    /// Tells whether the passage of time alone can lead to a decision.
+    pub(super) fn needs_timer(&self) -> bool {
+        self.own_epoch.is_some() || self.view.is_preferred || !self.unresponsive_reports.intervals.is_empty()
+    }
+
+    pub(super) fn set_view(&mut self, now: Timestamp, view: OwnershipView) {
+        let previous = std::mem::replace(&mut self.view, view);
+        if !previous.is_preferred {
+            self.waiting_since = now;
+        }
+        if let Some(PlannerSummary { epoch, .. }) = view.peer_planner
+            && previous.peer_planner.is_none_or(|planner| planner.epoch < epoch)
+        {
+            self.highest_counter = self.highest_counter.max(epoch.counter);
+            self.waiting_since = now;
+            self.view_distrusted_until = now;
+            self.reports_ignored_until = now + PLANNER_TIMEOUT;
+            self.unresponsive_reports = Reports::default();
+        }
+    }
+
+    /// The process was suspended, so its view is outdated and it has probably been replaced. The caller resigns.
+    pub(super) fn record_stall(&mut self, now: Timestamp) {
+        self.own_epoch = None;
+        self.view_distrusted_until = now + REPLICA_TIMEOUT;
+        self.reports_ignored_until = now + REPLICA_TIMEOUT;
+    }
+
+    pub(super) fn record_status(&mut self, phone: PhoneId) {
+        if let Some(probe) = &mut self.probe {
+            probe.responders.insert(phone);
+        }
+    }
+
+    pub(super) fn record_superseded(&mut self, now: Timestamp, phone: PhoneId, epoch: Epoch) {
+        if self.own_epoch.is_some_and(|own_epoch| own_epoch < epoch) && self.observe_epoch(now, epoch) {
+            self.superseded_reports.insert(now, phone);
+        }
+    }
+
+    pub(super) fn record_unresponsive(&mut self, now: Timestamp, phone: PhoneId, epoch: Option<Epoch>) {
+        let is_about_other_planner = self.own_epoch.is_none() || self.own_epoch < epoch;
+        let is_plausible = epoch.is_none_or(|epoch| self.observe_epoch(now, epoch));
+        if is_about_other_planner && is_plausible && now >= self.reports_ignored_until {
+            self.unresponsive_reports.insert(now, phone);
+        }
+    }
+
+    /// Makes the next claim exceed an `epoch` that a phone reports. Returns false if no replica can have used it.
+    fn observe_epoch(&mut self, now: Timestamp, epoch: Epoch) -> bool {
+        let is_plausible = epoch.counter <= to_epoch_counter(now + MAX_EPOCH_LEAD);
+        if is_plausible {
+            self.highest_counter = self.highest_counter.max(epoch.counter);
+        }
+        is_plausible
+    }
+
+    /// Returns what the caller must do now. `phone_count` counts the cell's phones that are connected to this replica.
+    pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize) -> Option<Decision> {
+        self.unresponsive_reports.remove_expired(now);
+        if let Some(own_epoch) = self.own_epoch {
+            if self.view.peer_planner.is_some_and(|planner| planner.epoch > own_epoch) {
+                return Some(self.resign_cell(now));
+            }
+            if self.superseded_reports.intervals.len() >= REPORTER_QUORUM.min(phone_count / 2 + 1) {
+                self.view_distrusted_until = now + self.hold_down;
+                return Some(self.resign_cell(now));
+            }
+        }
+        if self.view.is_available && self.accept_unresponsive_reports(now) {
+            return Some(self.claim_cell(now));
+        }
+        if self.own_epoch.is_some() || !self.view.is_preferred {
+            self.probe = None;
+            return None;
+        }
+        match self.view.peer_planner {
+            Some(planner) if !planner.is_leaving => self.poll_move_back(now, planner),
+            _ => (now >= self.view_distrusted_until).then(|| self.claim_cell(now)),
+        }
+    }
+
+    fn accept_unresponsive_reports(&mut self, now: Timestamp) -> bool {
+        let intervals = &self.unresponsive_reports.intervals;
+        if !intervals.values().any(|&(first, _)| now - first >= self.stagger_delay)
+            || self.claimed_at.is_some_and(|claimed_at| now - claimed_at < REPORTED_CLAIM_INTERVAL)
+        {
+            return false;
+        }
+        let has_known_planner = self.own_epoch.is_some() || self.view.peer_planner.is_some();
+        if !has_known_planner || intervals.len() >= REPORTER_QUORUM {
+            return true;
+        }
+        let required_duration = MINORITY_REPORT_DURATION + self.stagger_delay;
+        let is_accepted = now >= self.minority_ignored_until
+            && intervals.values().any(|&(first, last)| last - first >= required_duration);
+        if is_accepted {
+            self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+        }
+        is_accepted
+    }
+
+    fn poll_move_back(&mut self, now: Timestamp, planner: PlannerSummary) -> Option<Decision> {
+        self.probe.take_if(|probe| now >= probe.expires_at);
+        if let Some(probe) = &self.probe {
+            let required_count = MOVE_BACK_ANSWER_SHARE * f64::from(planner.phone_count);
+            return (probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
+        }
+        let waited = now - self.waiting_since;
+        if waited < self.hold_down || (planner.has_open_requests && waited < self.busy_hold_down) {
+            return None;
+        }
+        // Failed probes back off too, because each one costs every phone a message.
+        self.waiting_since = now;
+        self.hold_down = (2 * self.hold_down).min(MAX_HOLD_DOWN);
+        self.probe = Some(Probe { expires_at: now + PROBE_TIMEOUT, responders: FxHashSet::default() });
+        Some(Decision::Probe)
+    }
+
+    fn claim_cell(&mut self, now: Timestamp) -> Decision {
+        self.highest_counter = (self.highest_counter + 1).max(to_epoch_counter(now));
+        let epoch = Epoch { counter: self.highest_counter, replica: self.replica };
+        self.own_epoch = Some(epoch);
+        self.claimed_at = Some(now);
+        self.probe = None;
+        self.unresponsive_reports = Reports::default();
+        self.superseded_reports = Reports::default();
+        Decision::Claim(epoch)
+    }
+
+    fn resign_cell(&mut self, now: Timestamp) -> Decision {
+        let was_stable = self.claimed_at.is_some_and(|claimed_at| now - claimed_at >= STABLE_TENURE);
+        self.hold_down = if was_stable { MIN_HOLD_DOWN } else { (2 * self.hold_down).min(MAX_HOLD_DOWN) };
+        self.own_epoch = None;
+        self.waiting_since = now;
+        Decision::Resign
+    }
+}
+
+/// Counting milliseconds keeps epochs increasing when all replicas restart, without a write to the log.
+fn to_epoch_counter(time: Timestamp) -> u64 {
+    time.0 / 1000
+}

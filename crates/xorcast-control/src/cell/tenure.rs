@@ -1,0 +1,252 @@
+//! One period in which this replica plans a cell. All of its state is soft: phones resend it to the next planner.
+//!
+//! Requests enter through `admission` (new ones) or `resumption` (those that another planner accepted).
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_planner::{Planner, PlannerOutput};
+use xorcast_proto::timing::PLANNER_TIMEOUT;
+use xorcast_proto::{
+    Accepted, CellId, CloseOutcome, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId,
+    RequestSerial, Timestamp, VenueParameters,
+};
+
+use super::Context;
+use super::admission::PendingRequest;
+use super::resumption::{ACCEPTANCE_GRACE_PERIOD, ResumptionCount};
+use super::warm_up::WarmUp;
+use crate::{Command, VenueState};
+
+/// Closed requests are committed, and abandoned ones are dropped, at this interval.
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Limit on [`Announcements::repeat_count`]. A phone counts each `Announce` as a reply, which delays its fallback.
+const MAX_REPEAT_COUNT: u8 = 3;
+
+/// The `Announce` messages to one phone.
+pub(super) struct Announcements {
+    last_sent_at: Timestamp,
+    /// Repetitions since the phone last resumed a request.
+    pub(super) repeat_count: u8,
+}
+
+pub(super) struct ActiveRequest {
+    pub(super) accepted: Accepted,
+    pub(super) last_progress_at: Timestamp,
+}
+
+pub(super) struct Tenure {
+    /// It rises within a tenure if phones obey a higher epoch whose planner has failed.
+    pub(super) epoch: Epoch,
+    pub(super) planner: Planner,
+    /// The phones that have sent this planner a `Status`.
+    pub(super) phones: FxHashMap<PhoneId, Announcements>,
+    pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
+    pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
+    pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
+    /// Not yet proposed. If their proposal is lost, they expire from the replicated state instead.
+    pub(super) closed_requests: Vec<RequestId>,
+    pub(super) warm_up: Option<WarmUp>,
+    next_cleanup_at: Timestamp,
+    /// The parts of the replicated state that the planner has seen.
+    placement_revision: u64,
+    is_peering_enabled: bool,
+    planner_outputs: Vec<PlannerOutput>,
+}
+
+/// Returns the range of all request IDs of `phone`.
+pub(super) fn get_request_range(phone: PhoneId) -> RangeInclusive<RequestId> {
+    RequestId { phone, serial: RequestSerial(0) }..=RequestId { phone, serial: RequestSerial(u64::MAX) }
+}
+
+impl Tenure {
+    pub(super) fn new(
+        now: Timestamp,
+        parameters: &VenueParameters,
+        state: &VenueState,
+        cell: CellId,
+        epoch: Epoch,
+        phone_count: usize,
+    ) -> Self {
+        let mut planner = Planner::new(parameters, cell, epoch, now);
+        planner.set_peering(state.is_peering_enabled());
+        Self {
+            epoch,
+            planner,
+            phones: FxHashMap::default(),
+            pending_requests: BTreeMap::new(),
+            active_requests: BTreeMap::new(),
+            resumption_counts: FxHashMap::default(),
+            closed_requests: Vec::new(),
+            warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
+            next_cleanup_at: now + CLEANUP_INTERVAL,
+            placement_revision: state.get_placement_revision(),
+            is_peering_enabled: state.is_peering_enabled(),
+            planner_outputs: Vec::new(),
+        }
+    }
+
+    /// Passes the changes of the replicated state to the planner.
+    pub(super) fn follow_state(&mut self, state: &VenueState) {
+        if self.is_peering_enabled != state.is_peering_enabled() {
+            self.is_peering_enabled = state.is_peering_enabled();
+            self.planner.set_peering(self.is_peering_enabled);
+        }
+        let seen_revision = std::mem::replace(&mut self.placement_revision, state.get_placement_revision());
+        if seen_revision != self.placement_revision {
+            let refresh_records = |phone| self.planner.refresh_records(state, phone);
+            match state.list_changed_phones(seen_revision) {
+                Some(phones) => phones.filter(|phone| self.phones.contains_key(phone)).for_each(refresh_records),
+                None => self.phones.keys().copied().for_each(refresh_records),
+            }
+        }
+    }
+
+    /// The phone's requests stay open in the replicated state, because it can resume them anywhere.
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        if self.phones.remove(&phone).is_some() {
+            self.planner.remove_phone(phone);
+            self.pending_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
+            self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
+        }
+    }
+
+    pub(super) fn handle_message(&mut self, context: &mut Context, phone: PhoneId, message: PhoneMessage) {
+        match message {
+            PhoneMessage::Status(status) => self.handle_status(context, phone, &status),
+            PhoneMessage::PlannerUnresponsive { .. } if self.warm_up.is_none() => {
+                self.send_announcement(context, phone)
+            }
+            // The phone sent this to an earlier planner, and repeats it when it receives the `Announce`.
+            _ if !self.phones.contains_key(&phone) => {}
+            PhoneMessage::Request { serial, clip_id, age } => {
+                self.handle_request(context, RequestId { phone, serial }, clip_id, age);
+            }
+            PhoneMessage::Resume { acceptance, progress } => self.handle_resume(context, phone, *acceptance, &progress),
+            PhoneMessage::Close { serial, outcome } => self.handle_close(context, RequestId { phone, serial }, outcome),
+            PhoneMessage::Progress(ref progress) => {
+                match self.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {
+                    Some(request) => {
+                        request.last_progress_at = context.now;
+                        self.forward_message(context, phone, &message);
+                    }
+                    None => self.repeat_announcement(context, phone),
+                }
+            }
+            _ => self.forward_message(context, phone, &message),
+        }
+    }
+
+    fn handle_status(&mut self, context: &mut Context, phone: PhoneId, status: &PhoneStatus) {
+        self.phones.entry(phone).or_insert_with(|| {
+            self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_answer(context.now));
+            Announcements { last_sent_at: context.now, repeat_count: 0 }
+        });
+        self.planner.update_phone(context.now, context.state, phone, status);
+    }
+
+    /// Makes `phone` resend its requests, unless it may still be answering the last `Announce`.
+    fn repeat_announcement(&mut self, context: &mut Context, phone: PhoneId) {
+        if let Some(announcements) = self.phones.get_mut(&phone)
+            && announcements.repeat_count < MAX_REPEAT_COUNT
+            && context.now - announcements.last_sent_at >= PLANNER_TIMEOUT / 2
+        {
+            announcements.last_sent_at = context.now;
+            announcements.repeat_count += 1;
+            self.send_announcement(context, phone);
+        }
+    }
+
+    fn send_announcement(&self, context: &mut Context, phone: PhoneId) {
+        context.send_message(phone, CoordinatorMessage::Announce { cell: context.shared.cell, epoch: self.epoch });
+    }
+
+    fn handle_close(&mut self, context: &mut Context, id: RequestId, outcome: CloseOutcome) {
+        if let Some(request) = self.active_requests.remove(&id) {
+            let (parameters, counters) = (&context.shared.config.parameters, &mut context.shared.counters);
+            let deadline = request.accepted.acceptance.payload.deadline;
+            let closed_at = context.now - parameters.control_rtt() / 2;
+            let wait = closed_at - (deadline - parameters.deadline());
+            let clip_bytes = request.accepted.manifest.payload.size_bytes;
+            match outcome {
+                CloseOutcome::Completed(bytes) => {
+                    counters.record_completion(wait, closed_at > deadline, bytes, clip_bytes)
+                }
+                CloseOutcome::Cancelled => counters.cancelled_count += 1,
+            }
+        } else if self.pending_requests.remove(&id).is_none() {
+            return;
+        }
+        self.planner.close(id);
+        self.closed_requests.push(id);
+    }
+
+    fn forward_message(&mut self, context: &mut Context, phone: PhoneId, message: &PhoneMessage) {
+        self.planner.handle_message(context.now, phone, message, &mut self.planner_outputs);
+        self.send_planner_outputs(context);
+    }
+
+    fn send_planner_outputs(&mut self, context: &mut Context) {
+        for output in self.planner_outputs.drain(..) {
+            match output {
+                PlannerOutput::Send { phone, mut message } => {
+                    if let CoordinatorMessage::Order(Order { epoch, .. })
+                    | CoordinatorMessage::ProgressAck { epoch, .. } = &mut message
+                    {
+                        *epoch = self.epoch;
+                    }
+                    context.send_message(phone, message);
+                }
+                PlannerOutput::Grant { grant, pieces } => {
+                    let grant = Box::new(context.shared.config.signing_key.sign(grant));
+                    context.send_message(grant.payload.phone, CoordinatorMessage::Fetch { grant, pieces });
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
+        self.check_pending_requests(context);
+        let now = context.now;
+        if now < self.next_cleanup_at {
+            return;
+        }
+        self.next_cleanup_at = now + CLEANUP_INTERVAL;
+        self.resumption_counts.retain(|_, count| now <= count.expires_at);
+        let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
+            let deadline = request.accepted.acceptance.payload.deadline;
+            now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
+        };
+        for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
+            self.planner.close(id);
+            self.closed_requests.push(id);
+        }
+        if !self.closed_requests.is_empty() {
+            let serial = context.allocate_proposal_serial();
+            context.propose_command(serial, Command::CloseRequests(std::mem::take(&mut self.closed_requests)));
+        }
+    }
+
+    pub(super) fn handle_timeout(&mut self, context: &mut Context) {
+        if self.warm_up.take_if(|warm_up| context.now >= warm_up.get_end()).is_some() {
+            self.admit_held_requests(context);
+        }
+        if self.get_planner_timeout().is_some_and(|timeout| context.now >= timeout) {
+            self.planner.handle_timeout(context.now, &mut self.planner_outputs);
+            self.send_planner_outputs(context);
+        }
+    }
+
+    pub(super) fn next_timeout(&self) -> Option<Timestamp> {
+        self.warm_up.iter().map(WarmUp::get_end).chain(self.get_planner_timeout()).min()
+    }
+
+    fn get_planner_timeout(&self) -> Option<Timestamp> {
+        self.planner.next_timeout().filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
+    }
+}

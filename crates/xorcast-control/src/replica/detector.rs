@@ -1,0 +1,112 @@
+//! The failure detector. It is independent of the log, so a takeover does not wait for an election.
+//!
+//! A peer is *reachable* while it acknowledges recent heartbeats, which requires both directions of the link.
+//! A replica is *eligible* to plan while it is available and reaches a majority. Peers relay eligibility by one hop,
+//! so two replicas that have lost only the link between them do not compete for a cell.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
+use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
+
+use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerSummary, list_successors};
+
+/// A replica that has just become eligible claims no cell until the others have had this long to report theirs.
+const SETTLING_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
+
+pub(super) struct FailureDetector {
+    config: Arc<ControlConfig>,
+    pub(super) is_available: bool,
+    /// The cells that this replica plans.
+    pub(super) planners: BTreeMap<CellId, PlannerSummary>,
+    pub(super) next_heartbeat_at: Timestamp,
+    /// The newest heartbeat of each peer.
+    heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
+    eligible_since: Option<Timestamp>,
+    /// What each cell's controller was last told.
+    views: Vec<OwnershipView>,
+}
+
+impl FailureDetector {
+    pub(super) fn new(config: Arc<ControlConfig>, now: Timestamp) -> Self {
+        Self {
+            is_available: true,
+            planners: BTreeMap::new(),
+            next_heartbeat_at: now,
+            heartbeats: BTreeMap::new(),
+            eligible_since: None,
+            views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
+            config,
+        }
+    }
+
+    pub(super) fn is_reachable(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
+        replica == self.config.replica || self.list_reachable_peers(now).any(|peer| peer.sender == replica)
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, now: Timestamp, heartbeat: Heartbeat, outputs: &mut Vec<Output>) {
+        let sender = heartbeat.sender;
+        let is_reordered =
+            self.list_reachable_peers(now).any(|peer| peer.sender == sender && peer.sent_at > heartbeat.sent_at);
+        if sender != self.config.replica && sender.0 < self.config.replica_count && !is_reordered {
+            self.heartbeats.insert(sender, heartbeat);
+            self.update_views(now, outputs);
+        }
+    }
+
+    pub(super) fn send_heartbeats(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        self.next_heartbeat_at = now + REPLICA_HEARTBEAT_INTERVAL;
+        self.update_views(now, outputs);
+        let sender = self.config.replica;
+        let eligible_peers = self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).map(|peer| peer.sender);
+        let eligible_replicas: Vec<_> = eligible_peers.chain(self.eligible_since.map(|_| sender)).collect();
+        for replica in (0..self.config.replica_count).map(ReplicaIndex).filter(|&replica| replica != sender) {
+            let heartbeat = Heartbeat {
+                sender,
+                sent_at: now,
+                acknowledged: self.heartbeats.get(&replica).map(|peer| peer.sent_at),
+                eligible_replicas: eligible_replicas.clone(),
+                planners: self.planners.clone(),
+            };
+            outputs.push(Output::Heartbeat { replica, heartbeat });
+        }
+    }
+
+    fn list_reachable_peers(&self, now: Timestamp) -> impl Iterator<Item = &Heartbeat> {
+        let is_recent = move |sent_at: Timestamp| now - sent_at < REPLICA_TIMEOUT;
+        self.heartbeats.values().filter(move |peer| peer.acknowledged.is_some_and(is_recent))
+    }
+
+    fn is_peer_eligible(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
+        match self.list_reachable_peers(now).find(|peer| peer.sender == replica) {
+            Some(peer) => is_eligible(peer),
+            None => self.list_reachable_peers(now).any(|peer| peer.eligible_replicas.contains(&replica)),
+        }
+    }
+
+    fn update_views(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        let ControlConfig { replica: own_index, replica_count, .. } = *self.config;
+        let has_majority = 2 * (self.list_reachable_peers(now).count() + 1) > replica_count.into();
+        self.eligible_since = (self.is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));
+        let is_settled = self.eligible_since.is_some_and(|since| now - since >= SETTLING_DELAY);
+        for index in 0..self.views.len() {
+            let cell = CellId(index as u32);
+            let mut predecessors = list_successors(cell, replica_count).take_while(|&replica| replica != own_index);
+            let peer_planners = self.list_reachable_peers(now).filter_map(|peer| peer.planners.get(&cell).copied());
+            let view = OwnershipView {
+                is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
+                is_available: self.is_available,
+                peer_planner: peer_planners.max_by_key(|planner| planner.epoch),
+            };
+            if std::mem::replace(&mut self.views[index], view) != view {
+                outputs.push(Output::Cell { cell, input: CellInput::Ownership(view) });
+            }
+        }
+    }
+}
+
+fn is_eligible(peer: &Heartbeat) -> bool {
+    peer.eligible_replicas.contains(&peer.sender)
+}

@@ -1,0 +1,68 @@
+//! The leader's duties: it keeps the allocation current, and expires the requests that no planner has closed.
+//!
+//! Two replicas that both believe that they lead do no harm, because the state rejects an outdated allocation.
+
+use std::time::Duration;
+
+use xorcast_proto::{Timestamp, VenueParameters};
+
+use super::proposals::ProposalQueue;
+use crate::{AllocationUpdate, Command, Output, VenueState};
+
+/// The optimizer runs once the catalog has not changed for this long. Layouts are final once they are assigned, so a
+/// series of publications should be allocated together.
+const CATALOG_QUIET_INTERVAL: Duration = Duration::from_secs(1);
+/// Limit on the delay of the optimizer while the catalog keeps changing.
+const MAX_ALLOCATION_DELAY: Duration = Duration::from_secs(30);
+/// The optimizer runs again if its result has not been applied after this long.
+const ALLOCATION_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A request stays open for between one and two times this long after its deadline.
+const REQUEST_RETENTION: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct LeaderDuties {
+    next_check_at: Timestamp,
+    catalog_revision: u64,
+    catalog_changed_at: Timestamp,
+    outdated_since: Option<Timestamp>,
+    is_optimizing: bool,
+    next_optimization_at: Timestamp,
+}
+
+impl LeaderDuties {
+    pub(super) fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        parameters: &VenueParameters,
+        state: &VenueState,
+        proposals: &mut ProposalQueue,
+        outputs: &mut Vec<Output>,
+    ) {
+        if std::mem::replace(&mut self.catalog_revision, state.get_catalog_revision()) != self.catalog_revision {
+            self.catalog_changed_at = now;
+        }
+        if now < self.next_check_at {
+            return;
+        }
+        self.next_check_at = now + CHECK_INTERVAL;
+        if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
+            proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
+        }
+        let is_outdated = !state.is_allocation_current() || state.has_evictable_version();
+        self.outdated_since = is_outdated.then(|| self.outdated_since.unwrap_or(now));
+        let is_due =
+            |since| now - self.catalog_changed_at >= CATALOG_QUIET_INTERVAL || now - since >= MAX_ALLOCATION_DELAY;
+        if self.outdated_since.is_some_and(is_due) && !self.is_optimizing && now >= self.next_optimization_at {
+            self.is_optimizing = true;
+            self.outdated_since = None;
+            outputs.push(Output::Optimize(Box::new(state.create_allocation_job(parameters))));
+        }
+    }
+
+    pub(super) fn handle_optimized(&mut self, now: Timestamp, update: Box<AllocationUpdate>) -> Command {
+        self.is_optimizing = false;
+        self.next_optimization_at = now + ALLOCATION_COMMIT_TIMEOUT;
+        Command::SetAllocation(update)
+    }
+}

@@ -1,0 +1,156 @@
+//! The part of a replica that belongs to no cell.
+//!
+//! It sends `PlacementRecorded` only in response to the commit of that report.
+
+mod assignments;
+mod detector;
+mod leader;
+mod proposals;
+
+use std::sync::Arc;
+
+use assignments::{AssignmentService, answer_enrolment};
+use detector::FailureDetector;
+use leader::LeaderDuties;
+use proposals::ProposalQueue;
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
+
+use crate::{Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
+
+pub struct Replica {
+    config: Arc<ControlConfig>,
+    detector: FailureDetector,
+    proposals: ProposalQueue,
+    assignments: AssignmentService,
+    is_leader: bool,
+    leader_duties: LeaderDuties,
+}
+
+impl Replica {
+    /// Create it, and accept phones, only when the local [`VenueState`] has been restored.
+    pub fn new(config: Arc<ControlConfig>, now: Timestamp) -> Self {
+        Self {
+            detector: FailureDetector::new(config.clone(), now),
+            config,
+            proposals: ProposalQueue::new(now),
+            assignments: AssignmentService::default(),
+            is_leader: false,
+            leader_duties: LeaderDuties::default(),
+        }
+    }
+
+    /// Tells whether this replica is the log's leader, which computes allocations and expires requests.
+    pub fn set_leader(&mut self, is_leader: bool) {
+        self.is_leader = is_leader;
+    }
+
+    /// An unavailable replica (catching up, or shutting down) claims no cell, and the others take over its cells.
+    /// A new replica is available. A clean shutdown waits until [`Self::list_planned_cells`] is empty.
+    pub fn set_available(&mut self, is_available: bool) {
+        self.detector.is_available = is_available;
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, state: &VenueState, input: ReplicaInput, outputs: &mut Vec<Output>) {
+        match input {
+            ReplicaInput::Connected { phone, session } => self.assignments.add_session(state, phone, session, outputs),
+            ReplicaInput::Disconnected { phone, session } => self.assignments.remove_session(phone, session),
+            ReplicaInput::Message { phone, message } => self.handle_message(now, state, phone, message, outputs),
+            ReplicaInput::Committed { serial, response } => self.handle_commit(now, state, serial, *response, outputs),
+            ReplicaInput::PlannerChanged { cell, summary } => self.update_planner(now, cell, summary),
+            ReplicaInput::Optimized(update) => {
+                self.proposals.propose_command(self.leader_duties.handle_optimized(now, update), outputs);
+            }
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, now: Timestamp, heartbeat: Heartbeat, outputs: &mut Vec<Output>) {
+        self.detector.handle_heartbeat(now, heartbeat, outputs);
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
+        if now < self.next_timeout() {
+            return;
+        }
+        self.detector.send_heartbeats(now, outputs);
+        self.proposals.repeat_proposals(now, outputs);
+        self.assignments.handle_tick(now, &self.config, state, outputs);
+        if self.is_leader {
+            self.leader_duties.handle_tick(now, &self.config.parameters, state, &mut self.proposals, outputs);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Timestamp {
+        self.detector.next_heartbeat_at
+    }
+
+    pub fn is_reachable(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
+        self.detector.is_reachable(now, replica)
+    }
+
+    pub fn list_planned_cells(&self) -> Vec<CellId> {
+        self.detector.planners.keys().copied().collect()
+    }
+
+    pub fn count_connected_phones(&self) -> usize {
+        self.assignments.sessions.len()
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        state: &VenueState,
+        phone: PhoneId,
+        message: PhoneMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        let command = match message {
+            // An outdated assignment would make the phone evict pieces.
+            PhoneMessage::Enrol { ticket_cell, quota_bytes } if self.detector.is_available => {
+                match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {
+                    Some(answer) => return outputs.push(answer),
+                    None => Command::Enrol { phone, ticket_cell, quota_bytes },
+                }
+            }
+            PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
+                Command::RecordPlacement { phone, sequence, is_full, holdings }
+            }
+            _ => return,
+        };
+        self.proposals.enqueue_command(now, phone, command, outputs);
+    }
+
+    fn handle_commit(
+        &mut self,
+        now: Timestamp,
+        state: &VenueState,
+        serial: u64,
+        response: Response,
+        outputs: &mut Vec<Output>,
+    ) {
+        match self.proposals.complete_proposal(now, serial, outputs) {
+            Some((phone, Command::Enrol { ticket_cell, quota_bytes, .. })) => {
+                match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {
+                    Some(answer) => outputs.push(answer),
+                    None => self.assignments.defer_enrolment(phone, ticket_cell, quota_bytes),
+                }
+            }
+            Some((phone, Command::RecordPlacement { sequence, .. })) => {
+                let message = match response {
+                    Response::Done => CoordinatorMessage::PlacementRecorded { sequence },
+                    _ => CoordinatorMessage::PlacementRejected { sequence },
+                };
+                outputs.push(Output::Phone { phone, message });
+            }
+            _ => {}
+        }
+    }
+
+    fn update_planner(&mut self, now: Timestamp, cell: CellId, summary: Option<PlannerSummary>) {
+        let previous = self.detector.planners.remove(&cell);
+        self.detector.planners.extend(summary.map(|summary| (cell, summary)));
+        // The previous planner should stop before the new one starts.
+        if summary.map(|summary| summary.epoch) > previous.map(|previous| previous.epoch) {
+            self.detector.next_heartbeat_at = now;
+        }
+    }
+}

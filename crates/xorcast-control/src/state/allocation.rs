@@ -1,0 +1,136 @@
+//! The committed allocation. The optimizer uses floating point, so the leader runs it and commits the result.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate, allocate_top_up};
+use xorcast_proto::{ContentId, VenueParameters};
+
+use super::VenueState;
+use crate::{Command, CommandError, Output, Phase, ReplicaInput};
+
+/// The optimizer's result, with what it assumed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AllocationUpdate {
+    pub(super) allocation: Allocation,
+    base_revision: u64,
+    catalog_revision: u64,
+    /// It was computed during a live match, and so moves as few pieces as possible.
+    is_top_up: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct CommittedAllocation {
+    pub(super) revision: u64,
+    pub(super) update: AllocationUpdate,
+    /// Indexes into the allocation's clips.
+    clip_indexes: FxHashMap<ContentId, u32>,
+}
+
+impl CommittedAllocation {
+    pub(super) fn get_clip(&self, content: ContentId) -> Option<&ClipAllocation> {
+        self.update.allocation.clips.get(*self.clip_indexes.get(&content)? as usize)
+    }
+}
+
+/// The optimizer's input.
+#[derive(Debug)]
+pub struct AllocationJob {
+    parameters: VenueParameters,
+    clips: Vec<ClipForecast>,
+    /// Some phone may have stored pieces, so the layouts must not change.
+    has_frozen_layouts: bool,
+    /// Holds the previous allocation.
+    update: AllocationUpdate,
+}
+
+impl AllocationJob {
+    pub fn run(self) -> Output {
+        Output::Replica(ReplicaInput::Optimized(self.compute_update()))
+    }
+
+    fn compute_update(self) -> Box<AllocationUpdate> {
+        let previous = &self.update.allocation;
+        let allocation = if self.update.is_top_up {
+            allocate_top_up(&self.parameters, &self.clips, previous)
+        } else {
+            allocate(&self.parameters, &self.clips, self.has_frozen_layouts.then_some(previous))
+        };
+        Box::new(AllocationUpdate { allocation, ..self.update })
+    }
+}
+
+impl VenueState {
+    pub fn get_allocation(&self) -> &Allocation {
+        &self.allocation.update.allocation
+    }
+
+    pub fn get_allocation_revision(&self) -> u64 {
+        self.allocation.revision
+    }
+
+    /// Tells whether the allocation reflects the current catalog, forecast and phase.
+    pub fn is_allocation_current(&self) -> bool {
+        let update = &self.allocation.update;
+        update.catalog_revision == self.catalog.revision && !(update.is_top_up && self.phase == Phase::Placement)
+    }
+
+    /// Runs the optimizer at once, for a driver that prepares a state without running a [`crate::Replica`].
+    pub fn compute_allocation(&self, parameters: &VenueParameters) -> Command {
+        Command::SetAllocation(self.create_allocation_job(parameters).compute_update())
+    }
+
+    /// Tells whether the allocation has a retired version whose requests have all ended.
+    pub(crate) fn has_evictable_version(&self) -> bool {
+        let contents = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
+        let mut retired =
+            contents.filter(|content| self.catalog.versions.get(content).is_none_or(|entry| entry.is_retired));
+        retired.any(|content| self.open_requests.values().all(|request| request.content != content))
+    }
+
+    /// A retired version stays allocated while it has open requests, so that phones do not evict it from under them.
+    pub(crate) fn create_allocation_job(&self, parameters: &VenueParameters) -> AllocationJob {
+        let requested: BTreeSet<_> = self.open_requests.values().map(|request| request.content).collect();
+        let is_in_use = |content| requested.contains(&content) && self.allocation.get_clip(content).is_some();
+        let mut clips: Vec<_> = (self.catalog.versions.iter())
+            .filter(|&(&content, entry)| !entry.is_retired || is_in_use(content))
+            .map(|(&content, entry)| ClipForecast {
+                content,
+                clip_hash: entry.version.manifest.payload.clip_hash,
+                source_piece_count: entry.version.manifest.payload.source_piece_count,
+                forecast_weight: entry.forecast_weight,
+            })
+            .collect();
+        clips.sort_unstable_by_key(|clip| clip.content);
+        let update = AllocationUpdate {
+            allocation: self.get_allocation().clone(),
+            base_revision: self.allocation.revision,
+            catalog_revision: self.catalog.revision,
+            is_top_up: self.phase == Phase::Live && self.allocation.revision > 0,
+        };
+        AllocationJob {
+            parameters: parameters.clone(),
+            clips,
+            has_frozen_layouts: self.count_enrolled_phones() > 0,
+            update,
+        }
+    }
+
+    pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {
+        let clips = &update.allocation.clips;
+        let changes_layout = |clip: &ClipAllocation| {
+            self.allocation.get_clip(clip.layout.content).is_some_and(|current| current.layout != clip.layout)
+        };
+        // The first phone can have enrolled while the optimizer ran.
+        if update.base_revision != self.allocation.revision
+            || (self.count_enrolled_phones() > 0 && clips.iter().any(changes_layout))
+        {
+            return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
+        }
+        let clip_indexes = clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
+        self.allocation =
+            CommittedAllocation { revision: update.base_revision + 1, update: update.clone(), clip_indexes };
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! The replicated state: everything that must survive the loss of a replica.
+//!
+//! [`VenueState::apply`] is deterministic and accepts any command without panicking. A snapshot is the state's serde
+//! encoding, so a change to any field here needs a new format version of the store.
+
+mod allocation;
+mod catalog;
+mod phones;
+mod queries;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use allocation::CommittedAllocation;
+pub use allocation::{AllocationJob, AllocationUpdate};
+use catalog::Catalog;
+use phones::PhoneTable;
+use serde::{Deserialize, Serialize};
+use xorcast_planner::{PlacementRecord, PlacementView};
+use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
+
+use crate::{Command, CommandError, MAX_CLIP_COUNT, Phase, Response};
+
+/// A planner that has missed more placement reports than this rereads the records of all its phones.
+const CHANGED_PHONES_CAPACITY: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct OpenRequest {
+    content: ContentId,
+    deadline: Timestamp,
+}
+
+/// The replicated state. A clone takes milliseconds, so a driver clones it and serializes the clone without a lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VenueState {
+    phase: Phase,
+    is_peering_enabled: bool,
+    seats: BTreeMap<String, CellId>,
+    revoked_token_ids: BTreeSet<u64>,
+    catalog: Catalog,
+    allocation: CommittedAllocation,
+    phones: PhoneTable,
+    open_requests: BTreeMap<RequestId, OpenRequest>,
+    /// Counts the recorded placement reports.
+    placement_revision: u64,
+    /// The phones of the latest reports, newest first.
+    changed_phones: VecDeque<PhoneId>,
+}
+
+impl Default for VenueState {
+    fn default() -> Self {
+        Self {
+            phase: Phase::Placement,
+            is_peering_enabled: true,
+            seats: BTreeMap::new(),
+            revoked_token_ids: BTreeSet::new(),
+            catalog: Catalog::default(),
+            allocation: CommittedAllocation::default(),
+            phones: PhoneTable::default(),
+            open_requests: BTreeMap::new(),
+            placement_revision: 0,
+            changed_phones: VecDeque::new(),
+        }
+    }
+}
+
+impl VenueState {
+    pub fn apply(&mut self, command: &Command) -> Response {
+        self.try_apply(command).unwrap_or_else(Response::Rejected)
+    }
+
+    fn try_apply(&mut self, command: &Command) -> Result<Response, CommandError> {
+        match *command {
+            Command::SetPhase(phase) => {
+                if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
+                    self.purge_versions();
+                }
+            }
+            Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
+            Command::Publish(ref publications) => {
+                if self.catalog.versions.len() > 2 * MAX_CLIP_COUNT {
+                    self.purge_versions();
+                }
+                return self.catalog.publish_clips(publications).map(Response::Published);
+            }
+            Command::TakeDown { ref clip_id } => self.catalog.take_down_clip(clip_id)?,
+            Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
+            Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
+            Command::RevokeToken { token_id } => _ = self.revoked_token_ids.insert(token_id),
+            Command::SetAllocation(ref update) => self.set_allocation(update)?,
+            Command::Enrol { phone, ticket_cell, quota_bytes } => {
+                return Ok(Response::Enrolled(self.phones.enrol_phone(phone, ticket_cell, quota_bytes)));
+            }
+            Command::RecordPlacement { phone, sequence, is_full, ref holdings } => {
+                self.phones.record_placement(&self.catalog, phone, sequence, is_full, holdings)?;
+                self.placement_revision += 1;
+                self.changed_phones.truncate(CHANGED_PHONES_CAPACITY - 1);
+                self.changed_phones.push_front(phone);
+            }
+            Command::Admit { request, ref clip_id, content, deadline } => {
+                return Ok(self.admit_request(request, clip_id, content, deadline));
+            }
+            Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
+            Command::ExpireRequests { deadline_before } => {
+                self.open_requests.retain(|_, request| request.deadline >= deadline_before);
+            }
+        }
+        Ok(Response::Done)
+    }
+
+    fn admit_request(
+        &mut self,
+        id: RequestId,
+        clip_id: &str,
+        content: Option<ContentId>,
+        deadline: Timestamp,
+    ) -> Response {
+        match self.get_current_version(clip_id) {
+            None => Response::Refused(RefusalReason::UnknownClip),
+            Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
+            Some(current) if content != Some(current.content) => Response::VersionChanged(current.clone()),
+            Some(current) => {
+                self.open_requests.insert(id, OpenRequest { content: current.content, deadline });
+                Response::Admitted
+            }
+        }
+    }
+
+    /// Forgets the retired versions that are neither allocated nor requested, and their placement records.
+    fn purge_versions(&mut self) {
+        let allocated = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
+        let used_contents = allocated.chain(self.open_requests.values().map(|request| request.content)).collect();
+        self.phones.clear_slots(&self.catalog.purge_versions(&used_contents));
+    }
+
+    pub(crate) fn get_catalog_revision(&self) -> u64 {
+        self.catalog.revision
+    }
+
+    pub(crate) fn get_placement_revision(&self) -> u64 {
+        self.placement_revision
+    }
+
+    /// Lists the phones whose records have changed since `placement_revision`, or returns `None` if it is too old.
+    pub(crate) fn list_changed_phones(&self, placement_revision: u64) -> Option<impl Iterator<Item = PhoneId>> {
+        let change_count = usize::try_from(self.placement_revision.checked_sub(placement_revision)?).ok()?;
+        (change_count <= self.changed_phones.len()).then(|| self.changed_phones.iter().copied().take(change_count))
+    }
+
+    pub(crate) fn get_earliest_deadline(&self) -> Option<Timestamp> {
+        self.open_requests.values().map(|request| request.deadline).min()
+    }
+}
+
+impl PlacementView for VenueState {
+    fn get_layout(&self, content: ContentId) -> Option<Layout> {
+        self.allocation.get_clip(content).map(|clip| clip.layout)
+    }
+
+    fn get_forecast_share(&self, content: ContentId) -> f64 {
+        let entry =
+            self.catalog.versions.get(&content).filter(|entry| !entry.is_retired && entry.forecast_weight > 0.0);
+        entry.map_or(0.0, |entry| entry.forecast_weight / self.catalog.weight_sum)
+    }
+
+    fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>> {
+        let (entry, slot) = (self.phones.entries.get(&phone)?, self.catalog.versions.get(&content)?.slot);
+        // A phone can report any length.
+        let prefix_length = entry.get_prefix_length(slot).min(self.get_layout(content)?.placed_piece_count);
+        (prefix_length > 0).then(|| PlacementRecord {
+            role: entry.role,
+            prefix_length,
+            retracted: entry.get_retracted(slot),
+        })
+    }
+}
+
+fn build_seat_map(seats: &[(String, CellId)]) -> Result<BTreeMap<String, CellId>, CommandError> {
+    let mut map = BTreeMap::new();
+    for (seat, cell) in seats {
+        if let Some(first_cell) = map.insert(seat.clone(), *cell).filter(|first_cell| first_cell != cell) {
+            return Err(CommandError::ConflictingSeat { seat: seat.clone(), first_cell, second_cell: *cell });
+        }
+    }
+    Ok(map)
+}

@@ -1,0 +1,113 @@
+//! Enrolments and placement records.
+//!
+//! A phone's records are one array with two bytes for each clip version, so 40,000 phones and 600 clips take 48 MB,
+//! a lookup is an index operation, and a snapshot copies the arrays whole. Clones share the arrays.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, Holding, PhoneId, PieceIndex, Role};
+
+use super::catalog::{Catalog, Slot};
+use crate::CommandError;
+
+/// Limit on the retracted pieces in all records of one phone. A holding that would exceed it is recorded as empty.
+const MAX_RETRACTED_PIECES_PER_PHONE: usize = 1 << 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PhoneEntry {
+    pub(super) ticket_cell: CellId,
+    /// It never changes, not even with the ticket, because it determines which pieces the records stand for.
+    pub(super) role: Role,
+    pub(super) quota_bytes: u64,
+    pub(super) report_sequence: u64,
+    /// A little-endian `u16` for each slot; absent ones are 0.
+    prefix_lengths: Bytes,
+    retracted: BTreeMap<Slot, Vec<PieceIndex>>,
+}
+
+impl PhoneEntry {
+    pub(super) fn get_prefix_length(&self, slot: Slot) -> u32 {
+        self.prefix_lengths.as_chunks().0.get(slot as usize).map_or(0, |&bytes| u16::from_le_bytes(bytes).into())
+    }
+
+    pub(super) fn get_retracted(&self, slot: Slot) -> &[PieceIndex] {
+        self.retracted.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    fn set_records<'a>(&mut self, records: impl Iterator<Item = (Slot, u32, &'a [PieceIndex])>) {
+        let mut prefix_lengths = self.prefix_lengths.as_chunks::<2>().0.to_vec();
+        let mut retracted_count: usize = self.retracted.values().map(Vec::len).sum();
+        for (slot, mut prefix_length, retracted) in records {
+            retracted_count -= self.retracted.remove(&slot).map_or(0, |pieces| pieces.len());
+            if retracted_count + retracted.len() > MAX_RETRACTED_PIECES_PER_PHONE {
+                prefix_length = 0;
+            } else if !retracted.is_empty() {
+                retracted_count += retracted.len();
+                self.retracted.insert(slot, retracted.to_vec());
+            }
+            prefix_lengths.resize(prefix_lengths.len().max(slot as usize + 1), [0; 2]);
+            prefix_lengths[slot as usize] = u16::try_from(prefix_length).unwrap_or(u16::MAX).to_le_bytes();
+        }
+        self.prefix_lengths = Bytes::copy_from_slice(prefix_lengths.as_flattened());
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PhoneTable {
+    pub(super) entries: FxHashMap<PhoneId, PhoneEntry>,
+    /// For each cell, the number of its phones that have each role.
+    role_counts: BTreeMap<CellId, Vec<u32>>,
+}
+
+impl PhoneTable {
+    /// A new phone gets the lowest role that no phone of `ticket_cell` has.
+    pub(super) fn enrol_phone(&mut self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) -> Role {
+        let previous = self.entries.get(&phone);
+        if let Some(entry) = previous {
+            self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
+        }
+        let counts = self.role_counts.entry(ticket_cell).or_default();
+        let find_free_role = || counts.iter().position(|&count| count == 0).unwrap_or(counts.len());
+        let role = previous.map_or_else(find_free_role, |entry| entry.role.0 as usize);
+        counts.resize(counts.len().max(role + 1), 0);
+        counts[role] += 1;
+        let entry = self.entries.entry(phone).or_default();
+        (entry.ticket_cell, entry.role, entry.quota_bytes) = (ticket_cell, Role(role as u32), quota_bytes);
+        entry.role
+    }
+
+    /// Skips the holdings of purged versions. Repeating the last report changes nothing.
+    pub(super) fn record_placement(
+        &mut self,
+        catalog: &Catalog,
+        phone: PhoneId,
+        sequence: u64,
+        is_full: bool,
+        holdings: &[Holding],
+    ) -> Result<(), CommandError> {
+        let entry = self.entries.get_mut(&phone).ok_or(CommandError::NotEnrolled(phone))?;
+        if sequence < entry.report_sequence {
+            return Err(CommandError::StaleReport { sequence, recorded_sequence: entry.report_sequence });
+        }
+        entry.report_sequence = sequence;
+        if is_full {
+            entry.prefix_lengths.clear();
+            entry.retracted.clear();
+        }
+        entry.set_records(holdings.iter().filter_map(|holding| {
+            Some((catalog.versions.get(&holding.content)?.slot, holding.prefix_length, holding.retracted.as_slice()))
+        }));
+        Ok(())
+    }
+
+    pub(super) fn clear_slots(&mut self, slots: &BTreeSet<Slot>) {
+        for entry in self.entries.values_mut() {
+            if slots.iter().any(|&slot| entry.get_prefix_length(slot) > 0) {
+                entry.set_records(slots.iter().map(|&slot| (slot, 0, [].as_slice())));
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Reads of the replicated state, for phones and for the operator API.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
+use xorcast_placement::ClipAllocation;
+use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, VenueParameters};
+
+use super::VenueState;
+use super::catalog::VersionEntry;
+use crate::{ClipVersion, Phase};
+
+impl VenueState {
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn is_peering_enabled(&self) -> bool {
+        self.is_peering_enabled
+    }
+
+    pub fn get_revoked_token_ids(&self) -> &BTreeSet<u64> {
+        &self.revoked_token_ids
+    }
+
+    pub fn get_seats(&self) -> &BTreeMap<String, CellId> {
+        &self.seats
+    }
+
+    pub fn get_current_version(&self, clip_id: &str) -> Option<&ClipVersion> {
+        self.catalog.get_current(clip_id).map(|entry| &entry.version)
+    }
+
+    /// Also finds a version that has been replaced or taken down during this match.
+    pub fn get_version(&self, content: ContentId) -> Option<&ClipVersion> {
+        self.catalog.versions.get(&content).map(|entry| &entry.version)
+    }
+
+    pub fn count_clips(&self) -> usize {
+        self.catalog.list_current().count()
+    }
+
+    pub fn count_enrolled_phones(&self) -> usize {
+        self.phones.entries.len()
+    }
+
+    pub fn count_open_requests(&self) -> usize {
+        self.open_requests.len()
+    }
+
+    pub fn get_clip(&self, _parameters: &VenueParameters, clip_id: &str) -> Option<Clip> {
+        self.describe_clips(&[self.catalog.get_current(clip_id)?]).pop()
+    }
+
+    /// Reads every record: call it on a clone, not under a lock.
+    pub fn list_clips(&self, _parameters: &VenueParameters) -> Vec<Clip> {
+        self.describe_clips(&self.catalog.list_current().collect::<Vec<_>>())
+    }
+
+    fn describe_clips(&self, entries: &[&VersionEntry]) -> Vec<Clip> {
+        let mut holder_counts = vec![0; entries.len()];
+        for phone in self.phones.entries.values() {
+            for (count, entry) in holder_counts.iter_mut().zip(entries) {
+                *count += usize::from(phone.get_prefix_length(entry.slot) > 0);
+            }
+        }
+        let describe_clip = |(entry, holder_count): (&&VersionEntry, usize)| {
+            let ClipVersion { content, version, ref manifest } = entry.version;
+            let mean_piece_count = self.allocation.get_clip(content).map_or(0.0, ClipAllocation::get_mean_piece_count);
+            Clip {
+                clip_id: entry.clip_id.clone(),
+                version,
+                content,
+                size_bytes: manifest.payload.size_bytes,
+                clip_hash: manifest.payload.clip_hash,
+                forecast_weight: entry.forecast_weight,
+                stored_fraction: mean_piece_count / f64::from(manifest.payload.source_piece_count),
+                holder_count,
+            }
+        };
+        entries.iter().zip(holder_counts).map(describe_clip).collect()
+    }
+
+    /// Returns the assignment of an enrolled phone, without a fill grant.
+    pub fn get_assignment(&self, phone: PhoneId) -> Option<Assignment> {
+        let entry = self.phones.entries.get(&phone)?;
+        Some(Assignment {
+            role: entry.role,
+            revision: self.allocation.revision,
+            report_sequence: entry.report_sequence,
+            entries: self.get_allocation().build_assignment(entry.role, entry.quota_bytes),
+            fill_grant: None,
+        })
+    }
+
+    pub(crate) fn is_enrolled(&self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) -> bool {
+        let entry = self.phones.entries.get(&phone);
+        entry.is_some_and(|entry| (entry.ticket_cell, entry.quota_bytes) == (ticket_cell, quota_bytes))
+    }
+
+    /// Counts the pieces of `assignment` that the records of `phone` lack.
+    pub(crate) fn count_missing_pieces(&self, phone: PhoneId, assignment: &[AssignmentEntry]) -> u64 {
+        let records = self.phones.entries.get(&phone);
+        let count_missing = |entry: &AssignmentEntry| {
+            let version = self.catalog.versions.get(&entry.layout.content);
+            let recorded_count = records.zip(version).map_or(0, |(records, version)| {
+                let retracted_count = records.get_retracted(version.slot).len() as u32;
+                records.get_prefix_length(version.slot).min(entry.piece_count).saturating_sub(retracted_count)
+            });
+            u64::from(entry.piece_count - recorded_count)
+        };
+        assignment.iter().map(count_missing).sum()
+    }
+
+    /// Reads every record: call it on a clone, not under a lock.
+    pub fn get_placement_progress(&self) -> PlacementProgress {
+        let mut progress = PlacementProgress {
+            allocation_revision: self.allocation.revision,
+            is_allocation_current: self.is_allocation_current(),
+            enrolled_phone_count: self.count_enrolled_phones(),
+            ..PlacementProgress::default()
+        };
+        let mut phones: Vec<_> =
+            self.phones.entries.iter().map(|(&phone, entry)| ((entry.role, entry.quota_bytes), phone)).collect();
+        phones.sort_unstable();
+        // Phones with the same role and quota have the same assignment.
+        for group in phones.chunk_by(|first, second| first.0 == second.0) {
+            let (role, quota_bytes) = group[0].0;
+            let assignment = self.get_allocation().build_assignment(role, quota_bytes);
+            let assigned_count: u64 = assignment.iter().map(|entry| u64::from(entry.piece_count)).sum();
+            for &(_, phone) in group {
+                let missing_count = self.count_missing_pieces(phone, &assignment);
+                progress.assigned_piece_count += assigned_count;
+                progress.recorded_piece_count += assigned_count - missing_count;
+                progress.complete_phone_count += usize::from(missing_count == 0);
+            }
+        }
+        progress
+    }
+
+    /// In ascending order.
+    pub fn list_phones(&self) -> Vec<PhoneId> {
+        let mut phones: Vec<_> = self.phones.entries.keys().copied().collect();
+        phones.sort_unstable();
+        phones
+    }
+
+    /// The holdings are in ascending order of content ID, and none is empty.
+    pub fn get_phone_placement(&self, phone: PhoneId) -> Option<PhonePlacement> {
+        let entry = self.phones.entries.get(&phone)?;
+        let mut holdings: Vec<_> = (self.catalog.versions.iter())
+            .map(|(&content, version)| Holding {
+                content,
+                prefix_length: entry.get_prefix_length(version.slot),
+                retracted: entry.get_retracted(version.slot).to_vec(),
+            })
+            .filter(|holding| holding.prefix_length > 0)
+            .collect();
+        holdings.sort_unstable_by_key(|holding| holding.content);
+        let (ticket_cell, role, quota_bytes) = (entry.ticket_cell, entry.role, entry.quota_bytes);
+        Some(PhonePlacement { phone, ticket_cell, role, quota_bytes, sequence: entry.report_sequence, holdings })
+    }
+}
