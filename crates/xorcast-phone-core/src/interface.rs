@@ -96,7 +96,7 @@ pub struct CompletedClip {
     pub clip: ClipVersion,
     /// Its first `clip.size_bytes` bytes match `clip.clip_hash`. The phone no longer writes to it.
     pub buffer: Arc<dyn Buffer>,
-    /// Requests that share a download report the same values.
+    /// Of the requests that share a download, all but the first count its bytes as `cache`, so none counts twice.
     pub source_bytes: SourceBytes,
 }
 

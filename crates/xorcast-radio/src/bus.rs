@@ -51,6 +51,8 @@ pub trait BusSink {
     /// `time` is when the frame ended, or when the confirmed batch's last frame ended or was dropped.
     fn deliver_event(&mut self, time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>);
     fn record_frame(&mut self, _record: FrameRecord) {}
+    /// Receives every frame, whether or not it has receivers. A real radio uses the bus to pace its transmissions.
+    fn forward_frame(&mut self, _frame: BatchedFrame<'_>) {}
 }
 
 /// A phone's receiver. It moves from one cell's bus to another with its subscriptions and its own loss.
@@ -187,6 +189,7 @@ impl Bus {
             match step {
                 Step::Send { frame, header, charged_bytes, start_ns, next_offset } => {
                     let receiver_count = self.receivers.deliver_frame(time, sender, frame, &header, sink);
+                    sink.forward_frame(frame);
                     sink.record_frame(FrameRecord {
                         started_at: to_timestamp(start_ns),
                         sender,

@@ -36,6 +36,17 @@ impl FrameBatch {
         std::iter::successors(self.read_frame(0), |&(_, offset)| self.read_frame(offset)).map(|(frame, _)| frame)
     }
 
+    /// Returns the same frames with wrong payloads. Tests of lying senders use it.
+    pub fn corrupt_payloads(&self) -> Self {
+        let mut builder = FrameBatchBuilder::with_capacity(self.byte_count());
+        for frame in self.iter() {
+            if let Ok((header, payload)) = FrameHeader::parse(frame.bytes) {
+                builder.push_frame(frame.addressee, &header, &Vec::from_iter(payload.iter().map(|byte| !byte)));
+            }
+        }
+        builder.build()
+    }
+
     /// Returns the entry at `offset` and the offset of the next one.
     pub(crate) fn read_frame(&self, offset: usize) -> Option<(BatchedFrame<'_>, usize)> {
         let mut remainder = self.0.get(offset..)?;

@@ -7,6 +7,7 @@ mod logging;
 
 mod commands {
     pub mod init;
+    pub mod radio;
 }
 
 use std::process::ExitCode;
@@ -42,6 +43,8 @@ macro_rules! define_subcommands {
 define_subcommands! {
     /// Create a cluster's configuration, keys and tokens.
     Init => init,
+    /// Run the simulated broadcast bus.
+    Radio => radio,
 }
 
 fn main() -> ExitCode {

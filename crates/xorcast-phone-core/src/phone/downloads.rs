@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_proto::{Accepted, CloseOutcome, ContentId, Manifest, PhoneMessage, Signed, Term, Timestamp};
+use xorcast_proto::{Accepted, ContentId, Manifest, PhoneMessage, Signed, SourceBytes, Term, Timestamp};
 use xorcast_radio::RadioCommand;
 
 use super::Phone;
@@ -232,13 +232,17 @@ impl Phone {
     }
 
     fn complete_download(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let Download { content, source_bytes, seed_piece_count, ref manifest, ref clip, .. } = self.downloads[index];
+        let Download { content, mut source_bytes, seed_piece_count, ref manifest, ref clip, .. } =
+            self.downloads[index];
         let (manifest, buffer) = (manifest.clone(), clip.clone());
+        let SourceBytes { cache, origin, xor, plain } = source_bytes;
+        let shared_bytes = SourceBytes { cache: cache + origin + xor + plain, ..SourceBytes::default() };
         let build_event = |request: &super::AcceptedRequest| {
             let clip = request.describe_clip(manifest.payload.size_bytes);
+            let source_bytes = std::mem::replace(&mut source_bytes, shared_bytes);
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };
-        self.close_requests(now, content, CloseOutcome::Completed(source_bytes), build_event, outputs);
+        self.close_requests(now, content, build_event, outputs);
         self.add_seed(content, manifest, buffer, seed_piece_count, outputs);
     }
 }

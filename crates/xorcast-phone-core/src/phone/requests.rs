@@ -305,7 +305,7 @@ impl Phone {
         error: DownloadError,
         outputs: &mut Vec<Output>,
     ) {
-        self.close_requests(now, content, CloseOutcome::Cancelled, |_| RequestEvent::Failed(error.clone()), outputs);
+        self.close_requests(now, content, |_| RequestEvent::Failed(error.clone()), outputs);
     }
 
     /// Ends each accepted request for `content`, and its download.
@@ -313,14 +313,18 @@ impl Phone {
         &mut self,
         now: Timestamp,
         content: ContentId,
-        outcome: CloseOutcome,
-        build_event: impl Fn(&AcceptedRequest) -> RequestEvent,
+        mut build_event: impl FnMut(&AcceptedRequest) -> RequestEvent,
         outputs: &mut Vec<Output>,
     ) {
         let requests: Vec<_> = self.accepted_requests.extract_if(.., |request| request.content == content).collect();
         self.remove_unrequested_downloads(now, outputs);
         for request in requests {
-            outputs.push(Output::Request { serial: request.serial, event: build_event(&request) });
+            let event = build_event(&request);
+            let outcome = match &event {
+                RequestEvent::Completed(clip) => CloseOutcome::Completed(clip.source_bytes),
+                _ => CloseOutcome::Cancelled,
+            };
+            outputs.push(Output::Request { serial: request.serial, event });
             self.link.send_close(now, request.serial, outcome, outputs);
         }
     }

@@ -1,0 +1,108 @@
+//! The radio back end that connects to the bus server of the phone's cell.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::AsyncReadExt;
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::sync::mpsc;
+use xorcast_net::{ClusterConfig, ConnectError, MessageWriter, RadioConfig, ReceiveError, Token};
+use xorcast_proto::CellId;
+
+use crate::bus_protocol::connect_to_server;
+use crate::radio::CommandQueue;
+use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Two servers disagree about a phone's cell only while an operator's request is on its way to one of them.
+const REDIRECT_DELAY: Duration = Duration::from_millis(2);
+const MIN_READ_BYTES: usize = 16 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+
+impl Radio {
+    /// Connects in the background, and again after a failure or a move to a cell of another server.
+    /// The phone is in `default_cell` unless an operator has set its cell. Requires a Tokio runtime.
+    pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Self {
+        let servers = config.radios.clone();
+        Self::spawn(async move |commands, events| {
+            let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false };
+            let mut retry_delay = MIN_RETRY_DELAY;
+            // Any server knows the phone's cell, so the first one stands in for a cell that has none.
+            let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
+            while let Some(server) = find_server(client.cell).or(servers.first()) {
+                let Err(error) = client.run_connection(server, &token, default_cell).await else {
+                    tokio::time::sleep(REDIRECT_DELAY).await;
+                    continue;
+                };
+                if std::mem::take(&mut client.has_link) {
+                    retry_delay = MIN_RETRY_DELAY;
+                    let _ = client.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
+                }
+                if retry_delay == MIN_RETRY_DELAY {
+                    tracing::warn!(address = %server.address, %error, "no connection to the radio");
+                }
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            }
+        })
+    }
+}
+
+struct BusClient<'a> {
+    commands: &'a CommandQueue,
+    events: mpsc::Sender<EventBatch>,
+    /// The latest cell that a server named.
+    cell: CellId,
+    has_link: bool,
+}
+
+impl BusClient<'_> {
+    /// Returns `Ok` when the phone has moved to a cell of another server.
+    async fn run_connection(
+        &mut self,
+        server: &RadioConfig,
+        token: &Token,
+        default_cell: CellId,
+    ) -> Result<(), ConnectError> {
+        self.commands.push_command(RadioCommand::Purge);
+        let (reader, mut writer) = connect_to_server(&server.address, token, default_cell).await?;
+        // This is flushed with the `Purge` above.
+        writer.enqueue(&RadioCommand::Subscribe(self.commands.lock_state().subscriptions.clone()));
+        tokio::select! {
+            Err(error) = send_commands(self.commands, writer) => Err(error.into()),
+            result = self.receive_events(server, reader) => result,
+        }
+    }
+
+    async fn receive_events(&mut self, server: &RadioConfig, mut reader: OwnedReadHalf) -> Result<(), ConnectError> {
+        let (mut stream, mut read_bytes) = (BytesMut::new(), 0);
+        loop {
+            // Waiting first lets the phone drop the previous batch, so that its allocation is reused.
+            reader.readable().await?;
+            stream.reserve((2 * read_bytes).clamp(MIN_READ_BYTES, MAX_READ_BYTES));
+            read_bytes = reader.read_buf(&mut stream).await?;
+            if read_bytes == 0 {
+                return Err(ReceiveError::Closed.into());
+            }
+            let (batch, mut is_redirected) = (EventBatch::take_from_stream(&mut stream), false);
+            for event in batch.iter() {
+                if let RadioEvent::Cell(cell) = event {
+                    (self.cell, self.has_link) = (cell.unwrap_or(self.cell), true);
+                    is_redirected = cell.is_some_and(|cell| !server.cells.contains(&cell.0));
+                }
+            }
+            self.events.send(batch).await.map_err(|_| ReceiveError::Closed)?;
+            if is_redirected {
+                return Ok(());
+            }
+        }
+    }
+}
+
+async fn send_commands(commands: &CommandQueue, mut writer: MessageWriter) -> std::io::Result<Infallible> {
+    loop {
+        writer.send(&commands.pop_command().await).await?;
+    }
+}

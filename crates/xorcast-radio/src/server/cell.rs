@@ -1,0 +1,202 @@
+//! Runs one cell's bus in real time, and batches each receiver's events into few writes.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, mpsc};
+use xorcast_net::{RecordLog, get_timestamp, sleep_until};
+use xorcast_proto::{CellId, PhoneId, Timestamp};
+
+use crate::event_batch::append_event;
+use crate::{Bus, BusConfig, BusSink, CellStatistics, FrameRecord, RadioCommand, RadioEvent, Station};
+
+/// The shortest interval between two runs of the timer. It bounds the delay of a confirmation.
+const TICK_INTERVAL: Duration = Duration::from_millis(1);
+/// A receiver's frames are written when the oldest has waited this long or when they fill [`CHUNK_BYTES`].
+const MAX_FRAME_DELAY: Duration = Duration::from_millis(15);
+const CHUNK_BYTES: usize = 120 << 10;
+
+/// Chunks of event records on their way to one connection.
+pub(super) type ChunkSender = mpsc::Sender<Vec<u8>>;
+
+pub(super) struct Logs {
+    pub frames: Option<RecordLog>,
+    pub senders: Option<RecordLog>,
+}
+
+struct Outbox {
+    records: Vec<u8>,
+    /// When the first of `records` was appended.
+    started_at: Timestamp,
+    previous_chunk_bytes: usize,
+    connection: ChunkSender,
+    /// Frame bytes that the phone has sent since it was attached.
+    sent_bytes: u64,
+}
+
+impl Outbox {
+    fn flush_records(&mut self, statistics: &mut CellStatistics) {
+        self.previous_chunk_bytes = self.records.len();
+        if let Err(mpsc::error::TrySendError::Full(chunk)) = self.connection.try_send(std::mem::take(&mut self.records))
+        {
+            statistics.overrun_bytes += chunk.len() as u64;
+        }
+    }
+}
+
+struct Outboxes {
+    by_phone: FxHashMap<PhoneId, Outbox>,
+    /// The outboxes in order of `started_at`. An entry is stale if its outbox has been flushed since.
+    flush_queue: VecDeque<(Timestamp, PhoneId)>,
+    statistics: CellStatistics,
+    logs: Arc<Logs>,
+}
+
+impl BusSink for Outboxes {
+    fn deliver_event(&mut self, time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>) {
+        let Some(outbox) = self.by_phone.get_mut(&receiver) else { return };
+        let is_first = outbox.records.is_empty();
+        if is_first {
+            outbox.records.reserve(outbox.previous_chunk_bytes.next_power_of_two());
+        }
+        append_event(&mut outbox.records, event);
+        if outbox.records.len() >= CHUNK_BYTES || !matches!(event, RadioEvent::Frame { .. }) {
+            outbox.flush_records(&mut self.statistics);
+        } else if is_first {
+            outbox.started_at = time;
+            self.flush_queue.push_back((time, receiver));
+        }
+    }
+
+    fn record_frame(&mut self, record: FrameRecord) {
+        let FrameRecord { started_at, sender, frame_bytes, clip_count, receiver_count } = record;
+        self.statistics.frame_count += 1;
+        self.statistics.frame_bytes += u64::from(frame_bytes);
+        if let Some(outbox) = self.by_phone.get_mut(&sender) {
+            outbox.sent_bytes += u64::from(frame_bytes);
+        }
+        if let Some(log) = &self.logs.frames {
+            let (seconds, microseconds, cell) =
+                (started_at.0 / 1_000_000, started_at.0 % 1_000_000, self.statistics.cell);
+            log.append(format_args!(
+                "{seconds}.{microseconds:06},{cell},{sender},{frame_bytes},{clip_count},{receiver_count}"
+            ));
+        }
+    }
+}
+
+impl Outboxes {
+    fn remove_outbox(&mut self, phone: PhoneId) {
+        if let Some(Outbox { sent_bytes: sent_bytes @ 1.., .. }) = self.by_phone.remove(&phone)
+            && let Some(log) = &self.logs.senders
+        {
+            log.append(format_args!("{phone},{sent_bytes}"));
+        }
+    }
+
+    /// Returns when the next outbox is due.
+    fn flush_due_outboxes(&mut self, now: Timestamp) -> Option<Timestamp> {
+        while let Some((time, phone)) = self.flush_queue.pop_front_if(|(time, _)| *time + MAX_FRAME_DELAY <= now) {
+            let outbox = self.by_phone.get_mut(&phone);
+            if let Some(outbox) = outbox.filter(|outbox| outbox.started_at == time && !outbox.records.is_empty()) {
+                outbox.flush_records(&mut self.statistics);
+            }
+        }
+        self.flush_queue.front().map(|&(time, _)| time + MAX_FRAME_DELAY)
+    }
+}
+
+struct CellState {
+    bus: Bus,
+    outboxes: Outboxes,
+    /// The bus had no timeout when the timer last ran.
+    is_bus_idle: bool,
+}
+
+pub(super) struct Cell {
+    pub id: CellId,
+    state: Mutex<CellState>,
+    timer_wakeup: Notify,
+}
+
+impl Cell {
+    pub fn new(id: CellId, config: BusConfig, logs: Arc<Logs>) -> Self {
+        let statistics = CellStatistics { cell: id, ..CellStatistics::default() };
+        let outboxes = Outboxes { by_phone: FxHashMap::default(), flush_queue: VecDeque::new(), statistics, logs };
+        let state = Mutex::new(CellState { bus: Bus::new(config), outboxes, is_bus_idle: true });
+        Self { id, state, timer_wakeup: Notify::new() }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, CellState> {
+        self.state.lock().expect("no holder of the cell panics")
+    }
+
+    /// Advances the bus to the current time, which it also returns.
+    fn lock_current_state(&self) -> (MutexGuard<'_, CellState>, Timestamp) {
+        let mut guard = self.lock_state();
+        let (state, now) = (&mut *guard, get_timestamp());
+        state.bus.advance(now, &mut state.outboxes);
+        (guard, now)
+    }
+
+    pub async fn run_timer(&self) {
+        loop {
+            let timeout = {
+                let (mut state, now) = self.lock_current_state();
+                let bus_timeout = state.bus.next_timeout();
+                state.is_bus_idle = bus_timeout.is_none();
+                let timeout = bus_timeout.into_iter().chain(state.outboxes.flush_due_outboxes(now)).min();
+                timeout.map(|timeout| timeout.max(now + TICK_INTERVAL))
+            };
+            tokio::select! {
+                () = sleep_until(timeout) => {}
+                () = self.timer_wakeup.notified() => {}
+            }
+        }
+    }
+
+    pub fn update_bus(&self, update: impl FnOnce(&mut Bus, Timestamp)) {
+        let (mut state, now) = self.lock_current_state();
+        update(&mut state.bus, now);
+        self.timer_wakeup.notify_one();
+    }
+
+    pub fn handle_command(&self, phone: PhoneId, command: RadioCommand) {
+        if !matches!(command, RadioCommand::Transmit { .. }) {
+            return self.update_bus(|bus, now| bus.handle_command(now, phone, command));
+        }
+        let mut state = self.lock_state();
+        state.bus.handle_command(get_timestamp(), phone, command);
+        if std::mem::take(&mut state.is_bus_idle) {
+            self.timer_wakeup.notify_one();
+        }
+    }
+
+    /// Replaces any earlier connection of `phone`.
+    pub fn attach_phone(&self, phone: PhoneId, connection: ChunkSender) {
+        let (mut state, now) = self.lock_current_state();
+        state.bus.detach_phone(now, phone);
+        state.bus.attach_phone(phone, Station::default());
+        let outbox =
+            Outbox { records: Vec::new(), started_at: now, previous_chunk_bytes: 0, connection, sent_bytes: 0 };
+        state.outboxes.remove_outbox(phone);
+        state.outboxes.by_phone.insert(phone, outbox);
+    }
+
+    /// Does nothing if another connection has replaced `connection`.
+    pub fn detach_phone(&self, phone: PhoneId, connection: &ChunkSender) {
+        let (mut state, now) = self.lock_current_state();
+        if state.outboxes.by_phone.get(&phone).is_some_and(|outbox| outbox.connection.same_channel(connection)) {
+            state.outboxes.remove_outbox(phone);
+            state.bus.detach_phone(now, phone);
+            self.timer_wakeup.notify_one();
+        }
+    }
+
+    pub fn get_statistics(&self) -> CellStatistics {
+        let (state, _) = self.lock_current_state();
+        CellStatistics { phone_count: state.outboxes.by_phone.len() as u32, ..state.outboxes.statistics }
+    }
+}

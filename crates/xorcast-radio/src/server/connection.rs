@@ -1,0 +1,137 @@
+//! One client's connection. A phone's token determines the sender of its frames.
+
+use std::convert::Infallible;
+
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::sync::mpsc;
+use xorcast_net::{
+    ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Rejection, Scope, get_timestamp,
+};
+use xorcast_proto::wire::{PROTOCOL_VERSION, encode_message};
+use xorcast_proto::{CellId, PhoneId};
+
+use super::ServerState;
+use super::cell::{Cell, ChunkSender};
+use crate::bus_protocol::{Hello, MAX_MESSAGE_BYTES};
+use crate::{EventBatch, RadioCommand, RadioEvent};
+
+/// Holds the frames of a typical order, so that they cost one read.
+const READ_BUFFER_BYTES: usize = 8 << 10;
+/// A phone that is this many chunks behind loses further events.
+const MAX_QUEUED_CHUNKS: usize = 256;
+
+pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) -> Result<(), ConnectError> {
+    let (reader, mut writer) = stream.into_split();
+    let mut reader = MessageReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, reader), MAX_MESSAGE_BYTES);
+    let hello: Hello =
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.receive()).await.map_err(|_| ConnectError::Timeout)??;
+    let identity = authenticate_client(server, &hello);
+    let verdict = encode_message(&identity.map(drop));
+    writer.write_all(&[&(verdict.len() as u32).to_le_bytes(), &verdict[..]].concat()).await?;
+    let Some(phone) = identity.map_err(ConnectError::Rejected)? else {
+        let mut writer = MessageWriter::new(writer);
+        loop {
+            writer.send(&server.handle_control_request(reader.receive().await?)).await?;
+        }
+    };
+    let (chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let mut link = PhoneLink { server, phone, chunk_sender, cell: None };
+    tokio::select! {
+        result = link.serve_commands(reader, hello.default_cell) => Ok(result?),
+        Err(error) = write_chunks(writer, chunks) => Err(error.into()),
+    }
+}
+
+/// Returns the client's phone, or `None` for an operator.
+fn authenticate_client(server: &ServerState, hello: &Hello) -> Result<Option<PhoneId>, Rejection> {
+    let client_version = hello.protocol_version;
+    if client_version != PROTOCOL_VERSION {
+        return Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION });
+    }
+    let claims = hello.token.verify(&server.config.trust.token_key, get_timestamp())?;
+    Ok(claims.require_phone().map(Some).or_else(|_| claims.require_scope(Scope::Operator).map(|()| None))?)
+}
+
+async fn write_chunks(mut writer: OwnedWriteHalf, mut chunks: mpsc::Receiver<Vec<u8>>) -> std::io::Result<Infallible> {
+    loop {
+        writer.write_all(&chunks.recv().await.expect("the link holds a sender")).await?;
+    }
+}
+
+/// Dropping the link removes the phone from its cell, and discards its queued frames.
+struct PhoneLink<'a> {
+    server: &'a ServerState,
+    phone: PhoneId,
+    chunk_sender: ChunkSender,
+    cell: Option<&'a Cell>,
+}
+
+impl PhoneLink<'_> {
+    /// Returns `Ok` when a newer connection of the phone replaces this one.
+    async fn serve_commands(&mut self, mut reader: MessageReader, default_cell: CellId) -> Result<(), ReceiveError> {
+        let mut connection_count = 0;
+        let mut settings_watch = self.server.update_phone(self.phone, |settings| {
+            settings.connection_count += 1;
+            connection_count = settings.connection_count;
+        });
+        settings_watch.mark_changed();
+        let (mut announced_cell, mut subscribe_command) = (None, RadioCommand::Subscribe(Vec::new()));
+        loop {
+            tokio::select! {
+                biased;
+                _ = settings_watch.changed() => {
+                    let settings = *settings_watch.borrow_and_update();
+                    if settings.connection_count != connection_count {
+                        return Ok(());
+                    }
+                    let cell = settings.cell.unwrap_or(Some(default_cell));
+                    let cell = cell.filter(|&cell| self.server.config.find_radio(cell).is_some());
+                    if announced_cell.replace(cell) != Some(cell) {
+                        self.move_phone(cell).await;
+                        self.forward_command(subscribe_command.clone());
+                    }
+                    if let Some((cell, loss)) = self.cell.zip(settings.loss) {
+                        cell.update_bus(|bus, _| bus.set_phone_loss(self.phone, loss));
+                    }
+                }
+                command = reader.receive::<RadioCommand>() => {
+                    let command = command?;
+                    if matches!(command, RadioCommand::Subscribe(_)) {
+                        subscribe_command = command.clone();
+                    }
+                    self.forward_command(command);
+                }
+            }
+        }
+    }
+
+    fn forward_command(&self, command: RadioCommand) {
+        if let Some(cell) = self.cell {
+            cell.handle_command(self.phone, command);
+        }
+    }
+
+    /// If another server simulates `cell`, the phone reconnects there.
+    async fn move_phone(&mut self, cell: Option<CellId>) {
+        self.leave_cell();
+        let _ = self.chunk_sender.send(EventBatch::from_event(RadioEvent::Cell(cell)).0.into()).await;
+        self.cell = cell.and_then(|cell| self.server.find_cell(cell));
+        if let Some(cell) = self.cell {
+            cell.attach_phone(self.phone, self.chunk_sender.clone());
+        }
+    }
+
+    fn leave_cell(&mut self) {
+        if let Some(cell) = self.cell.take() {
+            cell.detach_phone(self.phone, &self.chunk_sender);
+        }
+    }
+}
+
+impl Drop for PhoneLink<'_> {
+    fn drop(&mut self) {
+        self.leave_cell();
+    }
+}

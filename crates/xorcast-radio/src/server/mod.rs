@@ -1,0 +1,125 @@
+//! The bus server: one [`crate::Bus`] for each of its cells, and one connection for each phone in them.
+//!
+//! It restores nothing from disk. After a restart, an operator must set the phones' cells and the conditions again.
+
+mod cell;
+mod connection;
+mod control;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use xorcast_net::{ClusterConfig, RecordLog, accept_connection};
+use xorcast_proto::{CellId, PhoneId};
+
+use self::cell::{Cell, Logs};
+use crate::BusConfig;
+
+#[derive(Clone, Debug)]
+pub struct BusServerOptions {
+    /// The server's index in the configuration's `radios`.
+    pub index: usize,
+    pub seed: u64,
+    pub loss_burst_frames: f64,
+    /// A file to which to append a row of `frames.csv` for each frame, with the Unix time as `time_s`.
+    pub frame_log: Option<PathBuf>,
+    /// A file to which to append `phone_id,sent_bytes` whenever a phone that has sent frames leaves a cell.
+    pub sender_log: Option<PathBuf>,
+}
+
+/// What an operator has set for one phone.
+#[derive(Clone, Copy, Default)]
+struct PhoneSettings {
+    /// `None` until set; `Some(None)` is out of radio range.
+    cell: Option<Option<CellId>>,
+    loss: Option<f64>,
+    /// Only the phone's latest connection stays open.
+    connection_count: u64,
+}
+
+struct ServerState {
+    config: ClusterConfig,
+    cell_ids: Range<u32>,
+    cells: Vec<Cell>,
+    phones: Mutex<FxHashMap<PhoneId, watch::Sender<PhoneSettings>>>,
+}
+
+impl ServerState {
+    fn find_cell(&self, cell: CellId) -> Option<&Cell> {
+        self.cells.get(cell.0.checked_sub(self.cell_ids.start)? as usize)
+    }
+
+    fn update_phone(&self, phone: PhoneId, update: impl FnOnce(&mut PhoneSettings)) -> watch::Receiver<PhoneSettings> {
+        let mut phones = self.phones.lock().expect("no holder of the settings panics");
+        let settings = phones.entry(phone).or_default();
+        settings.send_modify(update);
+        settings.subscribe()
+    }
+}
+
+pub struct BusServer {
+    listener: TcpListener,
+    state: Arc<ServerState>,
+}
+
+impl BusServer {
+    /// Listens on the server's address. Requires a Tokio runtime.
+    pub fn bind(config: ClusterConfig, options: BusServerOptions) -> io::Result<Self> {
+        let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log } = options;
+        let build_error = |message| io::Error::new(io::ErrorKind::InvalidInput, message);
+        let radio = config.radios.get(index).ok_or_else(|| {
+            build_error(format!("the radio index is {index}, but the configuration has {} radios", config.radios.len()))
+        })?;
+        if !(1.0..f64::INFINITY).contains(&loss_burst_frames) {
+            return Err(build_error(format!("loss_burst_frames is {loss_burst_frames}; expected at least 1")));
+        }
+        let (listener, cell_ids) = (radio.address.listen()?, radio.cells.clone());
+        let open_log = |path: Option<PathBuf>| path.as_deref().map(RecordLog::open).transpose();
+        let logs = Arc::new(Logs { frames: open_log(frame_log)?, senders: open_log(sender_log)? });
+        let create_cell = |cell: u32| {
+            let bus_config = BusConfig {
+                mbit_s: config.venue.bus_mbit_s,
+                loss: config.venue.bus_loss,
+                loss_burst_frames,
+                turnaround: Duration::from_secs_f64(config.venue.bus_turnaround_us * 1e-6),
+                nominal_payload_bytes: None,
+                seed: seed ^ u64::from(cell) << 40,
+            };
+            Cell::new(CellId(cell), bus_config, logs.clone())
+        };
+        let cells = cell_ids.clone().map(create_cell).collect();
+        Ok(Self { listener, state: Arc::new(ServerState { config, cell_ids, cells, phones: Mutex::default() }) })
+    }
+
+    /// Serves until `shutdown` completes. The logs are complete when it returns.
+    pub async fn serve(self, shutdown: impl Future<Output = ()>) {
+        let mut tasks = JoinSet::new();
+        for index in 0..self.state.cells.len() {
+            let state = self.state.clone();
+            tasks.spawn(async move { state.cells[index].run_timer().await });
+        }
+        let accept_connections = async {
+            loop {
+                let ((stream, peer), state) = (accept_connection(&self.listener).await, self.state.clone());
+                while tasks.try_join_next().is_some() {}
+                tasks.spawn(async move {
+                    if let Err(error) = connection::serve_connection(&state, stream).await {
+                        tracing::debug!(%peer, %error, "connection closed");
+                    }
+                });
+            }
+        };
+        tokio::select! {
+            () = shutdown => {}
+            _ = accept_connections => {}
+        }
+        tasks.shutdown().await;
+    }
+}

@@ -1,0 +1,57 @@
+//! `xorcast radio`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use tokio::runtime::Builder;
+use xorcast_net::{ClusterConfig, wait_for_shutdown_signal};
+use xorcast_radio::{BusServer, BusServerOptions};
+
+/// The total bus rate that one thread simulates by default.
+const MBIT_S_PER_THREAD: f64 = 128.0;
+const MAX_DEFAULT_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster configuration.
+    #[arg(long, value_name = "FILE", default_value = xorcast_net::CONFIG_FILE)]
+    config: PathBuf,
+    /// This server's index in the configuration's `radios`.
+    #[arg(long, default_value_t = 0)]
+    index: usize,
+    /// Seed of the frame loss.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Mean length of a loss burst; 1 means independent losses.
+    #[arg(long, value_name = "FRAMES", default_value_t = 8.0)]
+    loss_burst_frames: f64,
+    /// Append a CSV row for each frame: Unix time, cell, sender, bytes, clip count, receiver count.
+    #[arg(long, value_name = "FILE")]
+    frame_log: Option<PathBuf>,
+    /// Append CSV rows of phone ID and sent bytes; the rows of one phone add up.
+    #[arg(long, value_name = "FILE")]
+    sender_log: Option<PathBuf>,
+    /// Worker threads [default: by the total rate of the server's cells].
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { config, index, seed, loss_burst_frames, frame_log, sender_log, threads } = arguments;
+    let config = ClusterConfig::load(&config)?;
+    let cell_count = config.radios.get(index).map_or(0, |radio| radio.cells.len());
+    let required_threads = (cell_count as f64 * config.venue.bus_mbit_s / MBIT_S_PER_THREAD).ceil() as usize;
+    let default_threads = required_threads.min(MAX_DEFAULT_THREADS).min(std::thread::available_parallelism()?.get());
+    let runtime = match threads.map_or(default_threads, NonZeroUsize::get) {
+        0 | 1 => Builder::new_current_thread().enable_all().build()?,
+        thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+    };
+    runtime.block_on(async {
+        let shutdown = wait_for_shutdown_signal();
+        let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log };
+        let server = BusServer::bind(config, options)?;
+        tracing::info!(index, cell_count, "the radio is listening");
+        server.serve(shutdown).await;
+        Ok(())
+    })
+}
