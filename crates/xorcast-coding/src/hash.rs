@@ -1,7 +1,7 @@
 //! Hashes of clips, pieces and symbols.
 
 use sha2::{Digest, Sha256};
-use xorcast_proto::{Hash, PieceIndex, SymbolHash, SymbolHashKey};
+use xorcast_proto::{Hash, PieceIndex, PieceListDigest, SymbolHash, SymbolHashKey};
 
 /// Bytes that a phone stores with each piece.
 pub const PIECE_HASH_BYTES: usize = 8;
@@ -42,4 +42,9 @@ pub fn hash_piece(clip_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> PieceHas
 pub fn hash_symbol(key: &SymbolHashKey, symbol: &[u8]) -> SymbolHash {
     let digest = Sha256::new().chain_update(key).chain_update(symbol).finalize();
     std::array::from_fn(|index| digest[index])
+}
+
+/// Returns the statement that an origin signs for pieces with these [`digest_piece`] results.
+pub fn digest_piece_list(clip_hash: &Hash, piece_digests: &[[u8; 32]]) -> PieceListDigest {
+    PieceListDigest { clip_hash: *clip_hash, digest: hash_bytes(piece_digests.as_flattened()) }
 }

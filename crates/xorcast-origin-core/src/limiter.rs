@@ -23,7 +23,7 @@ pub(crate) struct RateLimiter {
 
 impl RateLimiter {
     pub fn new(now: Timestamp, bytes_per_second: f64, burst: Duration) -> Self {
-        let bytes_per_second = (bytes_per_second as u64).max(1);
+        let bytes_per_second = bytes_per_second as u64;
         Self { bytes_per_second, burst, empty_at: now, window: VecDeque::new(), window_bytes: 0 }
     }
 
@@ -34,6 +34,10 @@ impl RateLimiter {
 
     /// Charges `byte_count`, or returns the earliest time at which that can succeed.
     pub fn try_charge(&mut self, now: Timestamp, byte_count: u64) -> Result<(), Timestamp> {
+        if byte_count > self.bytes_per_second {
+            // The message never fits. It stays queued until it is cancelled or expires.
+            return Err(now + WINDOW);
+        }
         while let Some((_, expired_bytes)) = self.window.pop_front_if(|(sent_at, _)| *sent_at + WINDOW <= now) {
             self.window_bytes -= expired_bytes;
         }
@@ -57,6 +61,6 @@ impl RateLimiter {
     }
 
     fn get_cost(&self, byte_count: u64) -> Duration {
-        Duration::from_micros((byte_count * 1_000_000).div_ceil(self.bytes_per_second))
+        Duration::from_micros((byte_count * 1_000_000).div_ceil(self.bytes_per_second.max(1)))
     }
 }

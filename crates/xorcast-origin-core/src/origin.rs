@@ -21,8 +21,8 @@ const MAX_CHUNK_BYTES: u64 = 256 * 1024;
 const MAX_CHUNK_SECONDS: f64 = 0.02;
 /// A driver can be this late without losing capacity.
 const BURST: Duration = Duration::from_millis(25);
-/// With several origins, each keeps this share of the cap for the messages that it sends without the lease.
-const STANDBY_CAP_SHARE: f64 = 0.005;
+/// Several origins divide this share of the cap among them, for the messages that they send without the lease.
+const STANDBY_CAP_SHARE: f64 = 0.01;
 /// Keepalives take at most this share of the cap, so that a long queue on a small cap still drains.
 const MAX_KEEPALIVE_CAP_SHARE: f64 = 0.5;
 const KEEPALIVE_SCAN_INTERVAL: Duration = Duration::from_millis(20);
@@ -102,8 +102,8 @@ pub struct Origin<S: PieceSource> {
 impl<S: PieceSource> Origin<S> {
     pub fn new(now: Timestamp, config: OriginConfig, source: S) -> Self {
         let standby_rate = if config.origin_count > 1 { config.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
-        let lease_rate = config.cap_bytes_per_second - standby_rate * f64::from(config.origin_count);
-        let mut standby_limiter = RateLimiter::new(now, standby_rate, 4 * BURST);
+        let lease_rate = config.cap_bytes_per_second - standby_rate;
+        let mut standby_limiter = RateLimiter::new(now, standby_rate / f64::from(config.origin_count), 4 * BURST);
         standby_limiter.take_over(now, count_wire_bytes(0));
         Self {
             source,

@@ -1,0 +1,185 @@
+//! Downloads of pieces for placement, over one HTTP/1.1 connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http1;
+use hyper::{Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tokio::io::BufReader;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use xorcast_api::ErrorBody;
+use xorcast_coding::{PieceHash, VerifyingKey, digest_piece, digest_piece_list, truncate_piece_digest};
+use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
+use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
+
+use crate::protocol::{
+    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, format_fill_grant, format_fill_path, get_max_fill_pieces,
+};
+
+/// A download fails after this long without a byte.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_ERROR_BODY_BYTES: usize = 4096;
+/// rustls reads 4 kB at a time; this buffer saves most of those system calls.
+const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+
+type TransportError = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FillError {
+    #[error("cannot download from origin {address}: {cause}")]
+    Transport { address: Address, cause: TransportError },
+    #[error("origin {address} refused the fill with status {status}: {message}")]
+    Refused { address: Address, status: u16, message: String },
+    #[error("the pieces from origin {address} do not match its signed hashes")]
+    VerificationFailed { address: Address },
+}
+
+/// Pieces that match the origin's signed hashes, in the requested order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct VerifiedPieces {
+    pub data: Bytes,
+    /// `xorcast_coding::hash_piece` of each piece.
+    pub hashes: Vec<PieceHash>,
+}
+
+/// Connects at the first download, and keeps the connection until it is dropped.
+pub struct FillClient {
+    tls: TlsConnector,
+    addresses: Vec<Address>,
+    origin_index: usize,
+    origin_key: VerifyingKey,
+    geometry: Geometry,
+    authorization: String,
+    connection: Option<http1::SendRequest<Empty<Bytes>>>,
+}
+
+impl FillClient {
+    pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
+        Ok(Self {
+            tls: Arc::new(build_client_tls(&config.trust, ServerRole::Origin, None)?).into(),
+            addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
+            // Token IDs are random, so the origins share the fill evenly.
+            origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
+            origin_key: config.trust.origin_key,
+            geometry: config.venue.geometry,
+            authorization: format!("Bearer {}", token.as_str()),
+            connection: None,
+        })
+    }
+
+    /// Downloads and verifies `pieces`, trying each origin once. Outside the placement phase, `grant` is required.
+    /// After an error, the caller retries with a backoff. Cancel safe.
+    pub async fn download_pieces(
+        &mut self,
+        clip_hash: &Hash,
+        pieces: &[PieceIndex],
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<VerifiedPieces, FillError> {
+        let mut batches = Vec::new();
+        for batch in pieces.chunks(get_max_fill_pieces(self.geometry)) {
+            let mut result = self.download_batch(clip_hash, batch, grant).await;
+            for _ in 1..self.addresses.len() {
+                if result.is_err() {
+                    self.origin_index = (self.origin_index + 1) % self.addresses.len();
+                    self.connection = None;
+                    result = self.download_batch(clip_hash, batch, grant).await;
+                }
+            }
+            batches.push(result?);
+        }
+        Ok(match <[_; 1]>::try_from(batches) {
+            Ok([batch]) => batch,
+            Err(batches) => VerifiedPieces {
+                data: batches.iter().map(|batch| &batch.data[..]).collect::<Vec<_>>().concat().into(),
+                hashes: batches.into_iter().flat_map(|batch| batch.hashes).collect(),
+            },
+        })
+    }
+
+    async fn download_batch(
+        &mut self,
+        clip_hash: &Hash,
+        pieces: &[PieceIndex],
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<VerifiedPieces, FillError> {
+        let address = self.addresses[self.origin_index].clone();
+        let body_bytes = FILL_SIGNATURE_BYTES + pieces.len() * self.geometry.piece_bytes() as usize;
+        match self.get_response(&address, format_fill_path(clip_hash, pieces), grant, body_bytes).await {
+            Ok((StatusCode::OK, body)) => {
+                verify_fill_response(&self.origin_key, self.geometry, clip_hash, pieces, body.into())
+                    .ok_or(FillError::VerificationFailed { address })
+            }
+            Ok((status, body)) => {
+                let message =
+                    serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
+                Err(FillError::Refused { address, status: status.as_u16(), message })
+            }
+            Err(cause) => Err(FillError::Transport { address, cause }),
+        }
+    }
+
+    async fn get_response(
+        &mut self,
+        address: &Address,
+        path: String,
+        grant: Option<&Signed<FillGrant>>,
+        expected_bytes: usize,
+    ) -> Result<(StatusCode, Vec<u8>), TransportError> {
+        let mut request = Request::get(path)
+            .header(header::HOST, address.to_string())
+            .header(header::AUTHORIZATION, &self.authorization);
+        if let Some(grant) = grant {
+            request = request.header(FILL_GRANT_HEADER, format_fill_grant(grant));
+        }
+        let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
+        let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
+        let mut body = Vec::with_capacity(expected_bytes);
+        while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
+            body.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
+                return Err(format!("the response exceeds the expected {expected_bytes} bytes").into());
+            }
+        }
+        self.connection = Some(connection);
+        Ok((response.status(), body))
+    }
+
+    async fn take_connection(&mut self, address: &Address) -> Result<http1::SendRequest<Empty<Bytes>>, TransportError> {
+        if let Some(mut connection) = self.connection.take()
+            && connection.ready().await.is_ok()
+        {
+            return Ok(connection);
+        }
+        let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, address.connect().await?);
+        let stream = Box::pin(self.tls.connect(address.host.clone().try_into()?, stream)).await?;
+        let (connection, driver) = http1::handshake(TokioIo::new(Box::new(stream))).await?;
+        tokio::spawn(driver);
+        Ok(connection)
+    }
+}
+
+/// Returns the pieces in `body` if `origin_key` has signed exactly these pieces of the clip.
+pub fn verify_fill_response(
+    origin_key: &VerifyingKey,
+    geometry: Geometry,
+    clip_hash: &Hash,
+    pieces: &[PieceIndex],
+    body: Bytes,
+) -> Option<VerifiedPieces> {
+    let piece_bytes = geometry.piece_bytes() as usize;
+    if body.len() != FILL_SIGNATURE_BYTES + pieces.len() * piece_bytes {
+        return None;
+    }
+    let (signature, data) = (*body.as_chunks().0.first_chunk()?, body.slice(FILL_SIGNATURE_BYTES..));
+    let digests: Vec<_> = pieces
+        .iter()
+        .zip(data.chunks(piece_bytes))
+        .map(|(&piece, bytes)| digest_piece(clip_hash, piece, bytes))
+        .collect();
+    origin_key.verify(&Signed { payload: digest_piece_list(clip_hash, &digests), signature }).ok()?;
+    Some(VerifiedPieces { data, hashes: digests.iter().map(truncate_piece_digest).collect() })
+}

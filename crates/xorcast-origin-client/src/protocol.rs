@@ -1,0 +1,61 @@
+//! Paths, headers and limits that the origin and its clients share. docs/origin.md describes the endpoints.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use xorcast_api::ErrorBody;
+use xorcast_coding::format_hash;
+use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed, wire};
+
+/// Limit on an `OriginRequest`: 65,536 piece indexes of 3 bytes, and an authorization.
+pub const MAX_REQUEST_BYTES: usize = 200_000;
+/// Limit on an `OriginResponse`. The largest piece has 1,376,256 bytes.
+pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
+/// A fill response is a signature of this length, followed by the pieces.
+pub const FILL_SIGNATURE_BYTES: usize = 64;
+pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
+
+/// Keeps a URL below the 8 kB that common proxies accept.
+const MAX_FILL_PIECES: u64 = 2560;
+const MAX_FILL_BYTES: u64 = 4 << 20;
+
+/// Returns the limit on the pieces of one fill request.
+pub fn get_max_fill_pieces(geometry: Geometry) -> usize {
+    (MAX_FILL_BYTES / geometry.piece_bytes()).clamp(1, MAX_FILL_PIECES) as usize
+}
+
+pub fn format_clip_path(clip_hash: &Hash) -> String {
+    format!("/v1/clips/{}", format_hash(clip_hash))
+}
+
+/// The response depends only on this path, so a cache can keep it forever.
+pub fn format_fill_path(clip_hash: &Hash, pieces: &[PieceIndex]) -> String {
+    let list: Vec<u8> = pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect();
+    format!("{}/pieces/{}", format_clip_path(clip_hash), URL_SAFE_NO_PAD.encode(list))
+}
+
+/// Parses the last segment of [`format_fill_path`].
+pub fn parse_piece_list(segment: &str) -> Option<Vec<PieceIndex>> {
+    let list = URL_SAFE_NO_PAD.decode(segment).ok()?;
+    let (pieces, []) = list.as_chunks() else { return None };
+    Some(pieces.iter().copied().map(PieceIndex::from_le_bytes).collect())
+}
+
+pub fn format_fill_grant(grant: &Signed<FillGrant>) -> String {
+    URL_SAFE_NO_PAD.encode(wire::encode_message(grant))
+}
+
+pub fn parse_fill_grant(header_value: &[u8]) -> Option<Signed<FillGrant>> {
+    wire::decode_message(&URL_SAFE_NO_PAD.decode(header_value).ok()?).ok()
+}
+
+/// Returns a successful response, or the origin's error message, or the root cause of a transport error.
+pub async fn send_request(request: reqwest::RequestBuilder) -> Result<reqwest::Response, String> {
+    let response = request.send().await.map_err(|error| {
+        let sources = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        sources.last().map(ToString::to_string).unwrap_or_default()
+    })?;
+    match response.status() {
+        status if status.is_success() => Ok(response),
+        status => Err(response.json().await.map_or_else(|_| status.to_string(), |body: ErrorBody| body.error)),
+    }
+}
