@@ -19,6 +19,8 @@ const QUEUE_TARGET: Duration = Duration::from_millis(50);
 const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
 /// Time from the end of a round until every receiver has processed its frames.
 const SETTLING_TIME: Duration = Duration::from_millis(60);
+/// After this long without a late sample, the estimate returns to the configured rate quickly.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(8);
 /// Lower limit on `speed`. It keeps a few samples flowing during an outage.
 const MIN_SPEED: f64 = 0.02;
 /// Header bytes of a frame, and of each of its terms, for indexes below 16,384.
@@ -157,10 +159,10 @@ impl BusClock {
         match outcome {
             OrderOutcome::Sent => {
                 round.confirmed_at = Some(now);
-                let (delay, speed) = (now - round.due_at, round.speed);
+
                 let is_overtaken = self.rounds.range(position + 1..).any(|later| later.confirmed_at.is_some());
                 if !is_overtaken {
-                    self.handle_delay(now, position, delay, speed);
+                    self.adjust_speed(now, position);
                 }
             }
             // A frame is dropped only after its lifetime, so an earlier claim is false.
@@ -173,8 +175,10 @@ impl BusClock {
         }
     }
 
-    fn handle_delay(&mut self, now: Timestamp, position: usize, delay: Duration, round_speed: f64) {
-        if let Some(excess) = delay.checked_sub(DELAY_TOLERANCE) {
+    /// Compares the first sample of the round at `position` with its prediction.
+    fn adjust_speed(&mut self, now: Timestamp, position: usize) {
+        let Round { due_at, speed: round_speed, .. } = self.rounds[position];
+        if let Some(excess) = (now - due_at).checked_sub(DELAY_TOLERANCE) {
             self.free_at += excess;
             self.rounds.range_mut(position..).for_each(|round| round.due_at += excess);
             // One late round can be a stalled host. Consecutive late rounds measure the bus.
@@ -183,9 +187,11 @@ impl BusClock {
                 self.speed = self.speed.min((self.speed + measured_speed) / 2.0).max(MIN_SPEED);
             }
             self.congested_at = now;
-        } else if delay < DELAY_TOLERANCE * 3 / 4 {
-            let calm_s = (now - self.congested_at).as_secs_f64();
-            self.speed = (self.speed * (1.0 + (0.01 * calm_s * calm_s).clamp(0.003, 0.2))).min(1.0);
+        } else if due_at - now > QUEUE_TARGET + ROUND_DURATION / 4 || now - self.congested_at > CONGESTION_MEMORY {
+            self.recover_speed(1.15);
+        } else {
+            // An early sample means that the queue has drained. Otherwise the estimate is near the real rate.
+            self.recover_speed(if due_at - now > QUEUE_TARGET / 2 { 1.005 } else { 1.001 });
         }
     }
 
@@ -202,7 +208,7 @@ impl BusClock {
         silent
     }
 
-    /// Multiplies the estimate by `factor` after a time without samples, so that a recovered bus is tried again.
+    /// Multiplies the estimate by `factor`, up to the configured rate.
     pub fn recover_speed(&mut self, factor: f64) {
         self.speed = (self.speed * factor).min(1.0);
     }

@@ -25,8 +25,8 @@ const SPARE_WINDOW_S: f64 = 0.4;
 const SPARE_LIFETIME: Duration = Duration::from_millis(1200);
 /// The bus leaves granted pieces to the origin for this long.
 const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
-/// A grant to a phone other than the requester is given up after this time.
-const RELAY_TIMEOUT: Duration = Duration::from_secs(3);
+/// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast.
+const MIN_RELAY_TIME_S: f64 = 3.0;
 
 #[derive(Debug)]
 struct OpenGrant {
@@ -40,6 +40,7 @@ struct OpenGrant {
     /// Whether the phone is to broadcast the pieces.
     is_relayed: bool,
     issued_at: Timestamp,
+    deadline: Timestamp,
 }
 
 #[derive(Debug)]
@@ -92,6 +93,7 @@ impl GrantLedger {
             cell.clips[grant.clip].insert_fetched_pieces(phone, fetched);
         }
         if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
+            request.record_fetch(fetched.len() as u32);
             unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
             request.grant_allowance += if grant.priority == Priority::Spare { unfetched.len() as i64 } else { 0 };
         }
@@ -105,7 +107,8 @@ impl GrantLedger {
         bus_rate: f64,
         outputs: &mut Vec<PlannerOutput>,
     ) {
-        self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < RELAY_TIMEOUT);
+        // A relay that has used half of the requester's time is replaced.
+        self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.deadline - now);
         let mut schedule = PlainSchedule::default();
         for (position, demand) in demands.iter().enumerate() {
             let slot = cell.queue[position];
@@ -116,7 +119,7 @@ impl GrantLedger {
                 continue;
             }
             let is_relayed =
-                demand.is_reachable && overflow < demand.shortfall && demand.time_left_s > RELAY_TIMEOUT.as_secs_f64();
+                demand.is_reachable && overflow < demand.shortfall && demand.time_left_s > MIN_RELAY_TIME_S;
             let origin_count = (overflow + demand.shortfall).min(demand.piece_count);
             let window =
                 RESCUE_WINDOW_PIECES.max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
@@ -217,6 +220,7 @@ impl GrantLedger {
         let clip = cell.requests[slot].clip;
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
+        let deadline = if priority == Priority::Spare { now + SPARE_LIFETIME } else { cell.requests[slot].deadline };
         let grant = Grant {
             phone: cell.phones[phone].id,
             serial,
@@ -224,10 +228,20 @@ impl GrantLedger {
             clip_hash: cell.clips[clip].clip_hash,
             piece_count: pieces.len() as u32,
             priority,
-            deadline: if priority == Priority::Spare { now + SPARE_LIFETIME } else { cell.requests[slot].deadline },
+            deadline,
         };
         outputs.push(PlannerOutput::Grant { grant, pieces: pieces.clone() });
-        self.open.push(OpenGrant { serial, phone, clip, request, pieces, priority, is_relayed, issued_at: now });
+        self.open.push(OpenGrant {
+            serial,
+            phone,
+            clip,
+            request,
+            pieces,
+            priority,
+            is_relayed,
+            issued_at: now,
+            deadline,
+        });
     }
 
     /// Prefers pieces that the bus cannot supply, and among them low indexes, which are cheapest to decode.

@@ -158,6 +158,13 @@ impl Request {
         }
     }
 
+    /// Credits the pieces of an ended grant, so that a round planned before the next report does not grant them again.
+    pub fn record_fetch(&mut self, fetched_count: u32) {
+        let reflected_count = fetched_count.min(self.open_fetch_piece_count);
+        self.open_fetch_piece_count -= reflected_count;
+        self.reported_deficit = self.reported_deficit.saturating_sub(fetched_count - reflected_count);
+    }
+
     pub fn handle_progress(&mut self, now: Timestamp, clock: &BusClock, stripe_count: f64, progress: &Progress) {
         self.reported_at = now;
         self.reported_deficit = progress.deficit.min(self.source_piece_count);
