@@ -3,6 +3,7 @@
 //! Any ready replica answers any request, and every request is idempotent, so the client repeats a request at the
 //! next replica after a transport error, a timeout or a status of 503.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -10,7 +11,8 @@ use std::time::{Duration, Instant};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xorcast_proto::{PhoneId, ReplicaIndex};
+use xorcast_net::{ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
 
 use crate::types::*;
 
@@ -60,6 +62,12 @@ impl ApiClient {
         }
     }
 
+    /// Returns a client of all replicas in `config`.
+    pub fn for_cluster(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
+        let base_urls = config.coordinators.iter().map(|coordinator| coordinator.api_address.format_url("")).collect();
+        Ok(Self::new(build_https_client(config, ServerRole::Coordinator, Some(token))?, base_urls, token.as_str()))
+    }
+
     /// Sets for how long a request is repeated (default: 15 s). Every replica is tried at least once.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }
@@ -72,7 +80,7 @@ impl ApiClient {
 
     /// Returns the status of `replica`, ready or not, after one attempt with a timeout of 1 s.
     pub async fn get_replica_status(&self, replica: ReplicaIndex) -> Result<Status, ApiError> {
-        let request = self.build_request(usize::from(replica.0), Method::GET, "/v1/status");
+        let request = self.build_request(usize::from(replica.0), Method::GET, "/v1/replica-status");
         Ok(send_once(request.timeout(PROBE_TIMEOUT)).await?.json().await?)
     }
 
@@ -117,6 +125,35 @@ impl ApiClient {
             Err(ApiError::Rejected { status: 404, .. }) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Replaces the seat map with the content of a CSV file that has the columns `seat` and `cell`.
+    pub async fn import_seats(&self, csv_bytes: &[u8]) -> Result<SeatImport, ApiError> {
+        let add_body = |request: RequestBuilder| request.header("content-type", "text/csv").body(csv_bytes.to_vec());
+        Ok(self.send_with_failover(Method::PUT, "/v1/seats", add_body).await?.json().await?)
+    }
+
+    pub async fn list_seats(&self) -> Result<BTreeMap<String, CellId>, ApiError> {
+        self.get_json("/v1/seats").await
+    }
+
+    pub async fn issue_token(&self, request: &TokenRequest) -> Result<IssuedToken, ApiError> {
+        self.send_json(Method::POST, "/v1/tokens", request).await
+    }
+
+    pub async fn revoke_token(&self, token_id: u64) -> Result<(), ApiError> {
+        self.send_with_failover(Method::DELETE, &format!("/v1/tokens/{token_id}"), |request| request).await.map(drop)
+    }
+
+    /// Returns a backup that includes every write acknowledged before the call.
+    pub async fn download_backup(&self) -> Result<Vec<u8>, ApiError> {
+        Ok(self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?.bytes().await?.into())
+    }
+
+    /// Asks `replica` for its vote on an origin's cap lease, in one attempt with a timeout of 1 s.
+    pub async fn request_origin_lease(&self, replica: ReplicaIndex, body: &impl Serialize) -> Result<bool, ApiError> {
+        let request = self.build_request(usize::from(replica.0), Method::POST, "/v1/origin-lease").json(body);
+        Ok(send_once(request.timeout(PROBE_TIMEOUT)).await?.json().await?)
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {

@@ -3,13 +3,30 @@
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, ContentId, Hash, Holding, Manifest, PhoneId, ReplicaIndex, Role, Signed};
 
+/// Limit on a request body. The largest is the publication of a whole catalog.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
+#[cfg_attr(feature = "client", derive(clap::ValueEnum))]
 pub enum Phase {
+    /// Phones fill their caches, and the origins serve fills without a cap.
     Placement,
+    /// The origins serve only grants, under their cap.
     Live,
+    /// New requests are refused; accepted requests finish.
     Closed,
+}
+
+impl Phase {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Placement => "placement",
+            Self::Live => "live",
+            Self::Closed => "closed",
+        }
+    }
 }
 
 /// The body of every response with a status of 400 or above.
@@ -43,7 +60,6 @@ pub struct ReplicaStatus {
     pub replica: ReplicaIndex,
     /// Heartbeats pass in both directions between this replica and the one that answers.
     pub is_reachable: bool,
-    pub is_voter: bool,
 }
 
 /// What an origin enforces.
@@ -111,4 +127,45 @@ pub struct PhonePlacement {
     /// The sequence number of the last recorded report.
     pub sequence: u64,
     pub holdings: Vec<Holding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatImport {
+    /// Indexed by cell.
+    pub seat_counts: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[cfg_attr(feature = "client", derive(clap::ValueEnum))]
+pub enum TokenScope {
+    /// Operates the cluster, and may do all that an editor may.
+    Operator,
+    /// Changes the catalog, and may do all that a viewer may.
+    Editor,
+    /// Reads the status, the metrics and the dashboard.
+    Viewer,
+    /// Authenticates an origin at the coordinator.
+    Origin,
+    /// Acts as one phone, without access to the HTTP API.
+    Phone,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    pub scope: TokenScope,
+    pub lifetime_s: u64,
+    /// Required with the scope `phone`, and not allowed with any other.
+    pub phone_id: Option<PhoneId>,
+    /// A seat of the seat map. The response then has its cell.
+    pub seat: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub token: String,
+    pub token_id: u64,
+    pub expires_at_unix_s: u64,
+    pub ticket_cell: Option<CellId>,
 }

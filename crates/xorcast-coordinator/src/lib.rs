@@ -1,1 +1,28 @@
-//! The coordinator process: Raft, phone connections and the operator API.
+//! The coordinator process: Raft, phone connections and the operator API, around the logic of `xorcast-control`.
+//!
+//! Each kind of work has its own threads, so that an overload of one does not queue in front of another:
+//!
+//! | Threads | Work |
+//! | --- | --- |
+//! | `replica` | heartbeats, failure detection, enrolment and placement reports |
+//! | `raft`, `raft-log` | elections, replication and log writes |
+//! | `planner` | the cell controllers |
+//! | `phone` | TLS handshakes, reads and writes of the phone connections |
+//! | `api` | the HTTP API |
+
+mod api;
+mod cell_driver;
+mod context;
+mod coordinator;
+mod mailbox;
+mod metrics;
+mod order_log;
+mod peer_server;
+mod peers;
+mod phone_server;
+mod raft;
+mod replica_driver;
+mod threads;
+mod venue;
+
+pub use coordinator::{Coordinator, CoordinatorError, CoordinatorOptions, restore_backup};

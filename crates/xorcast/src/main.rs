@@ -3,11 +3,20 @@
 //! Each subcommand is a module of `commands` with a clap `Arguments` struct and
 //! `fn run(Arguments) -> anyhow::Result<()>`. It starts the runtime that it needs; `main` starts none.
 
+mod api_command;
 mod logging;
 
 mod commands {
+    pub mod backup;
+    pub mod coordinator;
     pub mod init;
+    pub mod peering;
+    pub mod phase;
     pub mod radio;
+    pub mod restore;
+    pub mod seats;
+    pub mod status;
+    pub mod token;
 }
 
 use std::process::ExitCode;
@@ -43,8 +52,24 @@ macro_rules! define_subcommands {
 define_subcommands! {
     /// Create a cluster's configuration, keys and tokens.
     Init => init,
+    /// Run one replica of the coordinator.
+    Coordinator => coordinator,
     /// Run the simulated broadcast bus.
     Radio => radio,
+    /// Show the phase, the counts and the state of each replica.
+    Status => status,
+    /// Move the match to a phase.
+    Phase => phase,
+    /// Switch transmissions between phones on or off.
+    Peering => peering,
+    /// Import or list the seat-to-cell map.
+    Seats => seats,
+    /// Issue or revoke a token.
+    Token => token,
+    /// Save the coordinator's replicated state to a file.
+    Backup => backup,
+    /// Create a replica's data directory from a backup.
+    Restore => restore,
 }
 
 fn main() -> ExitCode {

@@ -1,0 +1,73 @@
+//! The editor's handlers.
+
+use axum::Json;
+use axum::extract::State;
+use xorcast_api::{Clip, Forecast, Publication};
+use xorcast_coding::verify_manifest;
+use xorcast_control::{ClipVersion, Command, CommandError, Response};
+use xorcast_net::ClusterConfig;
+
+use super::error::HttpError;
+use super::{ContextState, JsonResult, commit_command, query_state};
+
+pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
+    query_state(context, |context, state| state.list_clips(&context.config.venue)).await
+}
+
+pub async fn publish_clips(
+    State(context): ContextState,
+    Json(publications): Json<Vec<Publication>>,
+) -> JsonResult<Vec<Clip>> {
+    for publication in &publications {
+        let describe_error = |cause| HttpError::invalid(format!("clip {:?}: {cause}", publication.clip_id));
+        check_manifest(&context.config, publication).map_err(describe_error)?;
+        tokio::task::coop::consume_budget().await;
+    }
+    let clip_ids: Vec<_> = publications.iter().map(|publication| publication.clip_id.clone()).collect();
+    let Response::Published(versions) = commit_command(&context, Command::Publish(publications)).await? else {
+        unreachable!("the response to Publish is Published or Rejected");
+    };
+    query_state(context, |context, state| {
+        // The response names the version that this request published, even if another editor has replaced it since.
+        let describe_clip = |(clip_id, ClipVersion { content, version, manifest }): (String, _)| {
+            let current = state.get_clip(&context.config.venue, &clip_id).filter(|clip| clip.content == content);
+            let (size_bytes, clip_hash) = (manifest.payload.size_bytes, manifest.payload.clip_hash);
+            let (forecast_weight, stored_fraction, holder_count) = Default::default();
+            current.unwrap_or(Clip {
+                clip_id,
+                version,
+                content,
+                size_bytes,
+                clip_hash,
+                forecast_weight,
+                stored_fraction,
+                holder_count,
+            })
+        };
+        clip_ids.into_iter().zip(versions).map(describe_clip).collect()
+    })
+    .await
+}
+
+fn check_manifest(config: &ClusterConfig, publication: &Publication) -> Result<(), String> {
+    let signed = &publication.manifest;
+    let manifest = verify_manifest(&config.trust.origin_key, signed, &signed.payload.clip_hash);
+    match manifest.map_err(|error| error.to_string())?.geometry {
+        geometry if geometry == config.venue.geometry => Ok(()),
+        geometry => Err(format!("the manifest has {geometry:?}; the venue has {:?}", config.venue.geometry)),
+    }
+}
+
+/// Takes down nothing if a clip is unknown.
+pub async fn take_down_clips(State(context): ContextState, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
+    let is_unknown = |clip_id: &&String| context.venue.read_state().get_current_version(clip_id).is_none();
+    if let Some(clip_id) = clip_ids.iter().find(is_unknown) {
+        return Err(CommandError::UnknownClip(clip_id.clone()).into());
+    }
+    let commits = clip_ids.into_iter().map(|clip_id| commit_command(&context, Command::TakeDown { clip_id }));
+    futures_util::future::try_join_all(commits).await.map(|_| Json(()))
+}
+
+pub async fn set_forecast(State(context): ContextState, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
+    commit_command(&context, Command::SetForecast(forecast)).await.map(|_| Json(()))
+}

@@ -1,0 +1,88 @@
+//! The HTTP API. docs/http-api.md describes each endpoint.
+
+mod access;
+mod catalog;
+mod error;
+mod operations;
+mod status;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::routing::{delete, get, patch, post, put};
+use xorcast_control::{Command, Response, VenueState};
+use xorcast_net::HttpsListener;
+
+use self::access::{Consistency, Permission, check_access};
+use self::error::HttpError;
+use crate::context::Context;
+
+/// A request that needs a majority fails with status 503 after this time.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+type ContextState = State<Arc<Context>>;
+type JsonResult<T> = Result<axum::Json<T>, HttpError>;
+
+pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
+    axum::serve(listener, build_router(context)).await?;
+    Err(io::Error::other("the HTTP server has stopped"))
+}
+
+fn build_router(context: Arc<Context>) -> Router {
+    use Consistency::{Any, CaughtUp, Linearizable};
+    use Permission::{Edit, Operate, ServeOrigin, View};
+    let routes = [
+        ("/v1/replica-status", get(status::get_status), View, Any),
+        ("/v1/status", get(status::get_status), View, CaughtUp),
+        ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
+        ("/v1/clips", get(catalog::list_clips), View, Linearizable),
+        ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),
+        ("/v1/takedowns", post(catalog::take_down_clips), Edit, Linearizable),
+        ("/v1/forecast", patch(catalog::set_forecast), Edit, Linearizable),
+        ("/v1/phones/{phone}", get(status::get_phone_placement), Operate, Linearizable),
+        ("/v1/phase", put(operations::set_phase), Operate, Linearizable),
+        ("/v1/peering", put(operations::set_peering), Operate, Linearizable),
+        ("/v1/seats", get(operations::list_seats), View, Linearizable),
+        ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
+        ("/v1/tokens", post(operations::issue_token), Operate, Linearizable),
+        ("/v1/tokens/{token_id}", delete(operations::revoke_token), Operate, Linearizable),
+        ("/v1/backup", get(operations::create_backup), Operate, Linearizable),
+        ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
+        ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
+    ];
+    let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));
+    for (path, handler, permission, consistency) in routes {
+        let access_layer = from_fn_with_state((context.clone(), permission, consistency), check_access);
+        router = router.route(path, handler.route_layer(access_layer));
+    }
+    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).layer(map_response(error::convert_to_json)).with_state(context)
+}
+
+async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {
+    let response = tokio::time::timeout(COMMIT_TIMEOUT, commit).await.ok().flatten();
+    response.ok_or_else(|| HttpError::unavailable("no majority of the replicas is reachable"))
+}
+
+async fn commit_command(context: &Context, command: Command) -> Result<Response, HttpError> {
+    match wait_for_commit(context.proposer.commit_command(&command)).await? {
+        Response::Rejected(error) => Err(error.into()),
+        response => Ok(response),
+    }
+}
+
+/// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.
+async fn query_state<T: Send + 'static>(
+    context: Arc<Context>,
+    query: impl FnOnce(&Context, &VenueState) -> T + Send + 'static,
+) -> JsonResult<T> {
+    let task = tokio::task::spawn_blocking(move || {
+        let state = context.venue.read_state().clone();
+        query(&context, &state)
+    });
+    task.await.map(axum::Json).map_err(HttpError::unavailable)
+}

@@ -1,0 +1,71 @@
+//! Handlers that report on the cluster, and those that origins call.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use xorcast_api::{OriginPolicy, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
+use xorcast_control::CommandError;
+use xorcast_net::get_timestamp;
+use xorcast_origin_core::LeaseRequest;
+use xorcast_proto::PhoneId;
+
+use super::access::require_ready;
+use super::error::HttpError;
+use super::{ContextState, JsonResult, query_state};
+use crate::context::Context;
+
+pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
+    require_ready(&context)?;
+    if context.has_majority() { Ok("ready\n") } else { Err(HttpError::unavailable("the replica reaches no majority")) }
+}
+
+pub async fn get_status(State(context): ContextState) -> Json<Status> {
+    Json(build_status(&context))
+}
+
+pub fn build_status(context: &Context) -> Status {
+    let view = context.replica_view.borrow().clone();
+    let (raft, own_index) = (context.raft.get_status(), context.peers.own_index);
+    let describe_replica = |replica| ReplicaStatus {
+        replica,
+        is_reachable: replica == own_index || view.reachable_peers.contains(&replica),
+    };
+    let connected_phone_count = context.phones.count_phones();
+    let state = context.venue.read_state();
+    Status {
+        replica: own_index,
+        is_ready: view.is_ready,
+        leader: raft.leader,
+        term: raft.term,
+        applied_log_index: raft.applied_log_index,
+        replicas: context.peers.list_replicas().map(describe_replica).collect(),
+        planned_cells: view.planned_cells,
+        phase: state.get_phase(),
+        is_peering_enabled: state.is_peering_enabled(),
+        clip_count: state.count_clips(),
+        enrolled_phone_count: state.count_enrolled_phones(),
+        connected_phone_count,
+        open_request_count: state.count_open_requests(),
+    }
+}
+
+pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<PlacementProgress> {
+    query_state(context, |_, state| state.get_placement_progress()).await
+}
+
+pub async fn get_phone_placement(
+    State(context): ContextState,
+    Path(phone): Path<PhoneId>,
+) -> JsonResult<PhonePlacement> {
+    Ok(Json(context.venue.read_state().get_phone_placement(phone).ok_or(CommandError::NotEnrolled(phone))?))
+}
+
+pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolicy> {
+    let applied_log_index = context.raft.get_status().applied_log_index;
+    let state = context.venue.read_state();
+    let revoked_token_ids = state.get_revoked_token_ids().iter().copied().collect();
+    Json(OriginPolicy { applied_log_index, phase: state.get_phase(), revoked_token_ids })
+}
+
+pub async fn vote_on_origin_lease(State(context): ContextState, Json(request): Json<LeaseRequest>) -> Json<bool> {
+    Json(context.lease_voter.lock().handle_request(get_timestamp(), request))
+}

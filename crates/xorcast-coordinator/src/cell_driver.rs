@@ -1,0 +1,109 @@
+//! Drives one [`CellController`]. The planner threads share the cells by work stealing.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_control::{CellController, CellInput, Output};
+use xorcast_net::{get_timestamp, sleep_until};
+use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
+
+use crate::context::Context;
+use crate::mailbox::MailboxReceiver;
+use crate::metrics::Metrics;
+
+const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
+/// The search effort falls after a round that ends this long after it was due, and rises below half of this.
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
+
+/// Fails only if the order log cannot be written.
+pub async fn drive_cell(
+    context: Arc<Context>,
+    cell: CellId,
+    mut inputs: MailboxReceiver<CellInput>,
+) -> io::Result<Infallible> {
+    let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
+    let (mut batch, mut outputs) = (Vec::new(), Vec::new());
+    let (mut search_effort, mut statistics_due_at) = (1.0, get_timestamp());
+    loop {
+        let wakeup_time = controller.next_timeout().map_or(statistics_due_at, |time| time.min(statistics_due_at));
+        // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
+        tokio::select! {
+            biased;
+            _ = inputs.recv_many(&mut batch, usize::MAX) => {}
+            () = sleep_until(wakeup_time) => {}
+        }
+        let now = {
+            let state = context.venue.read_state();
+            let input_time = get_timestamp();
+            for (input, _) in batch.drain(..) {
+                controller.handle_input(input_time, &state, input, &mut outputs);
+            }
+            let now = get_timestamp();
+            if let Some(due_at) = controller.next_timeout().filter(|&due_at| due_at <= now) {
+                controller.handle_timeout(now, &state, &mut outputs);
+                // An input can make a round due in the past; that is no sign of a CPU shortage.
+                let due_at = due_at.max(wakeup_time.min(input_time));
+                if let Some(delay) = record_round(&context.metrics, &outputs, due_at, now) {
+                    search_effort = adjust_search_effort(search_effort, delay);
+                    controller.set_search_effort(search_effort);
+                }
+            }
+            now
+        };
+        if let Some(order_log) = &context.order_log {
+            let describe_error = |error| io::Error::other(format!("cannot write the order log: {error}"));
+            order_log.append_orders(now, &outputs).map_err(describe_error)?;
+        }
+        outputs.drain(..).for_each(|output| context.deliver_output(output));
+        if now >= statistics_due_at {
+            statistics_due_at = now + STATISTICS_INTERVAL;
+            *context.cells[cell.0 as usize].statistics.lock() = controller.get_statistics();
+        }
+        if !inputs.is_empty() || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp()) {
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// If `outputs` has orders, records the round that has just ended and returns its delay since `due_at`.
+fn record_round(metrics: &Metrics, outputs: &[Output], due_at: Timestamp, started_at: Timestamp) -> Option<Duration> {
+    let ended_at = get_timestamp();
+    let counts = outputs.iter().filter_map(|output| match output {
+        Output::Phone { message: CoordinatorMessage::Order(order), .. } => Some((1, order.transmissions.len() as u64)),
+        _ => None,
+    });
+    let (order_count, transmission_count) = counts.reduce(|sum, count| (sum.0 + count.0, sum.1 + count.1))?;
+    metrics.order_count.inc_by(order_count);
+    metrics.transmission_count.inc_by(transmission_count);
+    metrics.round_planning_seconds.observe(ended_at.seconds_since(started_at));
+    metrics.round_delay_seconds.observe(ended_at.seconds_since(due_at));
+    Some(ended_at - due_at)
+}
+
+/// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
+fn adjust_search_effort(effort: f64, round_delay: Duration) -> f64 {
+    if round_delay > MAX_ROUND_DELAY {
+        effort * 0.8
+    } else if round_delay < MAX_ROUND_DELAY / 2 {
+        (effort + 0.02).min(1.0)
+    } else {
+        effort
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_effort_follows_the_available_cpu_time() {
+        let run_rounds = |initial_effort, full_effort_delay: Duration| {
+            (0..60).fold(initial_effort, |effort, _| adjust_search_effort(effort, full_effort_delay.mul_f64(effort)))
+        };
+        let reduced_effort = run_rounds(1.0, 4 * MAX_ROUND_DELAY);
+        assert!((0.125..=0.25).contains(&reduced_effort), "{reduced_effort}");
+        assert_eq!(run_rounds(reduced_effort, MAX_ROUND_DELAY / 4), 1.0);
+    }
+}

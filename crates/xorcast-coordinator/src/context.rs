@@ -1,0 +1,105 @@
+//! What the threads of a replica share, and the delivery of the state machines' outputs.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use xorcast_control::{CellInput, CellStatistics, ControlConfig, Heartbeat, Output, ReplicaInput};
+use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, TokenError};
+use xorcast_origin_core::LeaseVoter;
+use xorcast_proto::{CellId, ReplicaIndex};
+
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::order_log::OrderLog;
+use crate::peers::Peers;
+use crate::phone_server::PhoneTable;
+use crate::raft::{Proposer, RaftNode};
+use crate::venue::SharedVenue;
+
+/// What the `replica` thread publishes.
+#[derive(Clone, Default, PartialEq)]
+pub struct ReplicaView {
+    /// The replica has caught up with the replicated state and is not shutting down.
+    pub is_ready: bool,
+    pub reachable_peers: Vec<ReplicaIndex>,
+    pub planned_cells: Vec<CellId>,
+}
+
+pub struct CellHandle {
+    pub mailbox: Mailbox<CellInput>,
+    pub statistics: Mutex<CellStatistics>,
+}
+
+pub struct Context {
+    pub config: ClusterConfig,
+    pub secrets: CoordinatorSecrets,
+    pub control_config: Arc<ControlConfig>,
+    pub peers: Peers,
+    pub venue: Arc<SharedVenue>,
+    pub raft: RaftNode<SharedVenue>,
+    pub proposer: Proposer<SharedVenue>,
+    pub phones: PhoneTable,
+    pub cells: Vec<CellHandle>,
+    pub replica_mailbox: Mailbox<ReplicaInput>,
+    pub replica_view: watch::Sender<ReplicaView>,
+    pub is_shutting_down: watch::Sender<bool>,
+    /// The newest heartbeat for each replica.
+    pub outgoing_heartbeats: Vec<watch::Sender<Option<Heartbeat>>>,
+    pub lease_voter: Mutex<LeaseVoter>,
+    pub order_log: Option<OrderLog>,
+    pub metrics: Metrics,
+}
+
+impl Context {
+    pub async fn wait_until_ready(&self) {
+        drop(self.replica_view.subscribe().wait_for(|view| view.is_ready).await);
+    }
+
+    /// Returns whether this replica and its reachable peers are a majority.
+    pub fn has_majority(&self) -> bool {
+        self.replica_view.borrow().reachable_peers.len() >= self.peers.count_replicas() / 2
+    }
+
+    pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {
+        let is_revoked = self.venue.read_state().get_revoked_token_ids().contains(&claims.id);
+        if is_revoked { Err(TokenError::Revoked) } else { Ok(()) }
+    }
+
+    /// Delivers `output` without waiting.
+    pub fn deliver_output(self: &Arc<Self>, output: Output) {
+        match output {
+            Output::Phone { phone, message } => self.phones.send_message(phone, &message),
+            Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_internal(input),
+            Output::Replica(input) => self.replica_mailbox.send_internal(input),
+            Output::Heartbeat { replica, heartbeat } => {
+                self.outgoing_heartbeats[usize::from(replica.0)].send_replace(Some(heartbeat));
+            }
+            Output::Propose { id, command } => {
+                let (context, start_time) = (self.clone(), Instant::now());
+                self.proposer.submit_command(&command, move |response| {
+                    if let Some(response) = response {
+                        context.metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
+                        context.deliver_output(id.complete(response));
+                    }
+                });
+            }
+            Output::Optimize(job) => {
+                let context = self.clone();
+                tokio::task::spawn_blocking(move || context.deliver_output(job.run()));
+            }
+        }
+    }
+
+    /// Delivers the outputs of a phone's session, and waits while a queue is full.
+    pub async fn deliver_session_outputs(self: &Arc<Self>, outputs: &mut Vec<Output>) {
+        for output in outputs.drain(..) {
+            match output {
+                Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_from_phone(input).await,
+                Output::Replica(input) => self.replica_mailbox.send_from_phone(input).await,
+                output => self.deliver_output(output),
+            }
+        }
+    }
+}

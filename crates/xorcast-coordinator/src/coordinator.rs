@@ -1,0 +1,193 @@
+//! Starts and stops a replica.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use xorcast_control::{CellStatistics, ControlConfig};
+use xorcast_net::{
+    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, get_timestamp,
+};
+use xorcast_origin_core::LeaseVoter;
+use xorcast_proto::wire::encode_message;
+use xorcast_proto::{CellId, ReplicaIndex};
+
+use crate::api::serve_api;
+use crate::cell_driver::drive_cell;
+use crate::context::{CellHandle, Context};
+use crate::mailbox::Mailbox;
+use crate::order_log::OrderLog;
+use crate::peer_server::serve_peers;
+use crate::peers::Peers;
+use crate::phone_server::serve_phones;
+use crate::raft::{self, ClusterIdentity, Proposer, RaftNode};
+use crate::replica_driver::drive_replica;
+use crate::threads::RuntimeThread;
+use crate::venue::SharedVenue;
+
+/// A clean shutdown waits at most this long for other replicas to take over the cells.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_QUEUED_HEARTBEATS: usize = 64;
+
+#[derive(Clone)]
+pub struct CoordinatorOptions {
+    /// The replica listens on the addresses of its own entry, and connects to those of the others.
+    pub config: ClusterConfig,
+    pub secrets: CoordinatorSecrets,
+    pub replica: ReplicaIndex,
+    pub data_directory: PathBuf,
+    /// Appends every order to this CSV file, which lets a test verify the consent promise.
+    /// Off by default, because it grows by several megabytes a second at the peak (journal/coordinator-scale.md).
+    pub order_log_path: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CoordinatorError {
+    #[error("replica {replica} does not exist; the configuration has {replica_count} replicas, numbered from 0")]
+    UnknownReplica { replica: ReplicaIndex, replica_count: usize },
+    #[error("cannot open the order log {}: {cause}", path.display())]
+    OrderLog { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A running replica. It has its own threads. Dropping it stops them without a handover, and waits for them.
+pub struct Coordinator {
+    tasks: JoinSet<io::Result<Infallible>>,
+    _runtimes: [RuntimeThread; 5],
+    context: Arc<Context>,
+}
+
+impl Coordinator {
+    /// Opens the data directory and the listening sockets. The replica then joins the cluster in the background.
+    pub fn start(options: CoordinatorOptions) -> Result<Self, CoordinatorError> {
+        let CoordinatorOptions { config, secrets, replica, data_directory, order_log_path } = options;
+        let replica_count = config.coordinators.len();
+        let addresses = config.coordinators.get(usize::from(replica.0));
+        let addresses = addresses.ok_or(CoordinatorError::UnknownReplica { replica, replica_count })?;
+
+        let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
+        let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
+        let phone_runtime = RuntimeThread::spawn("phone", worker_count)?;
+        let api_runtime = RuntimeThread::spawn("api", 1)?;
+        let raft_runtime = RuntimeThread::spawn("raft", 1)?;
+        let replica_runtime = RuntimeThread::spawn("replica", 1)?;
+
+        let phone_listener = open_listener(&phone_runtime, &addresses.phone_address)?;
+        let peer_listener = open_listener(&replica_runtime, &addresses.peer_address)?;
+        let api_listener = HttpsListener::new(open_listener(&api_runtime, &addresses.api_address)?, &secrets.tls)?;
+        let phone_acceptor = Acceptor::new(&config, &secrets.tls)?;
+        let peer_acceptor = ReplicaAcceptor::new(&config, &secrets.tls)?;
+
+        let peers = Peers::new(&config, &secrets.tls, replica)?;
+        let open_order_log =
+            |path: PathBuf| OrderLog::open(&path).map_err(|cause| CoordinatorError::OrderLog { path, cause });
+        let (proposer, proposals) = Proposer::new();
+        let (replica_mailbox, replica_inputs) = Mailbox::new();
+        let create_cell = |cell| {
+            let (mailbox, inputs) = Mailbox::new();
+            (
+                CellHandle { mailbox, statistics: Mutex::new(CellStatistics { cell, ..Default::default() }) },
+                (cell, inputs),
+            )
+        };
+        let (cells, cell_inputs): (_, Vec<_>) = (0..config.venue.cell_count).map(CellId).map(create_cell).unzip();
+        let context = Arc::new(Context {
+            control_config: Arc::new(ControlConfig {
+                parameters: config.venue.clone(),
+                replica,
+                replica_count: replica_count as u8,
+                signing_key: secrets.signing_key.clone(),
+            }),
+            venue: Arc::default(),
+            raft: RaftNode::open(&data_directory, get_cluster_identity(&config), peers.clone())?,
+            proposer,
+            phones: Default::default(),
+            cells,
+            replica_mailbox,
+            replica_view: watch::Sender::default(),
+            is_shutting_down: watch::Sender::default(),
+            outgoing_heartbeats: peers.list_replicas().map(|_| watch::Sender::default()).collect(),
+            lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
+            order_log: order_log_path.map(open_order_log).transpose()?,
+            metrics: Default::default(),
+            peers,
+            config,
+            secrets,
+        });
+
+        let mut tasks = JoinSet::new();
+        let (heartbeat_sender, heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEATS);
+        let raft_context = context.clone();
+        tasks.spawn_on(
+            async move { raft_context.raft.run(raft_context.venue.clone(), proposals).await },
+            &raft_runtime.handle,
+        );
+        let peer_server =
+            serve_peers(context.clone(), peer_listener, peer_acceptor, raft_runtime.handle.clone(), heartbeat_sender);
+        tasks.spawn_on(peer_server.map(Ok), &replica_runtime.handle);
+        tasks.spawn_on(drive_replica(context.clone(), replica_inputs, heartbeats).map(Ok), &replica_runtime.handle);
+        tasks.spawn_on(serve_phones(context.clone(), phone_listener, phone_acceptor).map(Ok), &phone_runtime.handle);
+        tasks.spawn_on(serve_api(context.clone(), api_listener), &api_runtime.handle);
+        for (cell, inputs) in cell_inputs {
+            tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &planner_runtime.handle);
+        }
+        Ok(Self {
+            tasks,
+            _runtimes: [phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
+            context,
+        })
+    }
+
+    /// Waits until the replica has caught up with the cluster and serves phones.
+    pub async fn wait_until_ready(&self) {
+        self.context.wait_until_ready().await;
+    }
+
+    /// Runs until the replica fails, or until `shutdown` completes and other replicas have taken over its work.
+    pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> Result<(), CoordinatorError> {
+        tokio::select! {
+            Some(result) = self.tasks.join_next() => {
+                let Err(error) = result.map_err(io::Error::from).flatten();
+                return Err(error.into());
+            }
+            () = shutdown => {}
+        }
+        tracing::info!("shutting down: handing the cells and the leadership over");
+        self.context.is_shutting_down.send_replace(true);
+        let mut views = self.context.replica_view.subscribe();
+        let handover = views.wait_for(|view| view.planned_cells.is_empty() || view.reachable_peers.is_empty());
+        if tokio::time::timeout(HANDOVER_TIMEOUT, handover).await.is_err() {
+            tracing::warn!("no replica took over the cells within {HANDOVER_TIMEOUT:?}");
+        }
+        let successor = views.borrow().reachable_peers.first().copied();
+        if let Some(successor) = successor {
+            self.context.raft.transfer_leadership(successor).await;
+        }
+        Ok(())
+    }
+}
+
+/// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
+pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
+    raft::restore_backup(backup.into(), data_directory, get_cluster_identity(config), SharedVenue::default()).await
+}
+
+fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
+    let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
+    ClusterIdentity { key_hash, replica_count: config.coordinators.len() }
+}
+
+fn open_listener(runtime: &RuntimeThread, address: &Address) -> io::Result<TcpListener> {
+    let _guard = runtime.handle.enter();
+    address.listen()
+}

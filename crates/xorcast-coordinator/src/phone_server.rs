@@ -1,0 +1,149 @@
+//! The phones' connections.
+//!
+//! A phone has one connection to this replica; a new one closes the old. Sending never waits: a phone that does not
+//! read is disconnected when its queue is full. A phone that sends too fast is read more slowly.
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+use xorcast_control::{Session, SessionId};
+use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, accept_connection, get_timestamp};
+use xorcast_proto::{CoordinatorMessage, PhoneId};
+
+use crate::context::Context;
+
+/// Limit on a phone's message. The largest is a placement report of the whole catalog.
+const MAX_MESSAGE_BYTES: usize = 512 << 10;
+/// Limit on the unsent messages of one phone.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+const MAX_MESSAGES_PER_SECOND: usize = 2000;
+/// At this many handshakes in progress, further connections wait in the listen backlog.
+const MAX_PENDING_HANDSHAKES: usize = 2048;
+/// Connections whose token has expired or been revoked are closed at this interval.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Connection {
+    session: SessionId,
+    claims: Claims,
+    sender: MessageSender,
+}
+
+#[derive(Default)]
+pub struct PhoneTable(RwLock<FxHashMap<PhoneId, Connection>>);
+
+impl PhoneTable {
+    /// Queues `message`, or drops it if `phone` is not connected.
+    pub fn send_message(&self, phone: PhoneId, message: &CoordinatorMessage) {
+        if let Some(connection) = self.0.read().get(&phone) {
+            connection.sender.send(message);
+        }
+    }
+
+    pub fn count_phones(&self) -> usize {
+        self.0.read().len()
+    }
+
+    /// Keeps the connection that was accepted later, and closes the other.
+    fn insert_connection(&self, phone: PhoneId, connection: Connection) -> bool {
+        let mut connections = self.0.write();
+        let is_newest = connections.get(&phone).is_none_or(|current| current.session < connection.session);
+        let obsolete = if is_newest { connections.insert(phone, connection) } else { Some(connection) };
+        obsolete.inspect(|connection| connection.sender.close());
+        is_newest
+    }
+
+    fn remove_connection(&self, phone: PhoneId, session: SessionId) {
+        let mut connections = self.0.write();
+        if connections.get(&phone).is_some_and(|connection| connection.session == session) {
+            connections.remove(&phone);
+        }
+    }
+}
+
+/// Accepts phones once the replica is ready. Until then they wait in the listen backlog.
+pub async fn serve_phones(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) -> Infallible {
+    context.wait_until_ready().await;
+    tokio::spawn(close_unauthorized_connections(context.clone()));
+    let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
+    let mut session: SessionId = 0;
+    loop {
+        let permit = handshake_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (stream, _) = accept_connection(&listener).await;
+        session += 1;
+        tokio::spawn(serve_connection(context.clone(), acceptor.clone(), stream, session, permit));
+    }
+}
+
+async fn serve_connection(
+    context: Arc<Context>,
+    acceptor: Acceptor,
+    stream: TcpStream,
+    session_id: SessionId,
+    handshake_permit: OwnedSemaphorePermit,
+) {
+    let authorize =
+        |claims: Claims| context.check_revocation(&claims).and(claims.require_phone()).map(|phone| (phone, claims));
+    let ((phone, claims), reader, writer) = match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
+        Ok(connection) => connection,
+        Err(error) => {
+            context.metrics.failed_handshake_count.inc();
+            return tracing::debug!(%error, "a phone's handshake failed");
+        }
+    };
+    drop(handshake_permit);
+    let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
+    if !context.phones.insert_connection(phone, Connection { session: session_id, claims, sender: sender.clone() }) {
+        return;
+    }
+    let mut outputs = Vec::new();
+    let mut session = Session::open(&context.config.venue, phone, session_id, &mut outputs);
+    context.deliver_session_outputs(&mut outputs).await;
+    if let Err(error) = forward_messages(&context, &mut session, reader, &sender).await {
+        tracing::debug!(%phone, %error, "closing a phone's connection");
+    }
+    sender.close();
+    context.phones.remove_connection(phone, session_id);
+    session.close(&mut outputs);
+    context.deliver_session_outputs(&mut outputs).await;
+}
+
+async fn forward_messages(
+    context: &Arc<Context>,
+    session: &mut Session,
+    mut reader: MessageReader,
+    sender: &MessageSender,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let mut outputs = Vec::new();
+    let mut closure = std::pin::pin!(sender.wait_until_closed());
+    loop {
+        let window_end = Instant::now() + Duration::from_secs(1);
+        for _ in 0..MAX_MESSAGES_PER_SECOND {
+            tokio::select! {
+                biased;
+                () = &mut closure => return Ok(()),
+                message = reader.receive() => session.handle_message(message?, &mut outputs)?,
+            }
+            context.deliver_session_outputs(&mut outputs).await;
+        }
+        tokio::time::sleep_until(window_end).await;
+    }
+}
+
+async fn close_unauthorized_connections(context: Arc<Context>) {
+    loop {
+        tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
+        let (now, revoked_ids) = (get_timestamp(), context.venue.read_state().get_revoked_token_ids().clone());
+        for Connection { claims, sender, .. } in context.phones.0.read().values() {
+            if claims.expires_at <= now || revoked_ids.contains(&claims.id) {
+                sender.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Replicates an [`Application`] with openraft.
+
+mod backup;
+mod network;
+mod proposer;
+mod recovery;
+mod server;
+mod storage;
+mod types;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub use backup::restore_backup;
+use openraft::async_runtime::WatchReceiver;
+use openraft::storage::RaftLogStorage;
+use openraft::{Config, EmptyNode, SnapshotPolicy};
+use parking_lot::Mutex;
+pub use proposer::{ProposalQueue, Proposer};
+pub use storage::ClusterIdentity;
+use storage::{LogStore, StateMachine};
+pub use types::{Application, StateEncoder};
+use types::{LogId, TypeConfig, Vote};
+use xorcast_proto::ReplicaIndex;
+
+use crate::peers::Peers;
+
+/// A replica whose disk is known to be current applies the log floor for at most this long. The floor can include
+/// uncommitted entries of a replica that has failed since.
+const OPTIONAL_FLOOR_TIMEOUT: Duration = Duration::from_secs(2);
+const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
+
+#[derive(Clone, Copy, Default)]
+pub struct RaftStatus {
+    pub leader: Option<ReplicaIndex>,
+    pub term: u64,
+    pub applied_log_index: u64,
+}
+
+pub struct RaftNode<A: Application> {
+    peers: Peers,
+    directory: PathBuf,
+    log_store: LogStore,
+    /// Set once the floors of [`recovery`] are known.
+    raft: OnceLock<Raft<A>>,
+    /// Present until this replica's log has reached it.
+    log_floor: Mutex<Option<LogId>>,
+}
+
+impl<A: Application> RaftNode<A> {
+    pub fn open(directory: &Path, identity: ClusterIdentity, peers: Peers) -> io::Result<Self> {
+        let log_store = LogStore::open(directory, identity)?;
+        Ok(Self {
+            peers,
+            directory: directory.to_owned(),
+            log_store,
+            raft: OnceLock::new(),
+            log_floor: Mutex::default(),
+        })
+    }
+
+    /// Takes part in the cluster until storage fails.
+    pub async fn run(&self, application: Arc<A>, proposals: ProposalQueue<A>) -> io::Result<Infallible> {
+        let (machine, floor) = tokio::try_join!(StateMachine::open(&self.directory, application), async {
+            Ok(recovery::find_floor(&self.peers, &self.log_store).await)
+        })?;
+        // The vote is adopted as uncommitted: a committed vote for this replica would state that it leads.
+        let vote_floor = floor.vote.map(|vote| Vote { committed: false, ..vote });
+        if floor.last_log_id.is_none() {
+            self.log_store.clone().save_vote(&Vote::new(0, self.get_node_id())).await?;
+        } else if let Some(vote) = vote_floor.filter(|_| vote_floor > self.log_store.get_position().vote) {
+            self.log_store.clone().save_vote(&vote).await?;
+        }
+        *self.log_floor.lock() = floor.last_log_id;
+
+        let (response_slot, snapshot_due) = (machine.response_slot.clone(), machine.snapshot_due.clone());
+        let raft = Raft::new(self.get_node_id(), build_config(), self.peers.clone(), self.log_store.clone(), machine);
+        let raft = raft.await.map_err(io::Error::other)?;
+        if floor.last_log_id.is_none() {
+            tracing::info!("every replica has an empty log; initializing the cluster");
+            let members: BTreeMap<_, _> =
+                (0..self.peers.count_replicas() as u64).map(|id| (id, EmptyNode {})).collect();
+            raft.initialize(members).await.map_err(io::Error::other)?;
+        }
+        let raft = self.raft.get_or_init(|| raft);
+
+        let trigger_snapshots = async {
+            loop {
+                snapshot_due.notified().await;
+                _ = raft.trigger().snapshot().await;
+            }
+        };
+        tokio::select! {
+            error = wait_for_failure(raft) => Err(error),
+            Err(error) = self.finish_recovery(raft, floor.last_log_id) => Err(error),
+            () = proposals.commit_batches(raft, &self.peers, response_slot) => Err(io::Error::other("the proposer has stopped")),
+            result = trigger_snapshots => result,
+        }
+    }
+
+    pub fn get_status(&self) -> RaftStatus {
+        self.raft.get().map_or_else(RaftStatus::default, |raft| {
+            let receiver = raft.metrics();
+            let metrics = receiver.borrow_watched();
+            RaftStatus {
+                leader: metrics.current_leader.map(|node_id| ReplicaIndex(node_id as u8)),
+                term: metrics.current_term,
+                applied_log_index: metrics.last_applied.map_or(0, |log_id| log_id.index),
+            }
+        })
+    }
+
+    /// If this replica leads, asks `successor` to take over and waits briefly for a new leader.
+    pub async fn transfer_leadership(&self, successor: ReplicaIndex) {
+        let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) else { return };
+        tracing::info!(%successor, "transferring the leadership");
+        _ = raft.trigger().transfer_leader(successor.0.into()).await;
+        let (waiter, node_id) = (raft.wait(Some(LEADER_TRANSFER_TIMEOUT)), self.get_node_id());
+        _ = waiter.metrics(|metrics| metrics.current_leader.is_some_and(|id| id != node_id), "new leader").await;
+    }
+
+    /// Enables campaigning once the log has reached `log_floor`.
+    async fn finish_recovery(&self, raft: &Raft<A>, log_floor: Option<LogId>) -> io::Result<()> {
+        let waiter = raft.wait(self.log_store.was_current.then_some(OPTIONAL_FLOOR_TIMEOUT));
+        let result = waiter.metrics(|_| self.log_store.get_position().last_log_id >= log_floor, "log floor").await;
+        if result.is_ok() || self.log_store.was_current {
+            self.log_store.mark_current().await?;
+            *self.log_floor.lock() = None;
+            raft.runtime_config().elect(true);
+        }
+        Ok(())
+    }
+
+    fn get_node_id(&self) -> u64 {
+        self.peers.own_index.0.into()
+    }
+}
+
+async fn wait_for_failure<A: Application>(raft: &Raft<A>) -> io::Error {
+    _ = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "failure").await;
+    let running_state = raft.metrics().borrow_watched().running_state.clone();
+    running_state.map_or_else(io::Error::other, |()| io::Error::other("Raft has stopped"))
+}
+
+/// A follower campaigns after the leader's lease (`election_timeout_max`) plus a random election timeout: 650 to 850 ms.
+fn build_config() -> Arc<Config> {
+    let config = Config {
+        heartbeat_interval: 75,
+        election_timeout_min: 225,
+        election_timeout_max: 425,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not receive must let the leases of its followers expire.
+        quorum_loss_probe_interval: Some(1000),
+        backoff: Some("50ms 100ms ...100ms".to_owned()),
+        install_snapshot_timeout: 300_000,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(100_000),
+        max_in_snapshot_log_to_keep: 100,
+        max_payload_entries: 4096,
+        // `recovery` decides when a replica campaigns, and makes a shortened log safe.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("the Raft configuration is constant and valid"))
+}

@@ -1,0 +1,152 @@
+//! Batches this replica's commands and repeats each batch at the current leader until it is applied locally.
+//!
+//! One batch is in flight, so commands are applied in the order of their submission, and batches grow with the load.
+//! A response comes from this replica's own state machine, so the submitter then reads its own write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use xorcast_net::generate_random_bytes;
+use xorcast_proto::ReplicaIndex;
+use xorcast_proto::wire::encode_message;
+
+use super::Raft;
+use super::network::{PeerClient, Request};
+use super::storage::ResponseSlot;
+use super::types::{Application, Batch};
+use crate::peers::Peers;
+
+/// A batch ends with the command that exceeds this size.
+const MAX_BATCH_BYTES: usize = 240 << 10;
+/// Limit on the memory of queued commands, and so on the size of one command. Further commands fail at once.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// What a queued command counts in addition to its encoding.
+const PROPOSAL_OVERHEAD_BYTES: usize = 256;
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Gets the response, or `None` if it is unknown whether the command takes effect.
+type Completion<R> = Box<dyn FnOnce(Option<R>) + Send>;
+
+enum Proposal<R> {
+    Command(Bytes, Completion<R>),
+    Barrier(oneshot::Sender<()>),
+}
+
+pub struct Proposer<A: Application> {
+    sender: mpsc::UnboundedSender<(Proposal<A::Response>, OwnedSemaphorePermit)>,
+    free_bytes: Arc<Semaphore>,
+}
+
+pub struct ProposalQueue<A: Application>(mpsc::UnboundedReceiver<(Proposal<A::Response>, OwnedSemaphorePermit)>);
+
+impl<A: Application> Proposer<A> {
+    pub fn new() -> (Self, ProposalQueue<A>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self { sender, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) }, ProposalQueue(receiver))
+    }
+
+    /// Queues `command` without waiting. `completion` must not block.
+    pub fn submit_command(&self, command: &A::Command, completion: impl FnOnce(Option<A::Response>) + Send + 'static) {
+        let bytes = Bytes::from(encode_message(command).into_boxed_slice());
+        match self.reserve_bytes(bytes.len()) {
+            Some(permit) => drop(self.sender.send((Proposal::Command(bytes, Box::new(completion)), permit))),
+            None => completion(None),
+        }
+    }
+
+    /// Returns the response to `command`, or `None` if its outcome is unknown. Waits for as long as no majority exists.
+    pub async fn commit_command(&self, command: &A::Command) -> Option<A::Response> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_command(command, |response| drop(sender.send(response)));
+        receiver.await.ok().flatten()
+    }
+
+    /// Waits until this replica has applied every command that committed before the call. `None` if the queue is full.
+    pub async fn commit_barrier(&self) -> Option<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.sender.send((Proposal::Barrier(sender), self.reserve_bytes(0)?)).ok()?;
+        receiver.await.ok()
+    }
+
+    fn reserve_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        self.free_bytes.clone().try_acquire_many_owned((byte_count + PROPOSAL_OVERHEAD_BYTES).try_into().ok()?).ok()
+    }
+}
+
+impl<A: Application> ProposalQueue<A> {
+    pub(super) async fn commit_batches(
+        mut self,
+        raft: &Raft<A>,
+        peers: &Peers,
+        response_slot: ResponseSlot<A::Response>,
+    ) {
+        let proposer_id = u64::from_le_bytes(generate_random_bytes());
+        let mut leader_client = PeerClient::new(peers, peers.own_index);
+        let mut serial = 0;
+        while let Some(first_proposal) = self.0.recv().await {
+            serial += 1;
+            let mut batch = Batch { proposer_id, serial, commands: Vec::new() };
+            let (mut completions, mut barriers, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            for (proposal, _) in std::iter::once(first_proposal).chain(std::iter::from_fn(|| self.0.try_recv().ok())) {
+                match proposal {
+                    Proposal::Barrier(sender) => barriers.push(sender),
+                    Proposal::Command(bytes, completion) => {
+                        byte_count += bytes.len();
+                        batch.commands.push(bytes);
+                        completions.push(completion);
+                    }
+                }
+                if byte_count >= MAX_BATCH_BYTES {
+                    break;
+                }
+            }
+
+            let (sender, mut receiver) = oneshot::channel();
+            *response_slot.lock() = Some(((proposer_id, serial), sender));
+            let mut replication = std::pin::pin!(replicate_batch(raft, peers, &mut leader_client, &batch));
+            let (responses, is_request_open) = tokio::select! {
+                () = &mut replication => (receiver.await, false),
+                responses = &mut receiver => (responses, true),
+            };
+            let mut responses = responses.unwrap_or_default().into_iter();
+            completions.into_iter().for_each(|completion| completion(responses.next()));
+            barriers.into_iter().for_each(|sender| _ = sender.send(()));
+            if is_request_open {
+                // Dropping the request before its response would close the connection.
+                _ = tokio::time::timeout(RETRY_INTERVAL, replication).await;
+            }
+        }
+    }
+}
+
+/// Returns when a leader has confirmed the commit. A change of leader abandons the attempt in progress, so a paused
+/// leader delays the batch only until the election.
+async fn replicate_batch<A: Application>(raft: &Raft<A>, peers: &Peers, client: &mut PeerClient, batch: &Batch) {
+    let mut server_metrics = raft.server_metrics();
+    loop {
+        let leader = server_metrics.borrow_and_update().current_leader.map(|node_id| ReplicaIndex(node_id as u8));
+        let attempt = async {
+            let is_committed = match leader {
+                None => false,
+                Some(leader) if leader == peers.own_index => raft.client_write(batch.clone()).await.is_ok(),
+                Some(leader) => {
+                    if client.target != leader {
+                        *client = PeerClient::new(peers, leader);
+                    }
+                    client.send_request::<()>(Request::Propose(batch.clone())).await.is_ok()
+                }
+            };
+            if !is_committed {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            is_committed
+        };
+        tokio::select! {
+            is_committed = attempt => if is_committed { return },
+            Ok(()) = server_metrics.changed() => {}
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The redb database that holds the Raft log and vote. Values are encoded with postcard.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use redb::{ReadableTable, Table, TableDefinition};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::Hash;
+use xorcast_proto::wire::{decode_message, encode_message};
+
+use super::continuity::ContinuityTracker;
+use super::{FORMAT_VERSION, check_format_version, describe_error};
+use crate::raft::types::{Entry, LogId, Vote};
+
+pub const DATABASE_FILE: &str = "log.redb";
+pub const METADATA_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
+pub const ENTRY_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+pub const FORMAT_VERSION_KEY: &str = "format_version";
+const IDENTITY_KEY: &str = "cluster_identity";
+const CONTINUITY_KEY: &str = "continuity";
+const VOTE_KEY: &str = "vote";
+const LAST_PURGED_KEY: &str = "last_purged";
+/// The database is read only at the start, so its cache needs to hold little more than the branch pages.
+const CACHE_BYTES: usize = 16 << 20;
+
+type DatabaseResult<T> = Result<T, Box<dyn Error>>;
+type MetadataTable<'a> = Table<'a, &'static str, &'static [u8]>;
+
+/// What must stay the same for the lifetime of a data directory.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    pub key_hash: Hash,
+    pub replica_count: usize,
+}
+
+#[derive(Default)]
+pub struct LogContent {
+    pub vote: Option<Vote>,
+    pub last_purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+pub enum Mutation {
+    SaveVote(Vote),
+    Append(Vec<Entry>),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+    /// Removes the entries up to and including this one.
+    Purge(LogId),
+    /// Records that the log has every write that this replica ever acknowledged.
+    MarkCurrent,
+}
+
+pub struct LogDatabase {
+    path: PathBuf,
+    database: redb::Database,
+    pub continuity: ContinuityTracker,
+}
+
+impl LogDatabase {
+    /// Opens or creates the database in `directory`, and reads all of it.
+    pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<(Self, LogContent)> {
+        Self::load_content(directory, identity).map_err(describe_error("open", &directory.join(DATABASE_FILE)))
+    }
+
+    /// Applies `mutations` in one synced transaction.
+    pub fn commit_mutations(&mut self, mutations: Vec<Mutation>) -> io::Result<()> {
+        self.write_transaction(mutations).map_err(describe_error("write", &self.path))
+    }
+
+    fn load_content(directory: &Path, identity: ClusterIdentity) -> DatabaseResult<(Self, LogContent)> {
+        std::fs::create_dir_all(directory)?;
+        let path = directory.join(DATABASE_FILE);
+        let database =
+            redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path)?;
+        let transaction = database.begin_write()?;
+        let mut metadata = transaction.open_table(METADATA_TABLE)?;
+        check_format_version(read_value(&metadata, FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION))?;
+        check_identity(read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity), identity)?;
+        write_value(&mut metadata, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
+        write_value(&mut metadata, IDENTITY_KEY, &identity)?;
+
+        let mut content = LogContent {
+            vote: read_value(&metadata, VOTE_KEY)?,
+            last_purged: read_value(&metadata, LAST_PURGED_KEY)?,
+            entries: BTreeMap::new(),
+        };
+        for row in transaction.open_table(ENTRY_TABLE)?.iter()? {
+            let (index, bytes) = row?;
+            content.entries.insert(index.value(), decode_message(bytes.value())?);
+        }
+        let continuity =
+            ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
+        drop(metadata);
+        transaction.commit()?;
+        for synced_directory in [directory, &directory.join("..")] {
+            std::fs::File::open(synced_directory)?.sync_all()?;
+        }
+        Ok((Self { path, database, continuity }, content))
+    }
+
+    fn write_transaction(&mut self, mutations: Vec<Mutation>) -> DatabaseResult<()> {
+        let transaction = self.database.begin_write()?;
+        let mut metadata = transaction.open_table(METADATA_TABLE)?;
+        let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
+        for mutation in mutations {
+            match mutation {
+                Mutation::SaveVote(vote) => write_value(&mut metadata, VOTE_KEY, &vote)?,
+                Mutation::Append(entries) => {
+                    for entry in entries {
+                        entry_table.insert(entry.log_id.index, encode_message(&entry).as_slice())?;
+                    }
+                }
+                Mutation::Truncate(first_index) => entry_table.retain_in(first_index.., |_, _| false)?,
+                Mutation::Purge(log_id) => {
+                    entry_table.retain_in(..=log_id.index, |_, _| false)?;
+                    write_value(&mut metadata, LAST_PURGED_KEY, &log_id)?;
+                }
+                Mutation::MarkCurrent => self.continuity.mark_current(),
+            }
+        }
+        write_value(&mut metadata, CONTINUITY_KEY, self.continuity.begin_commit())?;
+        drop((metadata, entry_table));
+        transaction.commit()?;
+        Ok(self.continuity.finish_commit()?)
+    }
+}
+
+fn check_identity(stored: ClusterIdentity, expected: ClusterIdentity) -> Result<(), String> {
+    if stored.key_hash != expected.key_hash {
+        return Err("it belongs to a cluster with another coordinator key".to_owned());
+    }
+    if stored.replica_count != expected.replica_count {
+        let (stored_count, expected_count) = (stored.replica_count, expected.replica_count);
+        return Err(format!(
+            "it belongs to a cluster of {stored_count} replicas; the configuration has {expected_count}"
+        ));
+    }
+    Ok(())
+}
+
+fn read_value<T: DeserializeOwned>(table: &MetadataTable, key: &str) -> DatabaseResult<Option<T>> {
+    Ok(table.get(key)?.map(|bytes| decode_message(bytes.value())).transpose()?)
+}
+
+fn write_value(table: &mut MetadataTable, key: &str, value: &impl Serialize) -> DatabaseResult<()> {
+    table.insert(key, encode_message(value).as_slice())?;
+    Ok(())
+}

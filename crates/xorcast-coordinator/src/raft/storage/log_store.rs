@@ -1,0 +1,170 @@
+//! The Raft log: a copy in memory that serves all reads, and a thread that writes to the database.
+//!
+//! The thread commits all queued mutations in one transaction (group commit), and Raft continues meanwhile.
+//! Compaction bounds the copy in memory.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use super::database::{ClusterIdentity, LogContent, LogDatabase, Mutation};
+use crate::raft::types::{Entry, LogId, TypeConfig, Vote, count_payload_bytes};
+use crate::threads::JoinOnDrop;
+
+/// At this many unwritten mutations, Raft waits for the disk.
+const MAX_QUEUED_MUTATIONS: usize = 256;
+/// A replication request ends with the entry that exceeds this size.
+const MAX_REPLICATION_BYTES: usize = 2 << 20;
+
+type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// How far a replica's vote and log have advanced.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    content: Arc<Mutex<LogContent>>,
+    mutations: mpsc::Sender<(Mutation, Completion)>,
+    /// At the start, there was local evidence that the directory is not an earlier copy.
+    pub was_current: bool,
+    /// Declared after `mutations`, whose drop ends the thread.
+    _writer: Arc<JoinOnDrop>,
+}
+
+impl LogStore {
+    pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<Self> {
+        let (database, content) = LogDatabase::open(directory, identity)?;
+        let was_current = database.continuity.is_current();
+        let (mutations, receiver) = mpsc::channel(MAX_QUEUED_MUTATIONS);
+        let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver))?;
+        Ok(Self { content: Arc::new(Mutex::new(content)), mutations, was_current, _writer: Arc::new(writer) })
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        let content = self.content.lock();
+        let last_entry = content.entries.values().next_back();
+        LogPosition { vote: content.vote, last_log_id: last_entry.map(|entry| entry.log_id).or(content.last_purged) }
+    }
+
+    /// Records that the log has every write that this replica ever acknowledged.
+    pub async fn mark_current(&self) -> io::Result<()> {
+        self.commit_mutation(Mutation::MarkCurrent).await
+    }
+
+    async fn enqueue_mutation(&self, mutation: Mutation, completion: Completion) -> io::Result<()> {
+        apply_mutation(&mut self.content.lock(), &mutation);
+        self.mutations.send((mutation, completion)).await.map_err(|_| io::Error::other("the log writer has stopped"))
+    }
+
+    async fn commit_mutation(&self, mutation: Mutation) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.enqueue_mutation(mutation, Box::new(|result| drop(sender.send(result)))).await?;
+        receiver.await.map_err(io::Error::other)?
+    }
+}
+
+fn apply_mutation(content: &mut LogContent, mutation: &Mutation) {
+    match mutation {
+        Mutation::SaveVote(vote) => content.vote = Some(*vote),
+        Mutation::Append(entries) => {
+            content.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
+        }
+        Mutation::Truncate(first_index) => drop(content.entries.split_off(first_index)),
+        Mutation::Purge(log_id) => {
+            content.entries = content.entries.split_off(&(log_id.index + 1));
+            content.last_purged = Some(*log_id);
+        }
+        Mutation::MarkCurrent => {}
+    }
+}
+
+/// After one failure, every later mutation fails with the same error, so the stored log has no gap.
+fn write_mutations(mut database: LogDatabase, mut receiver: mpsc::Receiver<(Mutation, Completion)>) {
+    let mut group = Vec::new();
+    let mut result = Ok(());
+    while receiver.blocking_recv_many(&mut group, MAX_QUEUED_MUTATIONS) > 0 {
+        let (mutations, completions): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+        result = result.and_then(|()| database.commit_mutations(mutations).map_err(|error| error.to_string()));
+        for completion in completions {
+            completion(result.clone().map_err(io::Error::other));
+        }
+    }
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let content = self.content.lock();
+        let entries = content.entries.range((range.start_bound(), std::ops::Bound::Unbounded));
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut byte_count = 0;
+        let is_within_limit = |entry: &&Entry| {
+            let has_space = byte_count < MAX_REPLICATION_BYTES;
+            byte_count += count_payload_bytes(entry);
+            has_space
+        };
+        let content = self.content.lock();
+        Ok(content
+            .entries
+            .range(start..end.max(start))
+            .map(|(_, entry)| entry)
+            .take_while(is_within_limit)
+            .cloned()
+            .collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.content.lock().vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let last_log_id = self.get_position().last_log_id;
+        Ok(LogState { last_purged_log_id: self.content.lock().last_purged, last_log_id })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.commit_mutation(Mutation::SaveVote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let mutation = Mutation::Append(entries.into_iter().collect());
+        self.enqueue_mutation(mutation, Box::new(|result| callback.io_completed(result))).await
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.commit_mutation(Mutation::Truncate(last_log_id.next_index())).await
+    }
+
+    /// Does not wait for the disk: a lost purge only leaves entries that the snapshot covers.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.enqueue_mutation(Mutation::Purge(log_id), Box::new(drop)).await
+    }
+}

@@ -1,0 +1,176 @@
+//! Applies each committed batch once, and keeps the snapshot file.
+//!
+//! The applied state lives in memory. After a restart it is rebuilt from the snapshot and the log.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
+use xorcast_proto::wire::{decode_message, encode_message};
+
+use super::describe_error;
+use super::snapshot_file::SnapshotFile;
+use crate::raft::types::{Application, Batch, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
+
+/// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
+const SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+
+/// The serial of the last applied batch of each proposer.
+type AppliedSerials = BTreeMap<u64, u64>;
+
+/// Where this process's proposer waits for the responses to its batch, named by proposer ID and serial.
+pub type ResponseSlot<R> = Arc<Mutex<Option<((u64, u64), oneshot::Sender<Vec<R>>)>>>;
+
+pub struct StateMachine<A: Application> {
+    application: Arc<A>,
+    applied: SnapshotMeta,
+    applied_serials: AppliedSerials,
+    bytes_since_snapshot: usize,
+    snapshot_file: Arc<SnapshotFile>,
+    pub response_slot: ResponseSlot<A::Response>,
+    pub snapshot_due: Arc<Notify>,
+}
+
+impl<A: Application> StateMachine<A> {
+    /// Restores `application` from the snapshot in `directory`, if there is one.
+    pub async fn open(directory: &Path, application: Arc<A>) -> io::Result<Self> {
+        let mut machine = Self {
+            application,
+            applied: SnapshotMeta::default(),
+            applied_serials: AppliedSerials::new(),
+            bytes_since_snapshot: 0,
+            snapshot_file: Arc::new(SnapshotFile::new(directory)),
+            response_slot: Arc::default(),
+            snapshot_due: Arc::default(),
+        };
+        if let Some(snapshot) = machine.get_current_snapshot().await? {
+            machine.restore_snapshot(snapshot).await.map_err(describe_error("read", &machine.snapshot_file.path))?;
+        }
+        Ok(machine)
+    }
+
+    async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
+        let application = self.application.clone();
+        let restore_state = move || {
+            let (serials, state): (AppliedSerials, &[u8]) =
+                decode_message(&snapshot.snapshot).map_err(io::Error::other)?;
+            application.restore_state(state).map(|()| serials)
+        };
+        self.applied_serials = spawn_blocking(restore_state).await??;
+        self.applied = snapshot.meta;
+        // The responses to a batch that the snapshot includes are unknown. Dropping the sender tells the proposer.
+        self.response_slot.lock().take_if(|((proposer_id, serial), _)| self.is_applied(*proposer_id, *serial));
+        Ok(())
+    }
+
+    fn is_applied(&self, proposer_id: u64, serial: u64) -> bool {
+        self.applied_serials.get(&proposer_id).is_some_and(|&applied_serial| serial <= applied_serial)
+    }
+
+    async fn apply_batch(&mut self, batch: Batch) -> io::Result<()> {
+        if self.is_applied(batch.proposer_id, batch.serial) {
+            return Ok(());
+        }
+        self.applied_serials.insert(batch.proposer_id, batch.serial);
+        self.bytes_since_snapshot += batch.count_bytes();
+        if self.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES {
+            self.snapshot_due.notify_waiters();
+        }
+        let application = self.application.clone();
+        let apply_commands = move || {
+            let commands: Result<Vec<_>, _> = batch.commands.iter().map(|bytes| decode_message(bytes)).collect();
+            commands.map(|commands| application.apply_commands(&commands))
+        };
+        let responses = spawn_blocking(apply_commands).await?.map_err(io::Error::other)?;
+        if let Some((_, sender)) =
+            self.response_slot.lock().take_if(|(key, _)| *key == (batch.proposer_id, batch.serial))
+        {
+            drop(sender.send(responses));
+        }
+        Ok(())
+    }
+}
+
+impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(
+        &mut self,
+    ) -> io::Result<(Option<LogId>, openraft::type_config::alias::StoredMembershipOf<TypeConfig>)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(batch) => self.apply_batch(batch).await?,
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+            }
+            self.applied.last_log_id = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        self.bytes_since_snapshot = 0;
+        SnapshotBuilder {
+            meta: self.applied.clone(),
+            applied_serials: self.applied_serials.clone(),
+            encode_state: Arc::new(self.application.capture_state()),
+            file: self.snapshot_file.clone(),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
+        let snapshot = Snapshot { meta: meta.clone(), snapshot: data };
+        let (file, saved_snapshot) = (self.snapshot_file.clone(), snapshot.clone());
+        let write_task = spawn_blocking(move || file.write_snapshot(&saved_snapshot));
+        self.restore_snapshot(snapshot).await?;
+        write_task.await?
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let file = self.snapshot_file.clone();
+        spawn_blocking(move || file.read_snapshot()).await?
+    }
+}
+
+#[derive(Clone)]
+pub struct SnapshotBuilder {
+    meta: SnapshotMeta,
+    applied_serials: AppliedSerials,
+    encode_state: Arc<StateEncoder>,
+    file: Arc<SnapshotFile>,
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let Self { meta, applied_serials, encode_state, file } = self.clone();
+        spawn_blocking(move || {
+            let data = encode_message(&(applied_serials, Bytes::from(encode_state())));
+            let snapshot = Snapshot { meta, snapshot: data.into() };
+            file.write_snapshot(&snapshot).map(|()| snapshot)
+        })
+        .await?
+    }
+}

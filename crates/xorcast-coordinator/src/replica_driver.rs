@@ -1,0 +1,87 @@
+//! Drives the [`Replica`] state machine. Heartbeats and timeouts take precedence over the inputs from phones.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use xorcast_control::{Heartbeat, Replica, ReplicaInput};
+use xorcast_net::{get_timestamp, sleep_until};
+
+use crate::context::{Context, ReplicaView};
+use crate::mailbox::MailboxReceiver;
+
+/// The thread polls its sockets after at most this much time on queued inputs.
+const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(700);
+
+pub async fn drive_replica(
+    context: Arc<Context>,
+    mut inputs: MailboxReceiver<ReplicaInput>,
+    mut heartbeats: mpsc::Receiver<Heartbeat>,
+) -> Infallible {
+    if context.proposer.commit_barrier().await.is_none() {
+        // Raft has failed, and its task reports the cause.
+        std::future::pending::<()>().await;
+    }
+    tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
+    while heartbeats.try_recv().is_ok() {}
+    tokio::spawn(resign_when_isolated(context.clone()));
+
+    let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
+    let mut outputs = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(heartbeat) = heartbeats.recv() => replica.handle_heartbeat(get_timestamp(), heartbeat, &mut outputs),
+            () = sleep_until(replica.next_timeout()) => {}
+            Some((first_input, _)) = inputs.recv() => {
+                let state = context.venue.read_state();
+                let now = get_timestamp();
+                replica.handle_input(now, &state, first_input, &mut outputs);
+                while get_timestamp() - now < INPUT_TIME_SLICE && let Ok((input, _)) = inputs.try_recv() {
+                    replica.handle_input(now, &state, input, &mut outputs);
+                }
+            }
+        }
+        if get_timestamp() >= replica.next_timeout() {
+            replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
+            replica.set_available(!*context.is_shutting_down.borrow());
+            let state = context.venue.read_state();
+            replica.handle_timeout(get_timestamp(), &state, &mut outputs);
+            drop(state);
+            publish_view(&context, &replica);
+        }
+        outputs.drain(..).for_each(|output| context.deliver_output(output));
+        tokio::task::yield_now().await;
+    }
+}
+
+fn publish_view(context: &Context, replica: &Replica) {
+    let now = get_timestamp();
+    let view = ReplicaView {
+        is_ready: !*context.is_shutting_down.borrow(),
+        reachable_peers: context.peers.list_others().filter(|&peer| replica.is_reachable(now, peer)).collect(),
+        planned_cells: replica.list_planned_cells(),
+    };
+    if *context.replica_view.borrow() != view {
+        let reachable_peers: Vec<_> = view.reachable_peers.iter().map(|peer| peer.0).collect();
+        let planned_cells: Vec<_> = view.planned_cells.iter().map(|cell| cell.0).collect();
+        tracing::info!(?reachable_peers, ?planned_cells, "the replica's view changed");
+        context.replica_view.send_replace(view);
+    }
+}
+
+/// A leader whose own connections work but which accepts none keeps its followers, although they cannot forward their
+/// proposals. Heartbeats need connections in both directions, so they reveal that state.
+async fn resign_when_isolated(context: Arc<Context>) {
+    let mut views = context.replica_view.subscribe();
+    let required_peer_count = context.peers.count_replicas() / 2;
+    let has_majority = |view: &ReplicaView| view.reachable_peers.len() >= required_peer_count;
+    for successor in context.peers.list_others().cycle() {
+        drop(views.wait_for(|view| !has_majority(view)).await);
+        if tokio::time::timeout(ISOLATION_TIMEOUT, views.wait_for(has_majority)).await.is_err() {
+            context.raft.transfer_leadership(successor).await;
+        }
+    }
+}

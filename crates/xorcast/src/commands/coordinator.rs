@@ -1,0 +1,50 @@
+//! `xorcast coordinator`
+
+use std::path::{Path, PathBuf};
+
+use xorcast_coordinator::{Coordinator, CoordinatorOptions};
+use xorcast_net::{CONFIG_FILE, ClusterConfig, CoordinatorSecrets, SecretFile, wait_for_shutdown_signal};
+use xorcast_proto::ReplicaIndex;
+
+use crate::api_command::block_on;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster configuration.
+    #[arg(long, value_name = "FILE", default_value = CONFIG_FILE)]
+    config: PathBuf,
+    /// This replica's index in `coordinators`, from 0.
+    #[arg(long)]
+    index: u8,
+    /// Holds the replicated state [default: data/coordinator-INDEX beside the configuration].
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The coordinators' keys [default: secrets/coordinator.toml beside the configuration].
+    #[arg(long, value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Append every order to this CSV file, to verify that no opted-out phone is scheduled.
+    #[arg(long, value_name = "FILE")]
+    order_log: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = ClusterConfig::load(&arguments.config)?;
+    let secrets_path = arguments.secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&arguments.config));
+    let options = CoordinatorOptions {
+        secrets: CoordinatorSecrets::load(&secrets_path, &config)?,
+        config,
+        replica: ReplicaIndex(arguments.index),
+        data_directory: arguments
+            .data_directory
+            .unwrap_or_else(|| get_default_directory(&arguments.config, arguments.index)),
+        order_log_path: arguments.order_log,
+    };
+    block_on(async {
+        let shutdown = wait_for_shutdown_signal();
+        Ok(Coordinator::start(options)?.run_until(shutdown).await?)
+    })?
+}
+
+fn get_default_directory(config_path: &Path, index: u8) -> PathBuf {
+    config_path.with_file_name("data").join(format!("coordinator-{index}"))
+}

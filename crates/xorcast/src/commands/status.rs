@@ -1,0 +1,95 @@
+//! `xorcast status`
+
+use serde::Serialize;
+use tokio::task::JoinSet;
+use xorcast_api::{ApiClient, ApiError, Status};
+use xorcast_proto::ReplicaIndex;
+
+use crate::api_command::{ApiArguments, format_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    api: ApiArguments,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum ReplicaReport {
+    Status(Status),
+    Failure { replica: ReplicaIndex, is_ready: bool, error: String },
+}
+
+pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
+    let replica_count = api.load_credentials()?.0.coordinators.len();
+    let reports = api.call_api(async |client| fetch_reports(client, replica_count).await)?;
+    let serving: Vec<_> = reports.iter().filter_map(get_serving_status).collect();
+    api.print_result(&reports, |reports| {
+        let summary = serving.iter().max_by_key(|status| status.applied_log_index).map(|status| format_summary(status));
+        let header = ["REPLICA", "CELLS", "CONNECTED PHONES", "LOG INDEX", "STATE"];
+        summary.unwrap_or_default() + &format_table(header, reports.iter().map(format_row))
+    })?;
+    anyhow::ensure!(
+        serving.len() > replica_count / 2,
+        "{} of {replica_count} replicas are ready, which is no majority",
+        serving.len()
+    );
+    Ok(())
+}
+
+async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
+    let fetch_status = |replica| {
+        let client = client.clone();
+        async move { (replica, client.get_replica_status(replica).await) }
+    };
+    let mut results = JoinSet::from_iter((0..replica_count as u8).map(ReplicaIndex).map(fetch_status)).join_all().await;
+    results.sort_by_key(|(replica, _)| *replica);
+    let create_report = |(replica, result)| match result {
+        Ok(status) => Ok(ReplicaReport::Status(status)),
+        Err(ApiError::Unavailable { causes }) => {
+            Ok(ReplicaReport::Failure { replica, is_ready: false, error: causes.concat() })
+        }
+        Err(error) => Err(error),
+    };
+    results.into_iter().map(create_report).collect()
+}
+
+fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
+    let ReplicaReport::Status(status) = report else { return None };
+    let reachable_count = status.replicas.iter().filter(|replica| replica.is_reachable).count();
+    (status.is_ready && reachable_count > status.replicas.len() / 2).then_some(status)
+}
+
+fn format_summary(status: &Status) -> String {
+    let Status { clip_count, enrolled_phone_count, open_request_count, .. } = status;
+    let (phase, peering) = (status.phase.as_str(), if status.is_peering_enabled { "on" } else { "off" });
+    format!(
+        "Phase:            {phase}\n\
+         Peering:          {peering}\n\
+         Clips:            {clip_count}\n\
+         Enrolled phones:  {enrolled_phone_count}\n\
+         Open requests:    {open_request_count}\n\n"
+    )
+}
+
+fn format_row(report: &ReplicaReport) -> [String; 5] {
+    let status = match report {
+        ReplicaReport::Status(status) => status,
+        ReplicaReport::Failure { replica, error, .. } => {
+            return [replica.to_string(), "-".into(), "-".into(), "-".into(), format!("unreachable: {error}")];
+        }
+    };
+    let state = match get_serving_status(report) {
+        Some(_) if status.leader == Some(status.replica) => "leader",
+        Some(_) => "follower",
+        None if status.is_ready => "reaches no majority",
+        None => "waiting for the other replicas",
+    };
+    [
+        status.replica.to_string(),
+        status.planned_cells.len().to_string(),
+        status.connected_phone_count.to_string(),
+        status.applied_log_index.to_string(),
+        state.to_owned(),
+    ]
+}

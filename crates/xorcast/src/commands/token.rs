@@ -1,0 +1,80 @@
+//! `xorcast token`
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use xorcast_api::{IssuedToken, TokenRequest, TokenScope};
+use xorcast_net::Token;
+use xorcast_proto::PhoneId;
+
+use crate::api_command::ApiArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print a new token to standard output, and its ID and expiry to standard error.
+    Issue {
+        #[arg(ignore_case = true)]
+        scope: TokenScope,
+        /// The time until the token expires, such as `12h` or `30d`.
+        #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
+        lifetime: Duration,
+        /// The phone for which the token acts.
+        #[arg(long, required_if_eq("scope", "phone"))]
+        phone_id: Option<u64>,
+        /// Also report the cell of this seat, which the phone needs to enrol.
+        #[arg(long, requires = "phone_id")]
+        seat: Option<String>,
+    },
+    /// Revoke a token, and close the connections that use it.
+    Revoke {
+        /// The ID that `token issue` printed.
+        #[arg(required_unless_present = "file", conflicts_with = "file")]
+        token_id: Option<u64>,
+        /// A file that holds the token to revoke.
+        #[arg(long)]
+        file: Option<PathBuf>,
+    },
+}
+
+pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+    match action {
+        Action::Issue { scope, lifetime, phone_id, seat } => {
+            let request = TokenRequest { scope, lifetime_s: lifetime.as_secs(), phone_id: phone_id.map(PhoneId), seat };
+            api.print_result(&api.call_api(async |client| client.issue_token(&request).await)?, |issued| {
+                eprintln!("{}", describe_token(issued));
+                issued.token.clone()
+            })
+        }
+        Action::Revoke { token_id, file } => {
+            let token_id = match file {
+                Some(path) => {
+                    Token::load(&path)?.read_unverified_claims().with_context(|| path.display().to_string())?.id
+                }
+                None => token_id.expect("clap requires token_id without --file"),
+            };
+            let own_id = api.load_credentials()?.1.read_unverified_claims()?.id;
+            anyhow::ensure!(
+                token_id != own_id,
+                "token {token_id} authenticates this command; revoke it with another operator token"
+            );
+            api.call_api(async |client| client.revoke_token(token_id).await)?;
+            api.print_result(&serde_json::json!({ "token_id": token_id }), |_| format!("Revoked token {token_id}."))
+        }
+    }
+}
+
+fn describe_token(issued: &IssuedToken) -> String {
+    let expiry =
+        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(issued.expires_at_unix_s));
+    let cell = issued.ticket_cell.map(|cell| format!(" The seat is in cell {cell}.")).unwrap_or_default();
+    format!("Token {} expires at {expiry}.{cell}", issued.token_id)
+}
