@@ -12,8 +12,6 @@ pub struct Metrics {
     pub round_delay_seconds: Histogram,
     pub transmission_count: Counter,
     pub order_count: Counter,
-    pub phone_received_bytes: Counter,
-    pub phone_sent_bytes: Counter,
     pub failed_handshake_count: Counter,
 }
 
@@ -25,8 +23,6 @@ impl Default for Metrics {
             round_delay_seconds: Histogram::new(DURATION_BUCKETS_S),
             transmission_count: Counter::default(),
             order_count: Counter::default(),
-            phone_received_bytes: Counter::default(),
-            phone_sent_bytes: Counter::default(),
             failed_handshake_count: Counter::default(),
         }
     }

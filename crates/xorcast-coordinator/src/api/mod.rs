@@ -15,6 +15,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
+use xorcast_api::MAX_BODY_BYTES;
 use xorcast_control::{Command, Response, VenueState};
 use xorcast_net::HttpsListener;
 
