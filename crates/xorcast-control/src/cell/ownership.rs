@@ -130,6 +130,10 @@ impl Ownership {
             self.waiting_since = now;
             self.view_distrusted_until = now;
             self.reports_ignored_until = now + PLANNER_TIMEOUT;
+            // Reports may have caused this takeover, and their limit applies to all replicas together.
+            if self.own_epoch.is_some() || !self.unresponsive_reports.intervals.is_empty() {
+                self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+            }
             self.unresponsive_reports = Reports::default();
         }
     }

@@ -1,0 +1,8 @@
+//! Tests of the coordinator's state machines on a virtual clock.
+
+mod catalog;
+mod cluster;
+mod ownership;
+mod placement;
+mod requests;
+mod venue;

@@ -1,0 +1,164 @@
+//! Which replica plans a cell under faults. The succession order of cell 0 is 0, 1, 2.
+
+use xorcast_proto::*;
+
+use crate::cluster::Cluster;
+
+/// Makes the first `phone_count` phones of cell 0 report, for `duration_ms`, that their planner does not reply.
+fn report_unresponsive(cluster: &mut Cluster, phone_count: usize, duration_ms: u64) {
+    for _ in 0..duration_ms / 200 {
+        for phone in 0..phone_count {
+            let epoch = cluster.phones[phone].epoch;
+            for replica in (0..3).filter(|&replica| epoch.unwrap().replica.0 != replica) {
+                cluster.send_message(
+                    phone,
+                    replica.into(),
+                    PhoneMessage::PlannerUnresponsive { cell: CellId(0), epoch },
+                );
+            }
+        }
+        cluster.advance_ms(200);
+    }
+}
+
+#[test]
+fn each_cell_starts_on_its_default_planner() {
+    let mut cluster = Cluster::start();
+    cluster.advance_ms(30_000);
+    for cell in 0..6 {
+        assert_eq!((cluster.list_planners(cell), cluster.count_takeovers(cell)), (vec![cell % 3], 1));
+    }
+}
+
+#[test]
+fn standby_orders_transmissions_within_600_ms_of_a_failure() {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    cluster.nodes[0].is_paused = true;
+    cluster.is_log_available = false;
+    cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
+    cluster.advance_ms(600);
+    assert_eq!((cluster.list_planners(0), cluster.list_planners(3)), (vec![1], vec![2]));
+    assert_eq!(cluster.count_planned_requests(1, 0), 1);
+    assert!(
+        cluster
+            .phones
+            .iter()
+            .flat_map(|phone| &phone.inbox)
+            .any(|message| matches!(message, CoordinatorMessage::Order(_)))
+    );
+}
+
+#[test]
+fn resumed_replica_issues_no_order_from_its_old_plan() {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(3000);
+    cluster.nodes[0].is_paused = false;
+    cluster.advance_ms(10);
+    assert_eq!(cluster.list_planners(0), [1]);
+    cluster.advance_ms(1000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
+}
+
+#[test]
+fn one_way_partition_in_either_direction_moves_the_cell() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = Cluster::start();
+        cluster.cut_links.extend(links);
+        cluster.advance_ms(600);
+        assert_eq!(cluster.phones[0].epoch.unwrap().replica, ReplicaIndex(1));
+        cluster.advance_ms(30_000);
+        assert_eq!(cluster.count_takeovers(0), 2);
+        cluster.cut_links.clear();
+        cluster.advance_ms(6000);
+        assert_eq!((cluster.list_planners(0), cluster.phones[0].epoch.unwrap().replica), (vec![0], ReplicaIndex(0)));
+    }
+}
+
+#[test]
+fn one_lost_link_moves_no_cell() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(0, 1), (1, 0)]);
+    cluster.advance_ms(30_000);
+    assert!((0..6).all(|cell| cluster.count_takeovers(cell) == 1));
+}
+
+#[test]
+fn cell_moves_back_only_when_its_phones_have_reconnected() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(1000);
+    cluster.nodes[0] = cluster.create_node(0);
+    cluster.advance_ms(10_000);
+    assert_eq!(cluster.list_planners(0), [1]);
+    cluster.connect_all_phones(0);
+    cluster.advance_ms(10_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+}
+
+#[test]
+fn replica_that_restarts_at_once_leaves_its_cells_to_the_standby() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0] = cluster.create_node(0);
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_planners(0), [1]);
+}
+
+#[test]
+fn replica_that_shuts_down_hands_over_all_cells() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].replica.set_available(false);
+    cluster.advance_ms(200);
+    assert_eq!(cluster.nodes[0].replica.list_planned_cells(), []);
+    assert!((0..6).all(|cell| cluster.list_planners(cell).len() == 1));
+}
+
+#[test]
+fn last_replica_takes_over_on_the_report_of_one_phone() {
+    let mut cluster = Cluster::start();
+    (cluster.nodes[0].is_paused, cluster.nodes[1].is_paused) = (true, true);
+    cluster.advance_ms(500);
+    report_unresponsive(&mut cluster, 1, 400);
+    assert_eq!(cluster.list_planners(0), [2]);
+}
+
+#[test]
+fn reports_of_three_phones_replace_a_planner_that_only_replicas_reach() {
+    let mut cluster = Cluster::start();
+    report_unresponsive(&mut cluster, 3, 200);
+    cluster.advance_ms(1000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
+}
+
+#[test]
+fn one_lying_phone_causes_few_takeovers() {
+    let mut cluster = Cluster::start();
+    report_unresponsive(&mut cluster, 1, 90_000);
+    assert!(cluster.count_takeovers(0) <= 9, "{} takeovers", cluster.count_takeovers(0));
+}
+
+#[test]
+fn invented_epochs_do_not_stop_the_planner() {
+    let mut cluster = Cluster::start();
+    let counter = cluster.phones[0].epoch.unwrap().counter;
+    for (phone, counter) in [counter + 1, u64::MAX, u64::MAX, u64::MAX].into_iter().enumerate() {
+        let epoch = Epoch { counter, replica: ReplicaIndex(1) };
+        cluster.send_to_planner(phone, PhoneMessage::Superseded { cell: CellId(0), epoch });
+    }
+    cluster.advance_ms(100);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1));
+}
+
+#[test]
+fn planner_raises_its_epoch_above_that_of_a_failed_successor() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(0, 1), (0, 2), (1, 0), (2, 0)]);
+    cluster.advance_ms(3000);
+    (cluster.nodes[1].is_paused, cluster.nodes[2].is_paused) = (true, true);
+    report_unresponsive(&mut cluster, 3, 200);
+    assert_eq!(cluster.phones[5].epoch.unwrap().replica, ReplicaIndex(0));
+}

@@ -1,0 +1,122 @@
+//! Enrolment, placement records and the allocation.
+
+use xorcast_control::{Command, CommandError, Phase, Response, VenueState};
+use xorcast_planner::PlacementView;
+use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::*;
+
+use crate::cluster::Cluster;
+use crate::venue::create_publication;
+
+fn create_report(sequence: u64, is_full: bool, prefix_length: u32) -> PhoneMessage {
+    let holdings = vec![Holding { content: ContentId(3), prefix_length, retracted: vec![9] }];
+    PhoneMessage::ReportPlacement { sequence, is_full, holdings }
+}
+
+fn list_holdings(state: &VenueState, phone: u64) -> Vec<Holding> {
+    state.get_phone_placement(PhoneId(phone)).unwrap().holdings
+}
+
+#[test]
+fn placement_is_acknowledged_only_after_its_commit() {
+    let mut cluster = Cluster::start();
+    let acknowledgment = CoordinatorMessage::PlacementRecorded { sequence: 5 };
+    cluster.is_log_available = false;
+    cluster.send_message(0, 1, create_report(5, true, 7));
+    cluster.advance_ms(5000);
+    assert!(!cluster.phones[0].inbox.contains(&acknowledgment));
+    cluster.is_log_available = true;
+    cluster.advance_ms(2500);
+    assert!(cluster.phones[0].inbox.contains(&acknowledgment));
+    assert_eq!(
+        list_holdings(&cluster.state, 0),
+        [Holding { content: ContentId(3), prefix_length: 7, retracted: vec![9] }]
+    );
+}
+
+#[test]
+fn older_report_is_rejected_and_changes_nothing() {
+    let mut cluster = Cluster::start();
+    cluster.send_message(0, 1, create_report(5, false, 7));
+    cluster.advance_ms(100);
+    let expected = list_holdings(&cluster.state, 0);
+    assert!(expected.len() > 1);
+    cluster.send_message(0, 2, create_report(4, true, 100));
+    cluster.advance_ms(100);
+    assert_eq!(cluster.phones[0].inbox.last(), Some(&CoordinatorMessage::PlacementRejected { sequence: 4 }));
+    assert_eq!(list_holdings(&cluster.state, 0), expected);
+}
+
+#[test]
+fn lagging_replica_answers_an_enrolment_once_it_has_applied_it() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    cluster.nodes[1].lagging_state = Some(cluster.state.clone());
+    cluster.phones[0].inbox.clear();
+    cluster.send_message(0, 1, PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 40_000_000 });
+    cluster.advance_ms(200);
+    assert_eq!(cluster.phones[0].inbox, []);
+    cluster.nodes[1].lagging_state = None;
+    cluster.advance_ms(200);
+    let [CoordinatorMessage::Assignment(assignment)] = &cluster.phones[0].inbox[..] else { panic!("no assignment") };
+    assert!(assignment.fill_grant.as_ref().unwrap().payload.byte_count >= 10_000_000);
+}
+
+#[test]
+fn phone_keeps_its_role_in_another_cell_and_frees_it_in_the_first() {
+    let mut state = VenueState::default();
+    let mut enrol_phone =
+        |phone, cell| state.apply(&Command::Enrol { phone: PhoneId(phone), ticket_cell: CellId(cell), quota_bytes: 1 });
+    let responses =
+        [(10, 0), (11, 0), (11, 0), (11, 1), (12, 0), (13, 1), (14, 1)].map(|(phone, cell)| enrol_phone(phone, cell));
+    assert_eq!(responses, [0, 1, 1, 1, 1, 0, 2].map(|role| Response::Enrolled(Role(role))));
+}
+
+#[test]
+fn leader_allocates_a_new_clip_and_keeps_the_other_layouts() {
+    let mut cluster = Cluster::start();
+    let list_layouts = |state: &VenueState| (0..30).map(|index| state.get_layout(ContentId(index))).collect::<Vec<_>>();
+    let expected = list_layouts(&cluster.state);
+    cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, Some(5.0))]));
+    cluster.advance_ms(5000);
+    assert!(cluster.state.is_allocation_current() && cluster.state.get_layout(ContentId(30)).is_some());
+    assert_eq!(list_layouts(&cluster.state), expected);
+    assert_eq!(cluster.phones[0].inbox.last(), Some(&CoordinatorMessage::AllocationChanged { revision: 2 }));
+}
+
+#[test]
+fn allocation_from_an_outdated_revision_is_rejected() {
+    let mut cluster = Cluster::start();
+    let command = cluster.state.compute_allocation(&cluster.parameters);
+    assert_eq!(cluster.state.apply(&command), Response::Done);
+    assert_eq!(cluster.state.apply(&command), Response::Rejected(CommandError::StaleAllocation { base_revision: 1 }));
+}
+
+#[test]
+fn clip_that_is_taken_down_stays_assigned_until_its_requests_end() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    cluster.state.apply(&Command::TakeDown { clip_id: "clip-20".into() });
+    cluster.advance_ms(4000);
+    assert!(cluster.state.get_layout(ContentId(20)).is_some());
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1), outcome: CloseOutcome::Cancelled });
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.state.get_layout(ContentId(20)), None);
+
+    // The next clip reuses the purged version's slot, and must not inherit its records.
+    cluster.state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!(cluster.state.get_version(ContentId(20)), None);
+    cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, None)]));
+    assert_eq!(cluster.state.get_clip(&cluster.parameters, "new").unwrap().holder_count, 0);
+}
+
+#[test]
+fn snapshot_restores_an_equal_state() {
+    let mut cluster = Cluster::start();
+    cluster.send_message(0, 1, create_report(5, false, 7));
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    assert_eq!(decode_message::<VenueState>(&encode_message(&cluster.state)).unwrap(), cluster.state);
+}

@@ -1,0 +1,141 @@
+//! Admission, refusal and resumption.
+
+use xorcast_control::{Command, Phase, Session, SessionError};
+use xorcast_proto::*;
+
+use crate::cluster::{Cluster, create_resume, create_signing_key};
+use crate::venue::create_publication;
+
+/// Requests `clip_id` and returns the decision.
+fn request_clip(cluster: &mut Cluster, phone: usize, clip_id: &str) -> Result<Signed<Acceptance>, RefusalReason> {
+    cluster.phones[phone].inbox.clear();
+    cluster.send_request(phone, cluster.now.0, clip_id);
+    cluster.advance_ms(100);
+    cluster.list_decisions(phone).pop().expect("a decision within 100 ms")
+}
+
+#[test]
+fn acceptance_waits_for_the_commit() {
+    let mut cluster = Cluster::start();
+    cluster.is_log_available = false;
+    let requested_at = cluster.now;
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_decisions(0), []);
+    cluster.is_log_available = true;
+    cluster.advance_ms(400);
+    let acceptance = cluster.list_decisions(0).pop().unwrap().unwrap();
+    let deadline = create_signing_key().verifying_key().verify(&acceptance).unwrap().deadline;
+    assert!((19.9..=20.0).contains(&deadline.seconds_since(requested_at)));
+    assert_eq!(cluster.state.count_open_requests(), 1);
+}
+
+#[test]
+fn request_without_a_quorum_is_refused_and_releases_its_capacity() {
+    let mut cluster = Cluster::start();
+    cluster.is_log_available = false;
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(timing::COMMIT_TIMEOUT.as_millis() as u64 + 20);
+    assert_eq!(cluster.list_decisions(0), [Err(RefusalReason::Unavailable)]);
+    assert_eq!(cluster.count_planned_requests(0, 0), 0);
+}
+
+#[test]
+fn repeated_request_gets_the_same_acceptance() {
+    let mut cluster = Cluster::start();
+    let acceptance = request_clip(&mut cluster, 0, "clip-20").unwrap();
+    cluster.send_request(0, acceptance.payload.request.serial.0, "clip-20");
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_decisions(0), [Ok(acceptance.clone()), Ok(acceptance)]);
+    assert_eq!(cluster.count_planned_requests(0, 0), 1);
+}
+
+#[test]
+fn lagging_replica_decides_by_the_committed_catalog() {
+    let mut cluster = Cluster::start();
+    cluster.nodes[0].lagging_state = Some(cluster.state.clone());
+    cluster
+        .state
+        .apply(&Command::Publish(vec![create_publication("clip-20", 100, None), create_publication("new", 101, None)]));
+    cluster.state.apply(&Command::TakeDown { clip_id: "clip-21".into() });
+    assert_eq!(request_clip(&mut cluster, 0, "clip-20").unwrap().payload.version, 2);
+    assert_eq!(request_clip(&mut cluster, 1, "new").unwrap().payload.version, 1);
+    assert_eq!(request_clip(&mut cluster, 2, "clip-21"), Err(RefusalReason::UnknownClip));
+    cluster.state.apply(&Command::SetPhase(Phase::Closed));
+    assert_eq!(request_clip(&mut cluster, 3, "clip-22"), Err(RefusalReason::Closed));
+    assert_eq!(cluster.count_planned_requests(0, 0), 2);
+}
+
+#[test]
+fn requests_beyond_the_limit_of_a_phone_are_refused() {
+    let mut cluster = Cluster::start();
+    cluster.is_log_available = false;
+    (0..=MAX_OPEN_REQUESTS_PER_PHONE as u64).for_each(|serial| cluster.send_request(0, serial, "unknown"));
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_decisions(0), [Err(RefusalReason::TooManyRequests)]);
+}
+
+#[test]
+fn closed_and_orphaned_requests_leave_the_replicated_state() {
+    let mut cluster = Cluster::start();
+    let serial = request_clip(&mut cluster, 0, "clip-20").unwrap().payload.request.serial;
+    request_clip(&mut cluster, 1, "clip-20").unwrap();
+    let bytes = SourceBytes { xor: u64::MAX, ..SourceBytes::default() };
+    cluster.send_to_planner(0, PhoneMessage::Close { serial, outcome: CloseOutcome::Completed(bytes) });
+    cluster.advance_ms(1200);
+    assert_eq!(cluster.state.count_open_requests(), 1);
+    assert_eq!(cluster.nodes[0].cells[0].get_statistics().counters.source_bytes.xor, 3_000_000);
+    cluster.is_log_available = false;
+    cluster.advance_ms(25_000);
+    cluster.is_log_available = true;
+    cluster.advance_ms(20_000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
+}
+
+#[test]
+fn request_follows_its_phone_to_another_cell_without_a_commit() {
+    let mut cluster = Cluster::start();
+    request_clip(&mut cluster, 0, "clip-20").unwrap();
+    cluster.is_log_available = false;
+    cluster.move_phone(0, 1);
+    cluster.advance_ms(100);
+    assert_eq!((cluster.count_planned_requests(0, 0), cluster.count_planned_requests(1, 1)), (0, 1));
+}
+
+#[test]
+fn late_close_of_an_old_connection_keeps_the_request() {
+    let mut cluster = Cluster::start();
+    request_clip(&mut cluster, 0, "clip-20").unwrap();
+    let old_session = cluster.connect_phone(0, 0).unwrap();
+    cluster.advance_ms(100);
+    cluster.close_session(old_session, 0);
+    cluster.advance_ms(100);
+    assert_eq!(cluster.count_planned_requests(0, 0), 1);
+    assert_eq!(cluster.nodes[0].replica.count_connected_phones(), cluster.phones.len());
+}
+
+#[test]
+fn altered_or_foreign_acceptance_is_not_resumed() {
+    let mut cluster = Cluster::start();
+    let mut acceptance = request_clip(&mut cluster, 0, "clip-20").unwrap();
+    cluster.send_to_planner(20, create_resume(acceptance.clone()));
+    acceptance.payload.request.phone = PhoneId(20);
+    cluster.send_to_planner(20, create_resume(acceptance));
+    cluster.advance_ms(100);
+    assert_eq!(cluster.count_planned_requests(1, 1), 0);
+}
+
+#[test]
+fn session_rejects_values_out_of_range() {
+    let mut session = Session::open(&VenueParameters::reference(50), PhoneId(1), 1, &mut Vec::new());
+    let mut get_error = |message| session.handle_message(message, &mut Vec::new()).unwrap_err();
+    let create_report = |prefix_length, retracted| PhoneMessage::ReportPlacement {
+        sequence: 1,
+        is_full: false,
+        holdings: vec![Holding { content: ContentId(0), prefix_length, retracted }],
+    };
+    let error = get_error(PhoneMessage::Enrol { ticket_cell: CellId(40), quota_bytes: 1 });
+    assert_eq!(error.to_string(), "cell 40 does not exist; the venue has 40 cells");
+    assert_eq!(get_error(create_report(70_000, vec![])).to_string(), "prefix_length is 70000; the limit is 65535");
+    assert_eq!(get_error(create_report(10, vec![3, 3])), SessionError::UnsortedRetractions);
+}
