@@ -5,11 +5,22 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Every phone reconnects when a server restarts. The kernel lowers this to its own limit.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A client finds a half-open connection, such as one to a server that lost power, after this idle time.
+/// Each probe and its answer cost about 100 bytes, which count as an idle phone's control traffic.
+const CLIENT_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(8)).with_interval(Duration::from_secs(1));
+/// A client reconnects when its data has been unacknowledged for this long.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const CLIENT_USER_TIMEOUT: Duration = Duration::from_secs(12);
+/// A server only has to free the connections of phones that have left.
+const SERVER_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
 
 /// `HOST:PORT`, where the host is a name, an IPv4 address or a bracketed IPv6 address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,10 +56,12 @@ impl Address {
         open_listener().map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {self}: {error}")))
     }
 
-    /// Opens a TCP connection with `TCP_NODELAY`.
+    /// Opens a TCP connection with `TCP_NODELAY` and keepalive.
     pub async fn connect(&self) -> io::Result<TcpStream> {
         let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
-        stream.set_nodelay(true)?;
+        configure_stream(&stream, &CLIENT_KEEPALIVE)?;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        SockRef::from(&stream).set_tcp_user_timeout(Some(CLIENT_USER_TIMEOUT))?;
         Ok(stream)
     }
 
@@ -58,11 +71,11 @@ impl Address {
     }
 }
 
-/// Returns the next connection, with `TCP_NODELAY`. Logs and retries after errors, such as the file limit.
+/// Returns the next connection, with `TCP_NODELAY` and keepalive. Logs and retries after errors, such as the file limit.
 pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, peer)) if stream.set_nodelay(true).is_ok() => return (stream, peer),
+            Ok((stream, peer)) if configure_stream(&stream, &SERVER_KEEPALIVE).is_ok() => return (stream, peer),
             Ok(_) => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -70,6 +83,11 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
             }
         }
     }
+}
+
+fn configure_stream(stream: &TcpStream, keepalive: &TcpKeepalive) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    SockRef::from(stream).set_tcp_keepalive(keepalive)
 }
 
 impl std::str::FromStr for Address {

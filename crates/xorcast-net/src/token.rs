@@ -30,6 +30,8 @@ pub enum Scope {
     Origin,
     /// Acts as this phone only.
     Phone(PhoneId),
+    /// Reads the status, the metrics and the dashboard, as operators and editors also may.
+    Viewer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +55,8 @@ impl Claims {
 
     /// Checks that the scope includes `required`.
     pub fn require_scope(&self, required: Scope) -> Result<(), TokenError> {
-        let is_included = self.scope == required || (self.scope, required) == (Scope::Operator, Scope::Editor);
+        let is_included = self.scope == required
+            || matches!((self.scope, required), (Scope::Operator | Scope::Editor, Scope::Editor | Scope::Viewer));
         if is_included { Ok(()) } else { Err(TokenError::WrongScope) }
     }
 
