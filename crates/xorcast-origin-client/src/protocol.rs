@@ -12,6 +12,7 @@ pub const MAX_REQUEST_BYTES: usize = 200_000;
 pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// A fill response is a signature of this length, followed by the pieces.
 pub const FILL_SIGNATURE_BYTES: usize = 64;
+pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
 pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
 
 /// Keeps a URL below the 8 kB that common proxies accept.

@@ -16,7 +16,7 @@ use xorcast_coding::{ManifestError, VerifyingKey, hash_bytes, validate_clip_size
 use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
 use xorcast_proto::{Geometry, Hash, MAX_CLIP_ID_BYTES, Manifest, Signed};
 
-use crate::protocol::{format_clip_path, send_request};
+use crate::protocol::{UPLOAD_CHECK_PATH, format_clip_path, send_request};
 
 /// Clips in memory at one time.
 const MAX_CONCURRENT_UPLOADS: usize = 4;
@@ -171,6 +171,7 @@ impl Publisher {
         clip_hash: &Hash,
         clip: Bytes,
     ) -> Result<Signed<Manifest>, String> {
+        send_request(self.http_client.get(address.format_url(UPLOAD_CHECK_PATH)).timeout(UPLOAD_TIMEOUT)).await?;
         let request = self.http_client.put(address.format_url(&format_clip_path(clip_hash)));
         let response = send_request(request.body(clip).timeout(UPLOAD_TIMEOUT)).await?;
         let signed = response.json().await.map_err(|error| error.to_string())?;

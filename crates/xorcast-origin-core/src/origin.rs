@@ -79,6 +79,15 @@ pub enum OriginOutput {
     },
 }
 
+impl OriginOutput {
+    pub fn charged_bytes(&self) -> u64 {
+        match self {
+            Self::Send { charged_bytes, .. } | Self::SendFill { charged_bytes, .. } => *charged_bytes,
+            Self::RequestLease { .. } => 0,
+        }
+    }
+}
+
 /// One origin process. `now` must not decrease between calls.
 pub struct Origin<S: PieceSource> {
     config: OriginConfig,

@@ -1,1 +1,36 @@
-//! The clip store and its rate-limited piece server.
+//! The origin server: it stores clips, signs manifests, and serves fills and fetches.
+//!
+//! `xorcast-origin-core` decides what to send under the cap; this crate adds the disk and the sockets.
+
+mod access;
+mod clip;
+mod egress_log;
+mod fetch;
+mod fill;
+mod http;
+mod library;
+mod maintenance;
+mod metrics;
+mod pacer;
+mod server;
+mod store;
+mod upload;
+
+pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};
+pub use store::StoreError;
+
+use std::sync::{Mutex, MutexGuard};
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of a mutex panics")
+}
+
+/// Runs disk or CPU work on the runtime's blocking threads.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -10,6 +10,7 @@ mod commands {
     pub mod backup;
     pub mod coordinator;
     pub mod init;
+    pub mod origin;
     pub mod peering;
     pub mod phase;
     pub mod radio;
@@ -52,6 +53,8 @@ macro_rules! define_subcommands {
 define_subcommands! {
     /// Create a cluster's configuration, keys and tokens.
     Init => init,
+    /// Run an origin: store clips, and serve them under the egress cap.
+    Origin => origin,
     /// Run one replica of the coordinator.
     Coordinator => coordinator,
     /// Run the simulated broadcast bus.

@@ -1,0 +1,168 @@
+//! One clip's pieces.
+//!
+//! A clip file holds the manifest's length (4 bytes, little-endian), its wire encoding, and the source pieces. Recovery
+//! pieces are encoded on demand, in segments of a quarter of the source piece count, because placement uses between
+//! none and 16 such segments of a clip.
+
+use std::ops::Range;
+use std::sync::{Mutex, OnceLock};
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use xorcast_coding::{Coder, digest_piece, get_stripe_range, validate_manifest, verify_clip};
+use xorcast_origin_core::ClipPieces;
+use xorcast_proto::{Hash, Manifest, PieceIndex, wire};
+
+use crate::lock_mutex;
+use crate::store::{Store, StoreError};
+
+pub struct StoredClip {
+    manifest: Manifest,
+    source: Segment,
+    recovery: Vec<OnceLock<Segment>>,
+}
+
+/// Consecutive pieces with their digests.
+struct Segment {
+    first_piece: usize,
+    data: Bytes,
+    digests: Vec<[u8; 32]>,
+}
+
+impl Segment {
+    fn new(manifest: &Manifest, first_piece: usize, data: Bytes) -> Self {
+        let pieces = data.par_chunks(manifest.geometry.piece_bytes() as usize).enumerate().with_min_len(64);
+        let digests = pieces
+            .map(|(offset, bytes)| digest_piece(&manifest.clip_hash, (first_piece + offset) as PieceIndex, bytes));
+        Self { first_piece, digests: digests.collect(), data }
+    }
+}
+
+/// Returns the content of the file for `clip`.
+pub fn build_clip_file(manifest: &Manifest, clip: &[u8]) -> Vec<u8> {
+    let header = wire::encode_message(manifest);
+    let pieces = Coder::default().encode_pieces(manifest, clip, 0..manifest.source_piece_count);
+    [&(header.len() as u32).to_le_bytes(), &header[..], &pieces].concat()
+}
+
+fn parse_clip_file(file: &Bytes) -> Option<(Manifest, Bytes)> {
+    let (header_bytes, remainder) = file.split_first_chunk()?;
+    let (header, pieces) = remainder.split_at_checked(u32::from_le_bytes(*header_bytes) as usize)?;
+    let manifest: Manifest = wire::decode_message(header).ok()?;
+    validate_manifest(&manifest).ok()?;
+    let is_complete = pieces.len() as u64 == u64::from(manifest.source_piece_count) * manifest.geometry.piece_bytes();
+    is_complete.then(|| (manifest, file.slice_ref(pieces)))
+}
+
+impl StoredClip {
+    /// Parses a clip file and verifies it against `clip_hash`.
+    pub fn open(clip_hash: &Hash, file: &Bytes) -> Result<Self, StoreError> {
+        let parsed = parse_clip_file(file).filter(|(manifest, _)| manifest.clip_hash == *clip_hash);
+        let (manifest, pieces) = parsed.ok_or(StoreError::Damaged(*clip_hash))?;
+        let mut clip = Self { source: Segment::new(&manifest, 0, pieces), recovery: Vec::new(), manifest };
+        let recovery_count = (clip.manifest.code_piece_count - clip.manifest.source_piece_count) as usize;
+        clip.recovery.resize_with(recovery_count.div_ceil(clip.count_segment_pieces()), OnceLock::new);
+        clip.read_content()?;
+        Ok(clip)
+    }
+
+    /// Returns the clip's own bytes, verified.
+    pub fn read_content(&self) -> Result<Bytes, StoreError> {
+        let manifest = &self.manifest;
+        let content = if manifest.geometry.stripe_count == 1 {
+            self.source.data.slice(..manifest.size_bytes as usize)
+        } else {
+            let symbol_bytes = manifest.geometry.symbol_bytes as usize;
+            let mut content = vec![0; manifest.size_bytes as usize];
+            let stripes = content.par_chunks_mut(manifest.source_piece_count as usize * symbol_bytes).enumerate();
+            stripes.for_each(|(stripe, stripe_bytes)| {
+                let pieces = self.source.data.chunks(manifest.geometry.piece_bytes() as usize);
+                for (symbol, piece) in stripe_bytes.chunks_mut(symbol_bytes).zip(pieces) {
+                    symbol.copy_from_slice(&piece[stripe * symbol_bytes..][..symbol.len()]);
+                }
+            });
+            content.into()
+        };
+        verify_clip(manifest, &content).map_err(|_| StoreError::Damaged(manifest.clip_hash))?;
+        Ok(content)
+    }
+
+    fn count_segment_pieces(&self) -> usize {
+        (self.manifest.source_piece_count as usize).div_ceil(4).max(16)
+    }
+
+    fn get_segment_index(&self, piece: PieceIndex) -> Option<usize> {
+        Some(usize::from(piece).checked_sub(self.manifest.source_piece_count as usize)? / self.count_segment_pieces())
+    }
+
+    fn get_segment(&self, piece: PieceIndex) -> &Segment {
+        let get_recovery = |index: usize| self.recovery[index].get().expect("the piece has been encoded");
+        self.get_segment_index(piece).map_or(&self.source, get_recovery)
+    }
+
+    pub fn get_piece_digest(&self, piece: PieceIndex) -> [u8; 32] {
+        let segment = self.get_segment(piece);
+        segment.digests[usize::from(piece) - segment.first_piece]
+    }
+
+    /// Returns the first run of consecutive segments that `pieces` need and that are not encoded yet.
+    pub fn find_missing_segments(&self, pieces: &[PieceIndex]) -> Option<Range<usize>> {
+        let mut is_missing = vec![false; self.recovery.len()];
+        for index in pieces.iter().filter_map(|&piece| self.get_segment_index(piece)) {
+            if let Some(segment) = self.recovery.get(index) {
+                is_missing[index] = segment.get().is_none();
+            }
+        }
+        let start = is_missing.iter().position(|&is_missing| is_missing)?;
+        Some(start..start + is_missing[start..].iter().take_while(|&&is_missing| is_missing).count())
+    }
+
+    /// Makes those of `pieces` that are within the code readable.
+    pub fn encode_pieces(&self, pieces: &[PieceIndex], store: &Store) -> Result<(), StoreError> {
+        let manifest = &self.manifest;
+        let get_first_piece = |segment: usize| {
+            (manifest.source_piece_count + (segment * self.count_segment_pieces()) as u32)
+                .min(manifest.code_piece_count)
+        };
+        while let Some(segments) = self.find_missing_segments(pieces) {
+            let data = self.encode_range(get_first_piece(segments.start)..get_first_piece(segments.end))?;
+            let data = store.cache_data(data)?;
+            let segment_bytes = self.count_segment_pieces() * manifest.geometry.piece_bytes() as usize;
+            for (index, bytes) in segments.zip(data.chunks(segment_bytes)) {
+                let segment = Segment::new(manifest, get_first_piece(index) as usize, data.slice_ref(bytes));
+                self.recovery[index].get_or_init(|| segment);
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_range(&self, pieces: Range<u32>) -> Result<Vec<u8>, StoreError> {
+        let (manifest, content) = (&self.manifest, self.read_content()?);
+        let piece_bytes = manifest.geometry.piece_bytes() as usize;
+        let mut data = vec![0; pieces.len() * piece_bytes];
+        let outputs: Vec<_> = data.chunks_mut(piece_bytes).map(Mutex::new).collect();
+        (0..manifest.geometry.stripe_count).into_par_iter().for_each_init(Coder::default, |coder, stripe| {
+            coder.encode_stripe(
+                manifest,
+                &content[get_stripe_range(manifest, stripe)],
+                pieces.clone(),
+                |piece, symbol| {
+                    let mut output = lock_mutex(&outputs[usize::from(piece) - pieces.start as usize]);
+                    output[usize::from(stripe) * symbol.len()..][..symbol.len()].copy_from_slice(symbol);
+                },
+            );
+        });
+        Ok(data)
+    }
+}
+
+impl ClipPieces for StoredClip {
+    fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    fn get_piece(&self, piece: PieceIndex) -> &[u8] {
+        let (segment, piece_bytes) = (self.get_segment(piece), self.manifest.geometry.piece_bytes() as usize);
+        &segment.data[(usize::from(piece) - segment.first_piece) * piece_bytes..][..piece_bytes]
+    }
+}

@@ -1,0 +1,68 @@
+//! Phones' connections for `OriginRequest` and `OriginResponse`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use xorcast_net::{Acceptor, ConnectError, accept_connection};
+use xorcast_origin_client::protocol::MAX_REQUEST_BYTES;
+use xorcast_origin_core::{OriginOutput, verify_request};
+
+use crate::pacer::Command;
+use crate::server::Context;
+
+/// Further connections are closed at once.
+const MAX_CONNECTIONS: usize = 200_000;
+/// A connection is closed when it has had nothing to write, or has not completed a write, for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) {
+    let mut connections = JoinSet::new();
+    loop {
+        let (stream, peer) = accept_connection(&listener).await;
+        while connections.try_join_next().is_some() {}
+        if connections.len() < MAX_CONNECTIONS {
+            let (context, acceptor) = (context.clone(), acceptor.clone());
+            connections.spawn(async move {
+                if let Err(error) = serve_connection(&context, &acceptor, stream).await {
+                    tracing::debug!(%peer, %error, "fetch connection ended");
+                }
+            });
+        }
+    }
+}
+
+async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: TcpStream) -> Result<(), ConnectError> {
+    let authorize = |claims| Ok((claims, context.access.check_claims(claims)?.require_phone()?));
+    let ((claims, phone), mut reader, mut writer) = acceptor.accept(stream, MAX_REQUEST_BYTES, authorize).await?;
+    let mut connection = context.pacer.open_connection().await;
+    let connection_id = connection.id;
+    let read_requests = async {
+        loop {
+            let request = reader.receive().await?;
+            context.access.check_claims(claims).map_err(|error| ConnectError::Rejected(error.into()))?;
+            let request = verify_request(&context.config.trust.coordinator_key, phone, request);
+            context.pacer.send_command(Command::Request(connection_id, request)).await;
+        }
+    };
+    let write_responses = async {
+        let mut outputs = Vec::new();
+        while let Ok(1..) = timeout(IDLE_TIMEOUT, connection.outputs.recv_many(&mut outputs, usize::MAX)).await {
+            let charged_bytes = outputs.iter().map(OriginOutput::charged_bytes).sum();
+            for output in outputs.drain(..) {
+                if let OriginOutput::Send { response, .. } = output {
+                    writer.enqueue(&response);
+                }
+            }
+            timeout(IDLE_TIMEOUT, writer.flush()).await.map_err(std::io::Error::from)??;
+            connection.report_flush(charged_bytes).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = read_requests => result,
+        result = write_responses => result,
+    }
+}

@@ -1,0 +1,151 @@
+//! Fills: pieces for placement, preceded by a signature over their hashes.
+//!
+//! In the placement phase any phone can download without limit. Otherwise a fill needs a grant, and its body is paced
+//! under the cap at the lowest priority.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
+use xorcast_api::Phase;
+use xorcast_coding::digest_piece_list;
+use xorcast_origin_client::protocol::{
+    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, get_max_fill_pieces, parse_fill_grant, parse_piece_list,
+};
+use xorcast_origin_core::{ClipPieces, OriginOutput, VerifiedFill, verify_fill};
+use xorcast_proto::{FetchRejection, OriginResponse, PieceIndex};
+
+use crate::clip::StoredClip;
+use crate::http::{HttpError, parse_clip_hash};
+use crate::pacer::{Command, PacedConnection};
+use crate::server::Context;
+
+/// Upper bound on a response's status line and headers.
+const HTTP_HEADER_BYTES: usize = 200;
+/// A free fill is copied out of the store in chunks of this size, so a slow phone holds little memory.
+const FREE_CHUNK_BYTES: usize = 64 << 10;
+
+pub async fn get_pieces(
+    State(context): State<Arc<Context>>,
+    Path((clip_hash, piece_list)): Path<(String, String)>,
+    headers: HeaderMap,
+) -> Result<Response, HttpError> {
+    let capped_fill = authorize_fill(&context, &headers)?;
+    let (clip_hash, max_pieces) = (parse_clip_hash(&clip_hash)?, get_max_fill_pieces(context.config.venue.geometry));
+    let pieces =
+        parse_piece_list(&piece_list).filter(|pieces| (1..=max_pieces).contains(&pieces.len())).ok_or_else(|| {
+            HttpError::new(
+                StatusCode::BAD_REQUEST,
+                format!("the piece list is not base64url of 1 to {max_pieces} indexes"),
+            )
+        })?;
+    let clip = context.library.load_pieces(clip_hash, &pieces).await?;
+    if pieces.iter().any(|&piece| u32::from(piece) >= clip.manifest().code_piece_count) {
+        return Err(FetchRejection::InvalidQuery.into());
+    }
+    let digests: Vec<_> = pieces.iter().map(|&piece| clip.get_piece_digest(piece)).collect();
+    let signature = context.signing_key.sign(digest_piece_list(&clip_hash, &digests)).signature;
+    let mut reader = BodyReader { signature, clip, pieces, offset: 0 };
+    let headers = [
+        (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
+        (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
+        (header::CONTENT_LENGTH, reader.count_remaining().into()),
+    ];
+    let body = match capped_fill {
+        Some(fill) => pace_body(&context, fill, reader).await?,
+        None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
+            (reader.count_remaining() > 0).then(|| Ok::<_, FetchRejection>(reader.read_chunk(FREE_CHUNK_BYTES)))
+        }))),
+    };
+    Ok((headers, body).into_response())
+}
+
+/// Returns `None` for a free fill.
+fn authorize_fill(context: &Context, headers: &HeaderMap) -> Result<Option<VerifiedFill>, HttpError> {
+    let phone = context.access.authenticate_request(headers)?.require_phone()?;
+    match (context.access.get_phase(), headers.get(FILL_GRANT_HEADER)) {
+        (Some(Phase::Placement), _) => Ok(None),
+        (_, Some(value)) => {
+            let grant = parse_fill_grant(value.as_bytes()).ok_or(FetchRejection::Unauthorized)?;
+            Ok(Some(verify_fill(&context.config.trust.coordinator_key, phone, &grant)?))
+        }
+        (Some(_), None) => {
+            Err(HttpError::new(StatusCode::FORBIDDEN, "a fill needs a grant outside the placement phase"))
+        }
+        (None, None) => Err(HttpError::for_unknown_phase()),
+    }
+}
+
+/// Waits for the first chunk, so that a rejection becomes a status code.
+async fn pace_body(context: &Context, fill: VerifiedFill, reader: BodyReader) -> Result<Body, FetchRejection> {
+    let connection = context.pacer.open_connection().await;
+    let byte_count = (reader.count_remaining() - FILL_SIGNATURE_BYTES) as u64;
+    let header_bytes = (HTTP_HEADER_BYTES + FILL_SIGNATURE_BYTES) as u64;
+    context.pacer.send_command(Command::Fill { connection: connection.id, fill, byte_count, header_bytes }).await;
+    let mut paced = PacedReader { reader, connection, permitted_bytes: 0 };
+    let first_chunk = paced.receive_chunk().await?;
+    let later_chunks = stream::try_unfold(paced, |mut paced| async move {
+        match paced.reader.count_remaining() {
+            0 => Ok(None),
+            _ => paced.receive_chunk().await.map(|chunk| Some((chunk, paced))),
+        }
+    });
+    Ok(Body::from_stream(stream::iter([Ok(first_chunk)]).chain(later_chunks)))
+}
+
+struct PacedReader {
+    reader: BodyReader,
+    connection: PacedConnection,
+    /// Includes the HTTP header.
+    permitted_bytes: usize,
+}
+
+impl PacedReader {
+    async fn receive_chunk(&mut self) -> Result<Bytes, FetchRejection> {
+        match self.connection.outputs.recv().await {
+            Some(OriginOutput::SendFill { byte_count, charged_bytes, .. }) => {
+                self.connection.report_flush(charged_bytes).await;
+                self.permitted_bytes += byte_count as usize;
+                Ok(self.reader.read_chunk(self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset))
+            }
+            Some(OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. }) => Err(reason),
+            _ => Err(FetchRejection::Unavailable),
+        }
+    }
+}
+
+struct BodyReader {
+    signature: [[u8; 32]; 2],
+    clip: Arc<StoredClip>,
+    pieces: Vec<PieceIndex>,
+    offset: usize,
+}
+
+impl BodyReader {
+    fn piece_bytes(&self) -> usize {
+        self.clip.manifest().geometry.piece_bytes() as usize
+    }
+
+    fn count_remaining(&self) -> usize {
+        FILL_SIGNATURE_BYTES + self.pieces.len() * self.piece_bytes() - self.offset
+    }
+
+    fn read_chunk(&mut self, max_bytes: usize) -> Bytes {
+        let (chunk_bytes, piece_bytes) = (max_bytes.min(self.count_remaining()), self.piece_bytes());
+        let mut chunk = Vec::with_capacity(chunk_bytes);
+        while chunk.len() < chunk_bytes {
+            let available = match self.offset.checked_sub(FILL_SIGNATURE_BYTES) {
+                Some(offset) => &self.clip.get_piece(self.pieces[offset / piece_bytes])[offset % piece_bytes..],
+                None => &self.signature.as_flattened()[self.offset..],
+            };
+            let byte_count = available.len().min(chunk_bytes - chunk.len());
+            chunk.extend_from_slice(&available[..byte_count]);
+            self.offset += byte_count;
+        }
+        chunk.into()
+    }
+}

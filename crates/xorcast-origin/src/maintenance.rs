@@ -1,0 +1,87 @@
+//! Keeps the store equal to the catalog: copies missing clips from other origins, and deletes unreferenced ones.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use xorcast_api::ApiClient;
+use xorcast_coding::format_hash;
+use xorcast_proto::Hash;
+
+use crate::library::Library;
+use crate::server::Context;
+use crate::store::StoreError;
+use crate::{lock_mutex, run_blocking};
+
+const RECONCILE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Deletes a clip that has been absent from the catalog for the whole retention time. That time covers requests that
+/// were accepted for a replaced version, and uploads that await their commit. It starts again when the process does.
+pub struct GarbageCollector {
+    retention: Duration,
+    unreferenced_since: Mutex<FxHashMap<Hash, Instant>>,
+}
+
+impl GarbageCollector {
+    pub fn new(retention: Duration) -> Self {
+        Self { retention, unreferenced_since: Mutex::default() }
+    }
+
+    /// Restarts the clip's retention time. Call before writing the clip.
+    pub fn record_upload(&self, clip_hash: &Hash) {
+        lock_mutex(&self.unreferenced_since).remove(clip_hash);
+    }
+
+    fn remove_expired_clips(&self, library: &Library, unreferenced: &FxHashSet<Hash>) -> Result<(), StoreError> {
+        let mut unreferenced_since = lock_mutex(&self.unreferenced_since);
+        unreferenced_since.retain(|clip_hash, _| unreferenced.contains(clip_hash));
+        for clip_hash in unreferenced {
+            if unreferenced_since.entry(*clip_hash).or_insert_with(Instant::now).elapsed() >= self.retention {
+                library.store.remove_clip(clip_hash)?;
+                library.close_clip(clip_hash);
+                tracing::info!(clip_hash = format_hash(clip_hash), "deleted a clip that is not in the catalog");
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn maintain_store(context: Arc<Context>, api: ApiClient) {
+    loop {
+        match api.list_clips().await {
+            Ok(clips) => {
+                if let Err(error) = reconcile_store(&context, clips.iter().map(|clip| clip.clip_hash).collect()).await {
+                    tracing::error!(%error, "cannot bring the store up to date with the catalog");
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot read the catalog"),
+        }
+        tokio::time::sleep(RECONCILE_INTERVAL).await;
+    }
+}
+
+async fn reconcile_store(context: &Arc<Context>, catalog: FxHashSet<Hash>) -> Result<(), StoreError> {
+    let task_context = context.clone();
+    let missing = run_blocking(move || {
+        let Context { library, collector, metrics, .. } = &*task_context;
+        let stored = FxHashSet::from_iter(library.store.list_clips()?);
+        metrics.stored_clips.set(stored.len() as i64);
+        // An empty catalog can be that of a cluster that awaits a restore from its backup.
+        let unreferenced = if catalog.is_empty() { FxHashSet::default() } else { &stored - &catalog };
+        collector.remove_expired_clips(library, &unreferenced).map(|()| &catalog - &stored)
+    })
+    .await?;
+    context.metrics.missing_clips.set(missing.len() as i64);
+    let mut result = Ok(());
+    for clip_hash in missing {
+        let Some(file) = context.library.download_clip_file(clip_hash).await else {
+            result = Err(StoreError::Missing(clip_hash));
+            continue;
+        };
+        let library = context.library.clone();
+        run_blocking(move || library.store.write_clip(&clip_hash, &file)).await?;
+        context.metrics.missing_clips.dec();
+        tracing::info!(clip_hash = format_hash(&clip_hash), "copied a clip from another origin");
+    }
+    result
+}

@@ -1,0 +1,210 @@
+//! The task that drives the state machine, and the tasks that carry its lease requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot, watch};
+use xorcast_net::{Address, get_timestamp, sleep_until};
+use xorcast_origin_client::protocol::send_request;
+use xorcast_origin_core::{
+    ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput, VerifiedFill, VerifiedRequest, Voter,
+};
+use xorcast_proto::{OriginResponse, Timestamp};
+
+use crate::egress_log::EgressLog;
+use crate::library::LibrarySource;
+use crate::metrics::Metrics;
+
+/// Origins and coordinator replicas answer lease requests at this path.
+pub const LEASE_PATH: &str = "/v1/origin-lease";
+const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
+const CONNECTION_WINDOW_BYTES: u64 = 1 << 20;
+/// A connection with this many unwritten messages is closed.
+const MAX_QUEUED_OUTPUTS: usize = 32_768;
+/// With this many commands waiting, connections stop reading.
+const MAX_QUEUED_COMMANDS: usize = 1024;
+
+pub enum Command {
+    Connect(ConnectionId, mpsc::Sender<OriginOutput>),
+    Request(ConnectionId, VerifiedRequest),
+    Fill { connection: ConnectionId, fill: VerifiedFill, byte_count: u64, header_bytes: u64 },
+    Flush { connection: ConnectionId, charged_bytes: u64 },
+    LeaseRequest(LeaseRequest, oneshot::Sender<bool>),
+    LeaseVote(Voter, LeaseRequest),
+}
+
+#[derive(Clone)]
+pub struct PacerHandle {
+    commands: mpsc::Sender<Command>,
+    /// Holds at most one element per connection.
+    disconnects: mpsc::UnboundedSender<ConnectionId>,
+    connection_count: Arc<AtomicU64>,
+}
+
+/// Dropping it cancels the connection's transfers.
+pub struct PacedConnection {
+    pub id: ConnectionId,
+    pub outputs: mpsc::Receiver<OriginOutput>,
+    pacer: PacerHandle,
+}
+
+impl PacerHandle {
+    pub async fn send_command(&self, command: Command) {
+        // The pacer ends only at shutdown, which also closes every connection's outputs.
+        let _ = self.commands.send(command).await;
+    }
+
+    pub async fn open_connection(&self) -> PacedConnection {
+        let id = ConnectionId(self.connection_count.fetch_add(1, Ordering::Relaxed));
+        let (sender, outputs) = mpsc::channel(MAX_QUEUED_OUTPUTS);
+        self.send_command(Command::Connect(id, sender)).await;
+        PacedConnection { id, outputs, pacer: self.clone() }
+    }
+}
+
+impl PacedConnection {
+    pub async fn report_flush(&self, charged_bytes: u64) {
+        self.pacer.send_command(Command::Flush { connection: self.id, charged_bytes }).await;
+    }
+}
+
+impl Drop for PacedConnection {
+    fn drop(&mut self) {
+        self.outputs.close();
+        let _ = self.pacer.disconnects.send(self.id);
+    }
+}
+
+pub struct Pacer {
+    pub handle: PacerHandle,
+    origin: Origin<LibrarySource>,
+    commands: mpsc::Receiver<Command>,
+    disconnects: mpsc::UnboundedReceiver<ConnectionId>,
+    connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
+    voters: FxHashMap<Voter, watch::Sender<Option<LeaseRequest>>>,
+    egress_log: Option<EgressLog>,
+    metrics: Metrics,
+}
+
+impl Pacer {
+    pub fn new(config: OriginConfig, source: LibrarySource, egress_log: Option<EgressLog>, metrics: Metrics) -> Self {
+        let (command_sender, commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
+        let (disconnect_sender, disconnects) = mpsc::unbounded_channel();
+        metrics.cap_bytes_per_second.set(config.cap_bytes_per_second as i64);
+        let config = OriginConfig { connection_window_bytes: Some(CONNECTION_WINDOW_BYTES), ..config };
+        Self {
+            handle: PacerHandle {
+                commands: command_sender,
+                disconnects: disconnect_sender,
+                connection_count: Arc::default(),
+            },
+            origin: Origin::new(get_timestamp(), config, source),
+            commands,
+            disconnects,
+            connections: FxHashMap::default(),
+            voters: FxHashMap::default(),
+            egress_log,
+            metrics,
+        }
+    }
+
+    /// Returns a task that sends the newest lease request to `voter`, one request at a time.
+    pub fn add_voter(
+        &mut self,
+        voter: Voter,
+        address: &Address,
+        http_client: reqwest::Client,
+    ) -> impl Future<Output = ()> + use<> {
+        let (sender, mut requests) = watch::channel(None);
+        self.voters.insert(voter, sender);
+        let (url, pacer) = (address.format_url(LEASE_PATH), self.handle.clone());
+        async move {
+            while requests.changed().await.is_ok() {
+                let Some(request) = *requests.borrow_and_update() else { continue };
+                let http_request = http_client.post(&url).json(&request).timeout(LEASE_REQUEST_TIMEOUT);
+                if let Ok(response) = send_request(http_request).await
+                    && let Ok(true) = response.json().await
+                {
+                    pacer.send_command(Command::LeaseVote(voter, request)).await;
+                }
+            }
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut outputs = Vec::new();
+        loop {
+            let command = tokio::select! {
+                command = self.commands.recv() => command,
+                Some(connection) = self.disconnects.recv() => {
+                    self.close_connection(connection);
+                    None
+                }
+                () = sleep_until(self.origin.next_timeout()) => None,
+            };
+            let now = get_timestamp();
+            match command {
+                Some(command) => self.handle_command(now, command, &mut outputs),
+                None => self.origin.handle_timeout(now, &mut outputs),
+            }
+            self.record_outputs(now, &outputs);
+            outputs.drain(..).for_each(|output| self.deliver_output(output));
+        }
+    }
+
+    fn handle_command(&mut self, now: Timestamp, command: Command, outputs: &mut Vec<OriginOutput>) {
+        match command {
+            // A disconnect can overtake the connection's commands.
+            Command::Connect(_, sender) if sender.is_closed() => {}
+            Command::Request(connection, _) | Command::Fill { connection, .. }
+                if !self.connections.contains_key(&connection) => {}
+            Command::Connect(connection, sender) => _ = self.connections.insert(connection, sender),
+            Command::Request(connection, request) => self.origin.handle_request(now, connection, request, outputs),
+            Command::Fill { connection, fill, byte_count, header_bytes } => {
+                self.origin.handle_fill(now, connection, fill, byte_count, header_bytes, outputs);
+            }
+            Command::Flush { connection, charged_bytes } => {
+                self.origin.handle_flush(now, connection, charged_bytes, outputs)
+            }
+            Command::LeaseRequest(request, reply) => {
+                _ = reply.send(self.origin.handle_lease_request(now, request, outputs))
+            }
+            Command::LeaseVote(voter, request) => self.origin.handle_lease_vote(now, voter, request, outputs),
+        }
+    }
+
+    fn record_outputs(&mut self, now: Timestamp, outputs: &[OriginOutput]) {
+        let sent_bytes = outputs.iter().map(OriginOutput::charged_bytes).sum();
+        if let (Some(egress_log), 1..) = (&mut self.egress_log, sent_bytes) {
+            egress_log.record_bytes(now, sent_bytes);
+        }
+        self.metrics.capped_bytes.inc_by(sent_bytes);
+        self.metrics.open_transfers.set(self.origin.count_open_transfers() as i64);
+        let holds_lease = self.origin.holds_lease(now);
+        if self.metrics.holds_lease.set(holds_lease.into()) != i64::from(holds_lease) {
+            tracing::info!(holds_lease, "the cap lease has changed");
+        }
+    }
+
+    fn deliver_output(&mut self, output: OriginOutput) {
+        if let OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. } = output {
+            self.metrics.rejections.get_or_create(&[("reason", format!("{reason:?}"))]).inc();
+        }
+        match output {
+            OriginOutput::RequestLease { voter, request } => _ = self.voters[&voter].send_replace(Some(request)),
+            OriginOutput::Send { connection, .. } | OriginOutput::SendFill { connection, .. } => {
+                if self.connections.get(&connection).is_some_and(|sender| sender.try_send(output).is_err()) {
+                    self.close_connection(connection);
+                }
+            }
+        }
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+        self.origin.handle_disconnect(connection);
+    }
+}

@@ -1,0 +1,147 @@
+//! Starts and stops an origin's tasks.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinSet;
+use xorcast_api::ApiClient;
+use xorcast_coding::SigningKey;
+use xorcast_net::{
+    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
+    create_https_client_builder,
+};
+use xorcast_origin_core::{OriginConfig, Voter};
+use xorcast_proto::ReplicaIndex;
+
+use crate::access::AccessControl;
+use crate::egress_log::EgressLog;
+use crate::library::{Library, LibrarySource};
+use crate::maintenance::{GarbageCollector, maintain_store};
+use crate::metrics::Metrics;
+use crate::pacer::{Pacer, PacerHandle};
+use crate::store::{Store, StoreError};
+use crate::{fetch, http, upload};
+
+pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
+/// At shutdown, uploads and fills in progress get this long to finish.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A copy from another origin fails after this long without a byte.
+const PEER_READ_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct OriginOptions {
+    pub config: ClusterConfig,
+    pub secrets: OriginSecrets,
+    /// Index in `config.origins`.
+    pub origin_index: usize,
+    pub data_directory: PathBuf,
+    /// File that gets a row `UNIX_SECOND,BYTES` for each second with capped egress.
+    pub egress_log: Option<PathBuf>,
+    /// A clip is deleted after it has been absent from the catalog for this long.
+    pub retention: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the origin index is {origin_index}; the configuration has {origin_count} origins, indexed from 0")]
+    UnknownIndex { origin_index: usize, origin_count: u8 },
+    #[error("the configuration has {0} origins; the limit is 255")]
+    TooManyOrigins(usize),
+    #[error("cannot open the egress log {}: {cause}", path.display())]
+    EgressLog { path: PathBuf, cause: std::io::Error },
+    #[error(transparent)]
+    Listen(#[from] std::io::Error),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    HttpClient(#[from] reqwest::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// What request handlers share.
+pub(crate) struct Context {
+    pub config: Arc<ClusterConfig>,
+    pub signing_key: SigningKey,
+    pub access: Arc<AccessControl>,
+    pub library: Arc<Library>,
+    pub collector: GarbageCollector,
+    pub pacer: PacerHandle,
+    pub upload_permits: Semaphore,
+    pub metrics: Metrics,
+}
+
+/// A running origin. Dropping it aborts its tasks.
+pub struct OriginServer {
+    tasks: JoinSet<()>,
+    http_task: JoinSet<std::io::Result<()>>,
+    http_shutdown: oneshot::Sender<()>,
+}
+
+impl OriginServer {
+    /// Opens the store, listens, and spawns the tasks on the current runtime.
+    pub fn start(options: OriginOptions) -> Result<Self, StartError> {
+        let OriginOptions { config, secrets, origin_index, data_directory, egress_log, retention } = options;
+        let origin_count =
+            u8::try_from(config.origins.len()).map_err(|_| StartError::TooManyOrigins(config.origins.len()))?;
+        let addresses =
+            config.origins.get(origin_index).ok_or(StartError::UnknownIndex { origin_index, origin_count })?;
+        let store = Store::open(&data_directory, config.venue.geometry)?;
+        let open_log = |path: PathBuf| EgressLog::open(&path).map_err(|cause| StartError::EgressLog { path, cause });
+        let egress_log = egress_log.map(open_log).transpose()?;
+        let (fetch_listener, acceptor) = (addresses.fetch_address.listen()?, Acceptor::new(&config, &secrets.tls)?);
+        let http_listener = HttpsListener::new(addresses.http_address.listen()?, &secrets.tls)?;
+        let coordinator_client = build_https_client(&config, ServerRole::Coordinator, Some(&secrets.token))?;
+        let origin_client = create_https_client_builder(&config, ServerRole::Origin, Some(&secrets.token))?;
+        let origin_client = origin_client.read_timeout(PEER_READ_TIMEOUT).build()?;
+
+        let (config, metrics, mut tasks) = (Arc::new(config), Metrics::default(), JoinSet::new());
+        let peers = (0..origin_count).zip(&config.origins).filter(|&(index, _)| usize::from(index) != origin_index);
+        let peer_addresses = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
+        let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
+        let access = Arc::new(AccessControl::new(config.clone()));
+        let pacer_config =
+            OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
+        let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
+        for (index, peer) in peers {
+            tasks.spawn(pacer.add_voter(Voter::Origin(index), &peer.http_address, origin_client.clone()));
+        }
+        let base_urls: Vec<_> = config.coordinators.iter().map(|replica| replica.api_address.format_url("")).collect();
+        let create_api_client =
+            |base_urls| ApiClient::new(coordinator_client.clone(), base_urls, secrets.token.as_str());
+        for (index, replica) in config.coordinators.iter().enumerate() {
+            let voter = Voter::Replica(ReplicaIndex(index as u8));
+            tasks.spawn(pacer.add_voter(voter, &replica.api_address, coordinator_client.clone()));
+            let api = create_api_client(vec![base_urls[index].clone()]).with_retry_timeout(Duration::ZERO);
+            tasks.spawn(access.clone().follow_replica(index, api));
+        }
+
+        let context = Arc::new(Context {
+            upload_permits: upload::create_upload_permits(config.venue.geometry),
+            signing_key: secrets.signing_key,
+            collector: GarbageCollector::new(retention),
+            pacer: pacer.handle.clone(),
+            config,
+            access,
+            library,
+            metrics,
+        });
+        tasks.spawn(pacer.run());
+        tasks.spawn(maintain_store(context.clone(), create_api_client(base_urls)));
+        tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
+        let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
+        let http_server = axum::serve(http_listener, http::build_router(context));
+        http_task.spawn(http_server.with_graceful_shutdown(async { _ = shutdown_signal.await }).into_future());
+        Ok(Self { tasks, http_task, http_shutdown })
+    }
+
+    /// Closes the phones' connections, so that they move to another origin at once, and drains HTTP requests.
+    pub async fn shut_down(mut self) {
+        drop(self.http_shutdown);
+        self.tasks.shutdown().await;
+        if tokio::time::timeout(DRAIN_TIMEOUT, self.http_task.join_next()).await.is_err() {
+            tracing::warn!("HTTP requests were still open {DRAIN_TIMEOUT:?} after the shutdown began");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! `xorcast origin`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use xorcast_net::{CONFIG_FILE, ClusterConfig, OriginSecrets, SecretFile, wait_for_shutdown_signal};
+use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster configuration.
+    #[arg(long, value_name = "FILE", default_value = CONFIG_FILE)]
+    config: PathBuf,
+    /// This origin's index in the configuration.
+    #[arg(long, default_value_t = 0)]
+    index: usize,
+    /// Directory of the clip store [default: origin-INDEX beside the configuration]
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The origins' secrets [default: secrets/origin.toml beside the configuration]
+    #[arg(long, value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Append a row UNIX_SECOND,BYTES to this file for each second with capped egress.
+    #[arg(long, value_name = "FILE")]
+    egress_log: Option<PathBuf>,
+    /// Delete a clip after it has been absent from the catalog for this long.
+    #[arg(long, default_value_t = DEFAULT_RETENTION.as_secs() / 3600)]
+    #[arg(value_parser = clap::value_parser!(u64).range(2..=1_000_000))]
+    retention_hours: u64,
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours } = arguments;
+    let shutdown_signal = wait_for_shutdown_signal();
+    let config = ClusterConfig::load(&config_path)?;
+    let server = OriginServer::start(OriginOptions {
+        secrets: OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?,
+        config: config.clone(),
+        origin_index: index,
+        data_directory: data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}"))),
+        egress_log,
+        retention: Duration::from_hours(retention_hours),
+    })?;
+    let addresses = &config.origins[index];
+    tracing::info!(index, http = %addresses.http_address, fetch = %addresses.fetch_address, "the origin is listening");
+    shutdown_signal.await;
+    server.shut_down().await;
+    Ok(())
+}
