@@ -134,6 +134,10 @@ pub enum Preset {
     Unplaced,
     /// Reference with 2% of phones sending wrong payloads and 5% of caches damaged
     Malicious,
+    /// A small venue whose traffic mix and faults are drawn from the seed, inside the fault envelope
+    Random,
+    /// Like random, with further faults beyond the envelope
+    RandomExcessive,
 }
 
 impl GeneratorOptions {
@@ -172,7 +176,11 @@ impl GeneratorOptions {
     };
 
     pub fn from_preset(preset: Preset) -> Self {
-        Self::REFERENCE.apply_preset(preset)
+        Self::from_seeded_preset(preset, Self::REFERENCE.seed)
+    }
+
+    pub fn from_seeded_preset(preset: Preset, seed: u64) -> Self {
+        Self { seed, ..Self::REFERENCE }.apply_preset(preset)
     }
 
     fn apply_preset(self, preset: Preset) -> Self {
@@ -220,6 +228,7 @@ impl GeneratorOptions {
             Preset::Overload => Self { demand: 3.0, ..self },
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
+            Preset::Random | Preset::RandomExcessive => Self::draw_fault_schedule(self.seed, preset == Preset::Random),
         }
     }
 

@@ -1,0 +1,42 @@
+//! Files as people save them read like a clean file, or fail with the cause.
+
+use xorcast_csv::{CsvError, CsvReader};
+
+fn read_weights(text: &[u8]) -> Result<Vec<(String, f64)>, CsvError> {
+    CsvReader::new(text, "weights.csv", &["clip_id", "weight"])?
+        .map_rows(|row| Ok((row.parse_field("clip_id")?, row.parse_field("weight")?)))
+}
+
+#[test]
+fn saved_variants_read_like_the_clean_file() {
+    for text in [
+        "clip_id,weight\ngoal,1.5\n進球,2\n",
+        "\u{feff}clip_id,weight\r\ngoal,1.5\r\n進球,2",
+        "clip_id,weight\rgoal,1.5\r進球,2\r",
+        "Clip ID;WEIGHT\ngoal;1,5\n進球;2\n",
+        "sep=;\nclip_id;weight\ngoal;1.5\n進球;2\n",
+        "weight\tnote\tclip-id\n1.5\ta, b\tgoal\n2e0\t\t進球\n",
+        "Forecast, week 3\n,\n\n\"clip_id\", weight,,\n goal , 1.5,,\n,,,\n\n\"進球\",2,,,\n",
+    ] {
+        let expected = [("goal".to_owned(), 1.5), ("進球".to_owned(), 2.0)];
+        assert_eq!(read_weights(text.as_bytes()).unwrap(), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn errors_name_the_cause() {
+    let cases: [(&[u8], &str); 8] = [
+        (b"", "no header row with the columns clip_id, weight"),
+        (b"clip_id,wieght\n", "no header row with the columns weight;"),
+        (b"clip_id,weight,Weight\n", "line 1: the column weight appears twice"),
+        (b"Title\nclip_id,weight\ngoal,high\n", "line 3: weight is \"high\""),
+        (b"clip_id,weight\ngoal,NaN\n", "expected a finite number"),
+        (b"clip_id,weight\ngoal,1,5\n", "line 2: the row has 3 fields; the header has 2"),
+        (b"clip_id,weight\ngoal,\"1,500\"\n", "without digit grouping"),
+        (b"clip_id,weight\ngo\xe4l,1\n", "invalid utf-8"),
+    ];
+    for (text, expected) in cases {
+        let message = read_weights(text).unwrap_err().to_string();
+        assert!(message.contains("weights.csv") && message.contains(expected), "{message}");
+    }
+}

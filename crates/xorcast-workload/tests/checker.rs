@@ -1,0 +1,168 @@
+//! Each promise's check fails on a deliberately broken record, and on nothing else.
+
+use xorcast_proto::{CellId, PhoneId, Scheme, SourceBytes};
+use xorcast_workload::*;
+
+const SCENARIO: &str = "seed = 1\ndeadline_s = 20\ncell_count = 2\ncoordinator_count = 3\nbus_mbit_s = 0.008
+bus_loss = 0\nbus_loss_burst_frames = 1\norigin_mbit_s = 0.008\ncontrol_rtt_ms = 40\n";
+const CLIPS: &str = "clip_id,size_bytes,forecast_weight,published_at_s\ngoal,1000,2,\nsave,3000,1,\n";
+const PHONES: &str = "phone_id,ticket_cell,storage_bytes,fill_fraction,cell,sharing
+1,0,500,1,0,false\n2,0,500,1,0,true\n3,1,500,1,1,true\n4,1,500,1,,true\n";
+const EVENTS: &str = "time_s,event,phone_id,clip_id,cell,value
+1,republish,,goal,,\n2,request,1,goal,,\n3,request,3,save,,\n4,request,2,save,,\n5,cancel,2,save,,\n10,opt_out,2,,,\n";
+
+struct Records {
+    versions: Vec<VersionRecord>,
+    requests: Vec<RequestRecord>,
+    origin: Vec<OriginRecord>,
+    frames: Vec<FrameRecord>,
+    orders: Vec<OrderRecord>,
+    acks: Vec<PlacementAckRecord>,
+    states: Vec<PlacementStateRecord>,
+}
+
+fn build_valid_records() -> Records {
+    let build_version = |clip_id: &str, version, size_bytes, published_at_s| VersionRecord {
+        clip_id: clip_id.to_owned(),
+        version,
+        size_bytes,
+        hash: format!("{clip_id}{version}"),
+        published_at_s,
+    };
+    let build_request = |phone_id, clip_id: &str, outcome, time_s| RequestRecord {
+        phone_id: PhoneId(phone_id),
+        clip_id: clip_id.to_owned(),
+        outcome,
+        decided_at_s: Some(time_s),
+        finished_at_s: Some(time_s),
+        ..RequestRecord::default()
+    };
+    let mut completed = build_request(1, "goal", Outcome::Completed, 22.0);
+    (completed.version, completed.hash) = (Some(2), Some("goal2".to_owned()));
+    completed.set_source_bytes(SourceBytes { cache: 100, origin: 100, xor: 800, plain: 0 });
+    let (phone_id, cell) = (PhoneId(2), CellId(0));
+    Records {
+        versions: vec![
+            build_version("goal", 1, 1000, None),
+            build_version("save", 1, 3000, None),
+            build_version("goal", 2, 1000, Some(1.5)),
+        ],
+        requests: vec![
+            completed,
+            build_request(3, "save", Outcome::Refused, 3.5),
+            build_request(2, "save", Outcome::Cancelled, 5.0),
+        ],
+        origin: vec![OriginRecord { second: 3, sent_bytes: 5000 }],
+        frames: vec![FrameRecord {
+            time_s: 10.2,
+            cell,
+            sender: phone_id,
+            frame_bytes: 1000,
+            clip_count: 2,
+            receiver_count: 1,
+        }],
+        orders: vec![OrderRecord { time_s: 10.2, cell, phone_id, transmission_count: 1 }],
+        acks: vec![PlacementAckRecord { phone_id, sequence: 2, piece_count: 7 }],
+        states: vec![PlacementStateRecord { phone_id, sequence: 2, piece_count: 7 }],
+    }
+}
+
+fn check_records(records: &Records) -> Report {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    for (name, text) in
+        [("scenario.toml", SCENARIO), ("clips.csv", CLIPS), ("phones.csv", PHONES), ("events.csv", EVENTS)]
+    {
+        std::fs::write(path.join(name), text).unwrap();
+    }
+    write_records(path, &records.versions).unwrap();
+    write_records(path, &records.requests).unwrap();
+    write_records(path, &records.origin).unwrap();
+    write_records(path, &records.frames).unwrap();
+    write_records(path, &records.orders).unwrap();
+    write_records(path, &records.acks).unwrap();
+    write_records(path, &records.states).unwrap();
+    let report = write_report(&Workload::load(path, &[], 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
+    assert_eq!(check_results(path, path, &[]).unwrap(), report);
+    report
+}
+
+/// Asserts that `damage` causes violations of `rule` alone.
+#[track_caller]
+fn assert_violation(promise: Promise, rule: &str, damage: impl FnOnce(&mut Records)) {
+    let mut records = build_valid_records();
+    damage(&mut records);
+    let report = check_records(&records);
+    let rules: Vec<_> =
+        report.verdicts.iter().flat_map(|verdict| &verdict.violations).map(|found| &found.rule).collect();
+    assert_eq!(rules, [rule]);
+    assert!(report.count_violations(promise) > 0 && !report.has_passed(), "{report}");
+}
+
+#[test]
+fn valid_records_pass_with_the_defined_figures() {
+    let report = check_records(&build_valid_records());
+    assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{report}");
+    let figures = report.figures;
+    assert_eq!((figures.request_count, figures.abandoned_count), (2, 1));
+    assert_eq!(
+        [figures.served_share, figures.coded_share, figures.served_byte_share, figures.origin_share],
+        [0.5, 0.5, 0.25, 0.1]
+    );
+    assert_eq!([figures.latency_max_s, figures.slowest_refusal_s], [20.0, 0.5]);
+    assert_eq!((figures.worst_cell, figures.max_phone_sent_bytes), (Some(CellId(1)), Some(1000)));
+}
+
+#[test]
+fn wrong_or_stale_clip_breaks_integrity() {
+    assert_violation(Promise::Integrity, "wrong_hash", |records| records.requests[0].hash = Some("goal1".to_owned()));
+    assert_violation(Promise::Integrity, "wrong_hash", |records| records.requests[0].hash = None);
+    assert_violation(Promise::Integrity, "stale_version", |records| {
+        (records.requests[0].version, records.requests[0].hash) = (Some(1), Some("goal1".to_owned()));
+    });
+}
+
+#[test]
+fn late_completion_breaks_the_deadline() {
+    assert_violation(Promise::Deadline, "late", |records| records.requests[0].finished_at_s = Some(22.001));
+    assert_violation(Promise::Deadline, "late", |records| records.requests[1].outcome = Outcome::Cancelled);
+}
+
+#[test]
+fn lost_or_altered_record_breaks_durable_placement() {
+    assert_violation(Promise::DurablePlacement, "placement_forgotten", |records| records.states.clear());
+    assert_violation(Promise::DurablePlacement, "placement_forgotten", |records| records.states[0].sequence = 1);
+    assert_violation(Promise::DurablePlacement, "placement_mismatch", |records| records.states[0].piece_count = 8);
+}
+
+#[test]
+fn order_or_frame_after_opt_out_breaks_consent() {
+    assert_violation(Promise::Consent, "opted_out_order", |records| records.orders[0].time_s = 10.3);
+    assert_violation(Promise::Consent, "opted_out_order", |records| records.orders[0].phone_id = PhoneId(1));
+    assert_violation(Promise::Consent, "opted_out_sender", |records| records.frames[0].time_s = 10.3);
+}
+
+#[test]
+fn request_without_a_result_is_a_silent_drop() {
+    assert_violation(Promise::NoSilentDrop, "dropped", |records| records.requests[1].outcome = Outcome::Unfinished);
+    assert_violation(Promise::NoSilentDrop, "request_count_mismatch", |records| records.requests.truncate(2));
+    assert_violation(Promise::NoSilentDrop, "slow_refusal", |records| records.requests[1].decided_at_s = Some(6.3));
+}
+
+#[test]
+fn excess_traffic_breaks_the_rate_caps() {
+    assert_violation(Promise::RateCaps, "origin_over_cap", |records| records.origin[0].sent_bytes = 5200);
+    assert_violation(Promise::RateCaps, "bus_over_cap", |records| records.frames = vec![records.frames[0].clone(); 6]);
+    assert_violation(Promise::RateCaps, "invalid_frame_size", |records| records.frames[0].frame_bytes = 1401);
+}
+
+#[test]
+fn contradicting_records_are_reported() {
+    let promise = Promise::ConsistentRecords;
+    assert_violation(promise, "origin_bytes_not_sent", |records| records.origin.clear());
+    assert_violation(promise, "xor_bytes_not_on_bus", |records| records.frames[0].clip_count = 1);
+    assert_violation(promise, "absent_sender", |records| records.frames[0].sender = PhoneId(4));
+    assert_violation(promise, "missing_bytes", |records| records.requests[0].cache_bytes = None);
+    assert_violation(promise, "publish_time_mismatch", |records| records.versions[2].published_at_s = Some(12.0));
+    assert_violation(promise, "version_count_mismatch", |records| drop(records.versions.remove(1)));
+}

@@ -1,0 +1,123 @@
+//! Reading, writing and generating workloads.
+
+use std::collections::{BTreeSet, HashMap};
+
+use clap::ValueEnum;
+use xorcast_proto::{Scheme, VenueParameters};
+use xorcast_workload::{EventKind, FaultKind, GeneratorOptions, Preset, Workload, WorkloadError, generate_workload};
+
+fn generate_preset(preset: Preset, faults: &[FaultKind]) -> Workload {
+    let faults = faults.iter().map(|&kind| kind.into()).collect();
+    generate_workload(&GeneratorOptions { cell_count: 4, faults, ..GeneratorOptions::from_preset(preset) }).unwrap()
+}
+
+/// Loads the demo workload after appending `line` to one of its files.
+fn load_with_line(file_name: &str, line: &str, overrides: &[String]) -> Result<Workload, WorkloadError> {
+    let directory = tempfile::tempdir().unwrap();
+    generate_preset(Preset::Demo, &[]).save(directory.path()).unwrap();
+    let path = directory.path().join(file_name);
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + line).unwrap();
+    Workload::load(directory.path(), overrides, 50)
+}
+
+#[test]
+fn every_event_survives_saving_and_loading() {
+    let options = GeneratorOptions {
+        cell_count: 3,
+        cell_size: 100,
+        malicious_share: 0.5,
+        corrupt_share: 0.5,
+        highlight_share: 0.1,
+        faults: FaultKind::value_variants().iter().map(|&kind| kind.into()).collect(),
+        ..GeneratorOptions::from_preset(Preset::Mixed)
+    };
+    let (workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
+    workload.save(directory.path()).unwrap();
+    let text = std::fs::read_to_string(directory.path().join("events.csv")).unwrap();
+    let event_names: BTreeSet<_> = text.lines().skip(1).map(|line| line.split(',').nth(1)).collect();
+    assert_eq!(event_names.len(), 22, "{event_names:?}");
+    assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
+}
+
+#[test]
+fn scale_divides_sizes_and_rates_after_overrides() {
+    let overrides = ["bus_mbit_s=2400".to_owned(), "tolerated_sharer_loss = 1".to_owned()];
+    let workload = load_with_line("events.csv", "99,bus_rate,,,,100\n", &overrides).unwrap();
+    assert_eq!((workload.scenario.bus_mbit_s, workload.scenario.tolerated_sharer_loss), (48.0, 1.0));
+    assert_eq!(workload.events.last().unwrap().kind, EventKind::BusRate { cell: None, mbit_s: 2.0 });
+    assert_eq!(workload.phones[0].storage_bytes, 12_000_000);
+    assert_eq!(load_with_line("clips.csv", "a/<b>,51,1,\n", &[]).unwrap().clips.last().unwrap().size_bytes, 2);
+}
+
+#[test]
+fn invalid_input_is_rejected_with_its_cause() {
+    for (file_name, line, expected) in [
+        ("scenario.toml", "bus_mbit = 1\n", "unknown field `bus_mbit`"),
+        ("clips.csv", "clip-000,1,1,\n", "line 122: clip_id \"clip-000\" appears twice"),
+        ("clips.csv", "empty,0,1,\n", "size_bytes of \"empty\" is 0"),
+        ("phones.csv", "9999,4,1,1,0,true\n", "ticket_cell is 4; expected a value from 0 to 3"),
+        ("phones.csv", "9999,0,1,1.5,0,true\n", "fill_fraction is 1.5"),
+        ("events.csv", "1,opt_out,1,,,\n", "sort by time_s"),
+        ("events.csv", "99,request,9999,clip-000,,\n", "phone_id 9999 is not in phones.csv"),
+        ("events.csv", "99,request,1,missing,,\n", "clip_id \"missing\" is not in clips.csv"),
+        ("events.csv", "99,coordinator_crash,,,,3\n", "value is 3; expected a value from 0 to 2"),
+        ("events.csv", "99,reboot,1,,,\n", "unknown event \"reboot\""),
+    ] {
+        let message = load_with_line(file_name, line, &[]).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    for (text, expected) in [("bus_loss=2", "bus_loss is 2"), ("rate=1", "unknown field `rate`"), ("seed", "KEY=VALUE")]
+    {
+        let message = load_with_line("events.csv", "", &[text.to_owned()]).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn reference_preset_is_the_reference_venue() {
+    let workload = generate_workload(&GeneratorOptions::from_preset(Preset::Reference)).unwrap();
+    assert_eq!((workload.phones.len(), workload.clips.len(), workload.list_requests().count()), (40_000, 600, 15_000));
+    let mean_size_mb = workload.clips.iter().map(|clip| clip.size_bytes as f64).sum::<f64>() / 600e6;
+    assert!((mean_size_mb - 150.0).abs() < 1.5, "{mean_size_mb}");
+    assert_eq!(workload.apply_scale(50).unwrap().get_venue_parameters(Scheme::Coded), VenueParameters::reference(50));
+}
+
+#[test]
+fn venue_parameters_ignore_what_placement_may_not_read() {
+    let workload = generate_preset(Preset::Mixed, &[]);
+    let mut altered = Workload { events: Vec::new(), ..workload.clone() };
+    for phone in &mut altered.phones {
+        (phone.fill_fraction, phone.cell, phone.is_sharing) = (0.0, None, false);
+    }
+    assert_eq!(altered.get_venue_parameters(Scheme::Coded), workload.get_venue_parameters(Scheme::Coded));
+}
+
+#[test]
+fn clip_order_is_independent_of_popularity() {
+    let clips = generate_preset(Preset::Reference, &[]).clips;
+    let descent_count = clips.windows(2).filter(|pair| pair[0].forecast_weight > pair[1].forecast_weight).count();
+    assert!((270..330).contains(&descent_count), "{descent_count}");
+    assert!(clips.is_sorted_by_key(|clip| &clip.id));
+}
+
+#[test]
+fn mass_faults_raise_refusals_to_77_percent_and_keep_the_demand() {
+    for kind in [FaultKind::MassOptOut, FaultKind::MassCrash] {
+        let workload = generate_preset(Preset::Reference, &[kind]);
+        let mut states: HashMap<_, _> =
+            workload.phones.iter().map(|phone| (phone.is_sharing, true)).enumerate().collect();
+        for event in workload.events.iter().take_while(|event| event.time_s <= 37.0) {
+            let (is_sharing, is_running) = states.get_mut(&event.kind.get_phone().unwrap()).unwrap();
+            assert!(*is_running, "{event:?} acts on a crashed phone");
+            match event.kind {
+                EventKind::OptIn { .. } => *is_sharing = true,
+                EventKind::OptOut { .. } => *is_sharing = false,
+                EventKind::PhoneCrash { .. } => *is_running = false,
+                _ => {}
+            }
+        }
+        let refusal_share = states.values().filter(|&&state| state != (true, true)).count() as f64 / 4000.0;
+        assert!((refusal_share - 0.77).abs() < 0.02, "{kind:?}: {refusal_share}");
+        assert_eq!(workload.list_requests().count(), 1500);
+    }
+}
