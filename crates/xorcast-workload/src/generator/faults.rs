@@ -8,7 +8,7 @@ use xorcast_proto::CellId;
 
 use super::{Generator, round_time};
 use crate::EventKind::{
-    BusRate, CoordinatorCrash, CoordinatorHeal, CoordinatorPartition, CoordinatorPause, CoordinatorRecover,
+    BusLoss, BusRate, CoordinatorCrash, CoordinatorHeal, CoordinatorPartition, CoordinatorPause, CoordinatorRecover,
     OriginCrash, OriginRecover, PhoneCrash, PhoneRestart,
 };
 use crate::PartitionDirection::{Both, Inbound, Outbound};
@@ -55,6 +55,8 @@ pub enum FaultKind {
     CellOutage,
     /// The tolerated number of cells fall to a quarter of their rate.
     CellSlowdown,
+    /// The tolerated number of cells lose half of their frames.
+    CellInterference,
     /// Every phone in the tolerated number of cells opts out within 1 s.
     CellOptOut,
     /// Two replicas crash.
@@ -82,13 +84,20 @@ impl FaultKind {
         Self::FollowerPartitionOutbound,
         Self::OriginCrash,
     ];
-    pub const PEER_FAULTS: &[Self] =
-        &[Self::SenderCrash, Self::MassOptOut, Self::MassCrash, Self::CellOutage, Self::CellSlowdown, Self::CellOptOut];
+    pub const PEER_FAULTS: &[Self] = &[
+        Self::SenderCrash,
+        Self::MassOptOut,
+        Self::MassCrash,
+        Self::CellOutage,
+        Self::CellSlowdown,
+        Self::CellInterference,
+        Self::CellOptOut,
+    ];
     /// Faults beyond the default envelope.
     pub const EXCESSIVE_FAULTS: &[Self] = &[Self::QuorumLoss, Self::TotalOptOut, Self::TotalCrash, Self::TotalOutage];
 
     pub(super) fn is_cell_fault(self) -> bool {
-        matches!(self, Self::CellOutage | Self::CellSlowdown | Self::CellOptOut)
+        matches!(self, Self::CellOutage | Self::CellSlowdown | Self::CellInterference | Self::CellOptOut)
     }
 
     /// Returns every kind's name, separated by commas.
@@ -164,6 +173,13 @@ impl Generator<'_> {
             FaultKind::MassOptOut => return self.force_opt_outs(scenario.tolerated_sharer_loss, &cells, period),
             FaultKind::CellOptOut | FaultKind::TotalOptOut => return self.force_opt_outs(1.0, &cells, period),
             FaultKind::CellOutage | FaultKind::TotalOutage => return self.reduce_bus_rate(0.0, &cells, period),
+            FaultKind::CellInterference => {
+                for cell in cells.into_iter().map(Some) {
+                    self.add_event(period.start, BusLoss { cell, loss: 0.5 });
+                    self.add_event(period.end, BusLoss { cell, loss: scenario.bus_loss });
+                }
+                return;
+            }
             FaultKind::CellSlowdown => return self.reduce_bus_rate(0.25, &cells, period),
         };
         self.add_event(period.start, start_event);
