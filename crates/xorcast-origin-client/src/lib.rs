@@ -4,7 +4,9 @@ mod fetch;
 mod fill;
 pub mod protocol;
 mod publisher;
+mod selection;
 
 pub use fetch::*;
 pub use fill::*;
 pub use publisher::*;
+pub use selection::*;

@@ -8,6 +8,7 @@ mod logging;
 
 mod commands {
     pub mod backup;
+    pub mod clip;
     pub mod coordinator;
     pub mod init;
     pub mod origin;
@@ -55,6 +56,8 @@ define_subcommands! {
     Init => init,
     /// Run an origin: store clips, and serve them under the egress cap.
     Origin => origin,
+    /// Publish, list, replace and take down clips, and change their forecast.
+    Clip => clip,
     /// Run one replica of the coordinator.
     Coordinator => coordinator,
     /// Run the simulated broadcast bus.

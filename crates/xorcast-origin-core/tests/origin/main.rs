@@ -1,0 +1,5 @@
+//! The state machine in virtual time.
+
+mod failover;
+mod fixture;
+mod scheduling;
