@@ -7,6 +7,7 @@ mod download;
 mod interface;
 mod job;
 mod phone;
+pub mod placement;
 mod seed;
 mod storage;
 mod symbol_store;

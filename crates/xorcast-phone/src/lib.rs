@@ -1,9 +1,39 @@
-//! The library that an app embeds: piece cache, connections and HTTP gateway.
+//! The library that an app embeds. Start with [`Phone`]; docs/app-developer.md is the guide.
+//!
+//! ```no_run
+//! # use xorcast_phone::{CellId, ClusterConfig, Phone, PhoneOptions};
+//! # async fn run(config_text: &str, token: &str) -> Result<(), Box<dyn std::error::Error>> {
+//! let cluster = ClusterConfig::parse(config_text)?;
+//! let options = PhoneOptions::new(cluster, token.into(), "xorcast-data".into(), CellId(7), 1_500_000_000);
+//! let phone = Phone::start(options).await?;
+//! phone.set_fill_allowed(true);
+//! phone.set_consent(true).await?;
+//!
+//! let clip = phone.request_clip("opening-goal").wait_for_clip().await?;
+//! println!("play {}", clip.url);
+//! # Ok(())
+//! # }
+//! ```
 
+pub mod cache;
 pub mod console;
+mod driver;
+mod error;
+mod files;
+pub mod gateway;
+mod phone;
+mod request;
+mod settings;
+mod storage;
 
-/// Fault injection: flips one bit in `share` of the pieces that the phone with `data_directory` has stored.
-/// The phone may be running. Returns the number of damaged pieces.
-pub fn damage_cache(_data_directory: &std::path::Path, _share: f64, _seed: u64) -> std::io::Result<u64> {
-    todo!()
-}
+pub use cache::damage_cache;
+pub use driver::RadioBackEnd;
+pub use error::{FillError, RequestError, StartError};
+pub use phone::{Phone, PhoneOptions, PlacementRecord, Status};
+pub use request::{Clip, ClipRequest};
+pub use settings::SharingLimits;
+pub use storage::create_buffer;
+pub use xorcast_net::{ClusterConfig, Rejection, Token};
+pub use xorcast_phone_core::placement::FillProgress;
+pub use xorcast_phone_core::{Battery, ClipVersion};
+pub use xorcast_proto::{CellId, RefusalReason, SourceBytes};

@@ -14,6 +14,7 @@ mod commands {
     pub mod origin;
     pub mod peering;
     pub mod phase;
+    pub mod phone;
     pub mod radio;
     pub mod restore;
     pub mod seats;
@@ -60,6 +61,8 @@ define_subcommands! {
     Clip => clip,
     /// Run one replica of the coordinator.
     Coordinator => coordinator,
+    /// Run one phone: its cache, its radio and its loopback HTTP gateway.
+    Phone => phone,
     /// Run the simulated broadcast bus.
     Radio => radio,
     /// Show the phase, the counts and the state of each replica.

@@ -30,8 +30,6 @@ pub struct ProcessOptions {
     pub consent: Option<bool>,
     /// The share of its assignment that the phone downloads.
     pub fill_fraction: f64,
-    /// Added to each round trip to a coordinator or an origin.
-    pub emulated_rtt_ms: f64,
 }
 
 impl ProcessOptions {
@@ -48,7 +46,6 @@ impl ProcessOptions {
             format!("--ticket-cell={}", self.ticket_cell).into(),
             format!("--quota-bytes={}", self.quota_bytes).into(),
             format!("--fill-fraction={}", self.fill_fraction).into(),
-            format!("--emulated-rtt-ms={}", self.emulated_rtt_ms).into(),
         ];
         arguments.extend(self.consent.map(|is_sharing| format!("--consent={is_sharing}").into()));
         arguments

@@ -39,10 +39,11 @@ pub enum Event {
         target_bytes: u64,
         is_complete: bool,
     },
-    /// A coordinator majority has recorded `holdings`. Each replaces the earlier record of its clip version.
+    /// See [`crate::PlacementRecord`]. Only a supervised process writes this.
     PlacementRecorded {
         role: Role,
         sequence: u64,
+        is_full: bool,
         holdings: Vec<Holding>,
     },
     Accepted {

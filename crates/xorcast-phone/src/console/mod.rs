@@ -5,9 +5,11 @@
 
 mod client;
 mod messages;
+mod server;
 
 pub use client::{ClientEvent, ConsoleClient, ProcessOptions, ReceivedClip};
 pub use messages::{Command, Event, RequestTag};
+pub use server::Console;
 
 /// The environment variable from which `xorcast phone` reads the phone's token.
 pub const TOKEN_VARIABLE: &str = "XORCAST_PHONE_TOKEN";

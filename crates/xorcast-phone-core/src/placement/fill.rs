@@ -1,0 +1,169 @@
+//! The difference between an assignment and the cache: what to evict, and what to download in which order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use xorcast_placement::{CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, list_pieces};
+use xorcast_proto::{Assignment, AssignmentEntry, ContentId, FillGrant, PieceIndex, Role, Signed};
+
+use super::PlacementConfig;
+use super::inventory::Inventory;
+
+/// Limit on the pieces of one batch. A batch costs one disk sync and one Raft entry; a typical fill has three.
+const MAX_BATCH_PIECES: u32 = 8192;
+
+/// Consecutive pieces of the role's list for one clip version.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DownloadRange {
+    pub entry: AssignmentEntry,
+    /// Starts at the end of the stored prefix, or replaces damaged pieces inside it.
+    pub list_range: Range<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DownloadBatch {
+    pub role: Role,
+    pub ranges: Vec<DownloadRange>,
+    pub fill_grant: Option<Box<Signed<FillGrant>>>,
+}
+
+impl DownloadBatch {
+    pub fn count_pieces(&self) -> u32 {
+        self.ranges.iter().map(|range| range.list_range.len() as u32).sum()
+    }
+}
+
+/// Returns how many pieces of `entry_count` clip versions fit into `quota_bytes`, with their hashes and the index.
+fn count_capacity_pieces(quota_bytes: u64, piece_bytes: u64, entry_count: usize) -> u64 {
+    let index_bytes = CACHE_OVERHEAD_BYTES + ENTRY_OVERHEAD_BYTES * entry_count as u64;
+    quota_bytes.saturating_sub(index_bytes) / (piece_bytes + PIECE_OVERHEAD_BYTES)
+}
+
+#[derive(Debug)]
+struct QueuedRange {
+    range: DownloadRange,
+    /// The damaged piece that a range of length 1 replaces.
+    repaired_piece: Option<PieceIndex>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct FillPlan {
+    role: Role,
+    fill_grant: Option<Box<Signed<FillGrant>>>,
+    queue: VecDeque<QueuedRange>,
+    /// The highest revision that a replica has announced since this plan was made.
+    pub announced_revision: u64,
+}
+
+impl FillPlan {
+    /// Removes what `assignment` lacks from `inventory` and appends it to `evictions`, then plans the downloads.
+    pub fn new(
+        config: &PlacementConfig,
+        assignment: Assignment,
+        inventory: &mut Inventory,
+        evictions: &mut Vec<(ContentId, u32)>,
+    ) -> Self {
+        let Assignment { role, mut entries, fill_grant, .. } = assignment;
+        // The phone enforces its quota itself, because an assignment can predate a change of the quota.
+        let (mut assigned_count, mut entry_count) = (0, 0);
+        for entry in &mut entries {
+            let capacity = count_capacity_pieces(config.quota_bytes, config.piece_bytes, entry_count + 1);
+            let list_length = entry.piece_count.min(entry.layout.placed_piece_count);
+            entry.piece_count = take_from_budget(&mut capacity.saturating_sub(assigned_count), list_length);
+            assigned_count += u64::from(entry.piece_count);
+            entry_count += usize::from(entry.piece_count > 0);
+        }
+        shrink_inventory(&entries, inventory, evictions);
+
+        let mut fraction_budget = (assigned_count as f64 * config.fill_fraction).round() as u64;
+        let mut plan = Self { role, fill_grant: fill_grant.map(Box::new), ..Self::default() };
+        for entry in entries {
+            let start = inventory.get_prefix_length(entry.layout.content);
+            plan.plan_repairs(entry, start, inventory);
+            let list_range = start..take_from_budget(&mut fraction_budget, entry.piece_count);
+            if !list_range.is_empty() {
+                plan.queue.push_back(QueuedRange { range: DownloadRange { entry, list_range }, repaired_piece: None });
+            }
+        }
+        if plan.fill_grant.is_some() {
+            // Under the origin's cap, a new highlight matters more than the rest of an unfinished fill.
+            plan.queue.make_contiguous().sort_by_key(|queued| std::cmp::Reverse(queued.range.entry.layout.content));
+        }
+        plan
+    }
+
+    fn plan_repairs(&mut self, entry: AssignmentEntry, prefix_length: u32, inventory: &mut Inventory) {
+        let content = entry.layout.content;
+        if inventory.get_retracted(content).is_empty() {
+            return;
+        }
+        let mut pieces = Vec::new();
+        list_pieces(&entry.layout, self.role, prefix_length, &mut pieces);
+        inventory.retain_retracted(content, |piece| pieces.contains(piece));
+        // A live match's origin capacity is reserved for delivery and for new clips.
+        if self.fill_grant.is_some() {
+            return;
+        }
+        for (index, piece) in (0..).zip(pieces) {
+            if inventory.get_retracted(content).binary_search(&piece).is_ok() {
+                let range = DownloadRange { entry, list_range: index..index + 1 };
+                self.queue.push_back(QueuedRange { range, repaired_piece: Some(piece) });
+            }
+        }
+    }
+
+    pub fn count_missing_pieces(&self) -> u64 {
+        self.queue.iter().map(|queued| queued.range.list_range.len() as u64).sum()
+    }
+
+    /// Returns the front of the queue, which stays queued until [`Self::record_stored`].
+    pub fn build_batch(&self) -> Option<DownloadBatch> {
+        let mut budget = u64::from(MAX_BATCH_PIECES);
+        let shorten_range = |queued: &QueuedRange| {
+            let Range { start, end } = queued.range.list_range;
+            let count = take_from_budget(&mut budget, end - start);
+            (count > 0).then_some(DownloadRange { entry: queued.range.entry, list_range: start..start + count })
+        };
+        let ranges: Vec<_> = self.queue.iter().map_while(shorten_range).collect();
+        (!ranges.is_empty()).then(|| DownloadBatch { role: self.role, ranges, fill_grant: self.fill_grant.clone() })
+    }
+
+    /// Moves the first `piece_count` queued pieces to `inventory`.
+    pub fn record_stored(&mut self, piece_count: u32, inventory: &mut Inventory) {
+        let mut remaining_count = u64::from(piece_count);
+        while remaining_count > 0
+            && let Some(QueuedRange { range: DownloadRange { entry, list_range }, repaired_piece }) =
+                self.queue.front_mut()
+        {
+            list_range.start += take_from_budget(&mut remaining_count, list_range.end - list_range.start);
+            match *repaired_piece {
+                Some(repaired) => inventory.retain_retracted(entry.layout.content, |&piece| piece != repaired),
+                None => inventory.set_prefix_length(entry.layout.content, list_range.start),
+            }
+            if list_range.start == list_range.end {
+                self.queue.pop_front();
+            }
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+    }
+}
+
+fn shrink_inventory(entries: &[AssignmentEntry], inventory: &mut Inventory, evictions: &mut Vec<(ContentId, u32)>) {
+    let lengths: BTreeMap<_, _> = entries.iter().map(|entry| (entry.layout.content, entry.piece_count)).collect();
+    for content in inventory.list_contents() {
+        let assigned_length = lengths.get(&content).copied().unwrap_or(0);
+        if assigned_length < inventory.get_prefix_length(content) {
+            inventory.set_prefix_length(content, assigned_length);
+            evictions.push((content, assigned_length));
+        }
+    }
+}
+
+/// Subtracts up to `count` from `budget`, and returns the subtracted amount.
+fn take_from_budget(budget: &mut u64, count: u32) -> u32 {
+    let taken_count = u64::from(count).min(*budget);
+    *budget -= taken_count;
+    taken_count as u32
+}

@@ -1,0 +1,302 @@
+//! Enrolment, filling and placement reports.
+//!
+//! [`Placement`] reconciles the cache with the phone's assignment, and keeps the coordinator's record a subset of
+//! the cache: it reports growth only after the driver has verified and synced the pieces, and it evicts pieces only
+//! after a majority has recorded their removal. The first report after a start replaces the whole record, which
+//! corrects it after a cache was wiped or rolled back.
+//!
+//! A filled phone needs 8 bytes per clip version.
+
+mod exchange;
+mod fill;
+mod inventory;
+
+use std::time::Duration;
+
+use xorcast_proto::{
+    Assignment, CellId, ContentId, CoordinatorMessage, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Role, Timestamp,
+};
+
+use self::exchange::Exchange;
+use self::fill::FillPlan;
+pub use self::fill::{DownloadBatch, DownloadRange};
+use self::inventory::Inventory;
+
+/// Phones answer a changed allocation within this time, so that they do not all enrol at once.
+const MAX_ENROLMENT_DELAY: Duration = Duration::from_secs(2);
+const MIN_DOWNLOAD_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_DOWNLOAD_BACKOFF: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlacementConfig {
+    pub ticket_cell: CellId,
+    pub quota_bytes: u64,
+    /// The venue's nominal piece size.
+    pub piece_bytes: u64,
+    /// The share of its assignment that the phone downloads, from 0 to 1.
+    pub fill_fraction: f64,
+    /// Seeds the choice of replicas and the jitter of retries.
+    pub seed: u64,
+}
+
+/// The driver executes outputs in order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum PlacementOutput {
+    Send {
+        replica: ReplicaIndex,
+        message: PhoneMessage,
+    },
+    /// Download, verify, store and sync the pieces in order, then call [`Placement::finish_download`].
+    Download(DownloadBatch),
+    /// Shorten each clip version's stored prefix to the given length.
+    Evict(Vec<(ContentId, u32)>),
+    /// A majority has recorded `holdings`. With `is_full`, the record holds nothing else.
+    Recorded {
+        role: Role,
+        sequence: u64,
+        is_full: bool,
+        holdings: Vec<Holding>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FillProgress {
+    /// The assignment's revision; 0 before enrolment.
+    pub revision: u64,
+    pub stored_bytes: u64,
+    pub target_bytes: u64,
+    /// The phone has stored its target, and a majority has recorded all of it.
+    pub is_complete: bool,
+}
+
+/// One phone's placement. After any input, and at [`Self::next_timeout`], call [`Self::poll_outputs`].
+#[derive(Debug)]
+pub struct Placement {
+    config: PlacementConfig,
+    random: fastrand::Rng,
+    inventory: Inventory,
+    exchange: Exchange,
+    plan: FillPlan,
+    /// `None` until the first assignment.
+    role: Option<Role>,
+    revision: u64,
+    report_sequence: u64,
+    is_full_report_due: bool,
+    /// An answered report that the driver has not yet been told of.
+    recorded_report: Option<PhoneMessage>,
+    enrol_at: Option<Timestamp>,
+    /// An assignment takes effect between downloads.
+    next_assignment: Option<Box<Assignment>>,
+    /// Executed when no change is unrecorded.
+    evictions: Vec<(ContentId, u32)>,
+    is_fill_allowed: bool,
+    is_downloading: bool,
+    download_backoff: Duration,
+    /// After a failed download, the phone enrols again first: its assignment or its fill grant may be obsolete.
+    is_plan_suspended: bool,
+}
+
+impl Placement {
+    /// Returns the placement of a phone that has just started with `holdings` in its cache.
+    pub fn new(config: PlacementConfig, holdings: impl IntoIterator<Item = Holding>) -> Self {
+        Self {
+            config,
+            random: fastrand::Rng::with_seed(config.seed),
+            inventory: holdings.into_iter().collect(),
+            exchange: Exchange::default(),
+            plan: FillPlan::default(),
+            role: None,
+            revision: 0,
+            report_sequence: 0,
+            is_full_report_due: true,
+            recorded_report: None,
+            enrol_at: Some(Timestamp(0)),
+            next_assignment: None,
+            evictions: Vec::new(),
+            is_fill_allowed: true,
+            is_downloading: false,
+            download_backoff: MIN_DOWNLOAD_BACKOFF,
+            is_plan_suspended: false,
+        }
+    }
+
+    /// Returns the placement of a phone that has finished the fill of `revision`, and whose `holdings` the report
+    /// with `report_sequence` has recorded.
+    pub fn from_recorded(
+        config: PlacementConfig,
+        holdings: impl IntoIterator<Item = Holding>,
+        role: Role,
+        revision: u64,
+        report_sequence: u64,
+    ) -> Self {
+        let started = Self::new(config, holdings);
+        Self { role: Some(role), revision, report_sequence, is_full_report_due: false, enrol_at: None, ..started }
+    }
+
+    /// Returns whether `message` belongs to [`Self::handle_message`].
+    pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
+        use CoordinatorMessage::{AllocationChanged, Assignment, PlacementRecorded, PlacementRejected};
+        matches!(
+            message,
+            Assignment(_) | AllocationChanged { .. } | PlacementRecorded { .. } | PlacementRejected { .. }
+        )
+    }
+
+    /// No replica is connected at first.
+    pub fn set_replica_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
+        self.exchange.set_replica_connected(replica, is_connected);
+    }
+
+    /// Filling is allowed at first. Reports and evictions do not depend on it.
+    pub fn set_fill_allowed(&mut self, is_allowed: bool) {
+        self.is_fill_allowed = is_allowed;
+    }
+
+    pub fn set_quota(&mut self, now: Timestamp, quota_bytes: u64) {
+        self.config.quota_bytes = quota_bytes;
+        self.is_plan_suspended = true;
+        self.enrol_at = Some(now);
+    }
+
+    pub fn handle_message(&mut self, now: Timestamp, replica: ReplicaIndex, message: CoordinatorMessage) {
+        match message {
+            // A lower revision comes from a lagging replica, or from all replicas after a restore from a backup.
+            CoordinatorMessage::Assignment(assignment)
+                if assignment.revision >= self.revision || self.exchange.is_enrolment_overdue() =>
+            {
+                self.exchange.finish_enrolment();
+                self.next_assignment = Some(assignment);
+            }
+            CoordinatorMessage::AllocationChanged { revision } if revision > self.revision => {
+                self.exchange.prefer_replica(replica);
+                self.plan.announced_revision = self.plan.announced_revision.max(revision);
+                if !self.exchange.is_enrolling() && self.next_assignment.is_none() {
+                    self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+                }
+            }
+            CoordinatorMessage::PlacementRecorded { sequence } if self.exchange.is_reporting(sequence) => {
+                self.recorded_report = self.exchange.take_request();
+            }
+            CoordinatorMessage::PlacementRejected { sequence } if self.exchange.is_reporting(sequence) => {
+                self.exchange.take_request();
+                (self.role, self.revision, self.is_full_report_due) = (None, 0, true);
+                self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+            }
+            _ => {}
+        }
+    }
+
+    /// While this is `false`, the driver ends a download as soon as it can.
+    pub fn is_download_permitted(&self) -> bool {
+        self.is_fill_allowed && !self.is_plan_suspended && self.next_assignment.is_none() && self.evictions.is_empty()
+    }
+
+    /// Ends a [`PlacementOutput::Download`] of which the first `stored_piece_count` pieces are verified and synced.
+    /// The driver can end a batch early; `has_failed` delays the next one.
+    pub fn finish_download(&mut self, now: Timestamp, stored_piece_count: u32, has_failed: bool) {
+        self.is_downloading = false;
+        self.plan.record_stored(stored_piece_count, &mut self.inventory);
+        if stored_piece_count > 0 {
+            self.download_backoff = MIN_DOWNLOAD_BACKOFF;
+        }
+        if has_failed {
+            self.is_plan_suspended = true;
+            self.schedule_enrolment(now + self.download_backoff / 2, self.download_backoff / 2);
+            self.download_backoff = (self.download_backoff * 2).min(MAX_DOWNLOAD_BACKOFF);
+        }
+    }
+
+    /// Retracts stored `pieces` that failed verification. Idempotent. The next assignment outside a live match
+    /// downloads them again.
+    pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) {
+        self.inventory.retract_pieces(content, pieces);
+    }
+
+    /// Returns the assignment that the next [`Self::poll_outputs`] applies.
+    pub fn peek_assignment(&self) -> Option<&Assignment> {
+        self.next_assignment.as_deref().filter(|_| !self.is_downloading)
+    }
+
+    /// Removes stored clip versions that conflict with [`Self::peek_assignment`], such as those of another role.
+    pub fn discard_contents(&mut self, contents: &[ContentId]) {
+        for &content in contents {
+            self.inventory.set_prefix_length(content, 0);
+            self.evictions.push((content, 0));
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        if self.exchange.is_idle() { self.enrol_at } else { self.exchange.next_timeout() }
+    }
+
+    pub fn get_progress(&self) -> FillProgress {
+        let (stored_count, missing_count) = (self.inventory.count_pieces(), self.plan.count_missing_pieces());
+        let is_assignment_current = self.role.is_some() && self.enrol_at.is_none() && self.next_assignment.is_none();
+        FillProgress {
+            revision: self.revision,
+            stored_bytes: stored_count * self.config.piece_bytes,
+            target_bytes: (stored_count + missing_count) * self.config.piece_bytes,
+            is_complete: is_assignment_current && missing_count == 0 && self.is_recorded(),
+        }
+    }
+
+    pub fn poll_outputs(&mut self, now: Timestamp, outputs: &mut Vec<PlacementOutput>) {
+        if let (Some(PhoneMessage::ReportPlacement { sequence, is_full, holdings }), Some(role)) =
+            (self.recorded_report.take(), self.role)
+        {
+            outputs.push(PlacementOutput::Recorded { role, sequence, is_full, holdings });
+        }
+        if let Some(assignment) = self.next_assignment.take_if(|_| !self.is_downloading) {
+            self.apply_assignment(now, *assignment);
+        }
+        if self.is_recorded() && !self.evictions.is_empty() {
+            outputs.push(PlacementOutput::Evict(std::mem::take(&mut self.evictions)));
+        }
+        if self.exchange.is_idle()
+            && let Some(request) = self.build_request(now)
+        {
+            self.exchange.start_request(request);
+        }
+        outputs.extend(self.exchange.poll_send(now, &mut self.random));
+        if !self.is_downloading
+            && self.is_download_permitted()
+            && let Some(batch) = self.plan.build_batch()
+        {
+            self.is_downloading = true;
+            outputs.push(PlacementOutput::Download(batch));
+        }
+    }
+
+    fn is_recorded(&self) -> bool {
+        self.exchange.is_idle() && !self.is_full_report_due && !self.inventory.has_changes()
+    }
+
+    fn schedule_enrolment(&mut self, earliest: Timestamp, max_jitter: Duration) {
+        let time = earliest + max_jitter.mul_f64(self.random.f64());
+        self.enrol_at = Some(self.enrol_at.map_or(time, |scheduled| scheduled.min(time)));
+    }
+
+    fn apply_assignment(&mut self, now: Timestamp, assignment: Assignment) {
+        if self.plan.announced_revision > assignment.revision {
+            self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+        }
+        self.role = Some(assignment.role);
+        self.revision = assignment.revision;
+        // The previous run of this phone can still have its next report in flight.
+        self.report_sequence = self.report_sequence.max(assignment.report_sequence.saturating_add(1));
+        self.is_plan_suspended = false;
+        self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
+    }
+
+    fn build_request(&mut self, now: Timestamp) -> Option<PhoneMessage> {
+        if self.role.is_some() && (self.is_full_report_due || self.inventory.has_changes()) {
+            let is_full = std::mem::take(&mut self.is_full_report_due);
+            // The clock separates the first reports of two runs that saw the same recorded sequence.
+            self.report_sequence = self.report_sequence.saturating_add(1).max(if is_full { now.0 } else { 0 });
+            let holdings = self.inventory.take_changes(is_full);
+            return Some(PhoneMessage::ReportPlacement { sequence: self.report_sequence, is_full, holdings });
+        }
+        self.enrol_at.take_if(|time| *time <= now)?;
+        Some(PhoneMessage::Enrol { ticket_cell: self.config.ticket_cell, quota_bytes: self.config.quota_bytes })
+    }
+}

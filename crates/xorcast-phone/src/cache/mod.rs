@@ -1,0 +1,212 @@
+//! The piece cache on disk.
+//!
+//! The file `pieces` is a dense array of slots, each one piece followed by its checksum. The file `index` maps
+//! pieces to slots. Stored pieces are durable once [`PieceCache::commit`] has returned. A crash can lose later
+//! pieces and can overwrite evicted ones; it never affects another committed piece.
+//!
+//! The checksum covers the piece's identity, so every read detects a damaged, missing or reused slot. It is a CRC
+//! and not the origin's SHA-256, which the caller verifies before storing (journal/phone-cache.md).
+//!
+//! Reads and scrubs can run concurrently with anything. The other operations must not overlap each other.
+
+mod index;
+mod index_file;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+use xorcast_phone_core::PieceRead;
+use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Holding, PieceIndex, Role, Term};
+
+use self::index::{Index, Slot};
+use crate::files::{get_free_bytes, open_data_file};
+
+const PIECES_FILE: &str = "pieces";
+const CHECKSUM_BYTES: usize = 4;
+
+pub struct PieceCache {
+    directory: PathBuf,
+    file: File,
+    piece_bytes: usize,
+    index: RwLock<Index>,
+}
+
+impl PieceCache {
+    /// Opens or creates the cache in `directory`. A cache with a damaged index or another piece size starts empty.
+    /// Call [`Self::scrub`] before reporting its holdings.
+    pub fn open(directory: &Path, piece_bytes: usize) -> io::Result<Self> {
+        let stored = index_file::load_index(directory)?.filter(|(stored_bytes, _)| *stored_bytes == piece_bytes);
+        let cache = Self::from_index(directory, piece_bytes, stored.map(|(_, index)| index).unwrap_or_default())?;
+        cache.truncate_file(cache.index.read().slot_count)?;
+        Ok(cache)
+    }
+
+    fn from_index(directory: &Path, piece_bytes: usize, index: Index) -> io::Result<Self> {
+        let file = open_data_file(&directory.join(PIECES_FILE))?;
+        Ok(Self { directory: directory.to_owned(), file, piece_bytes, index: RwLock::new(index) })
+    }
+
+    pub fn list_holdings(&self) -> Vec<Holding> {
+        self.index.read().clips.values().map(index::StoredClip::to_holding).collect()
+    }
+
+    pub fn get_prefix_length(&self, content: ContentId) -> u32 {
+        self.index.read().clips.get(&content).map_or(0, |clip| clip.slots.len() as u32)
+    }
+
+    /// Returns whether [`Self::evict_pieces`] has space to release.
+    pub fn has_unused_slots(&self) -> bool {
+        let index = self.index.read();
+        index.list_slots().count() < index.slot_count.max(index.committed_slot_count) as usize
+    }
+
+    /// Appends the pieces of `content` that are not known to be damaged.
+    pub fn list_pieces(&self, content: ContentId, pieces: &mut Vec<PieceIndex>) {
+        pieces.extend(self.index.read().clips.get(&content).into_iter().flat_map(|clip| clip.list_intact_pieces()));
+    }
+
+    /// Reads and verifies one piece. A piece is `Damaged` once, and `Absent` from then on.
+    pub fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
+        // The lock is held during the read, so that an eviction cannot reuse the slot.
+        let index = self.index.read();
+        let Some((slot, seed)) = index.locate_piece(term) else { return PieceRead::Absent };
+        let mut checksum = [0; CHECKSUM_BYTES];
+        let buffers = &mut [io::IoSliceMut::new(output), io::IoSliceMut::new(&mut checksum)];
+        let read_bytes = rustix::io::retry_on_intr(|| rustix::io::preadv(&self.file, buffers, self.get_offset(slot)));
+        if read_bytes == Ok(self.get_slot_bytes()) && checksum == compute_checksum(seed, output) {
+            return PieceRead::Intact;
+        }
+        drop(index);
+        self.index.write().mark_damaged(term);
+        PieceRead::Damaged
+    }
+
+    /// Verifies every piece. [`Self::list_holdings`] then has the damaged ones as retractions.
+    pub fn scrub(&self) {
+        let (mut pieces, mut output) = (Vec::new(), vec![0; self.piece_bytes]);
+        for Holding { content, .. } in self.list_holdings() {
+            self.list_pieces(content, &mut pieces);
+            for piece in pieces.drain(..) {
+                self.read_piece(Term { content, piece }, &mut output);
+            }
+        }
+    }
+
+    /// Fails with [`io::ErrorKind::StorageFull`] if the file system has less than `required_bytes` available.
+    pub fn require_free_space(&self, required_bytes: u64) -> io::Result<()> {
+        match get_free_bytes(&self.file)? {
+            free_bytes if free_bytes >= required_bytes => Ok(()),
+            free_bytes => Err(io::Error::new(
+                io::ErrorKind::StorageFull,
+                format!("{free_bytes} bytes are free, and the fill requires {required_bytes}"),
+            )),
+        }
+    }
+
+    /// Stores `data`, the verified pieces of `role`'s list for `entry` from `first_position` on.
+    ///
+    /// # Panics
+    /// If `first_position` is beyond the stored prefix.
+    pub fn store_pieces(
+        &self,
+        role: Role,
+        entry: &AssignmentEntry,
+        first_position: u32,
+        data: &[u8],
+    ) -> io::Result<()> {
+        let positions = first_position as usize..first_position as usize + data.len() / self.piece_bytes;
+        let (clip, locations) = self.index.read().plan_store(role, entry, positions);
+        let (mut pieces, mut buffer) = (data.chunks(self.piece_bytes), Vec::new());
+        for run in locations.chunk_by(|(slot, _), (next_slot, _)| slot + 1 == *next_slot) {
+            buffer.clear();
+            buffer.reserve_exact(run.len() * self.get_slot_bytes());
+            for (&(_, seed), piece) in run.iter().zip(&mut pieces) {
+                buffer.extend_from_slice(piece);
+                buffer.extend_from_slice(&compute_checksum(seed, piece));
+            }
+            self.file.write_all_at(&buffer, self.get_offset(run[0].0))?;
+        }
+        self.index.write().insert_clip(role, clip);
+        Ok(())
+    }
+
+    /// Makes the current content durable, and releases the space of evicted pieces.
+    pub fn commit(&self) -> io::Result<()> {
+        let index = self.index.read();
+        let (slot_count, committed_slot_count) = (index.slot_count, index.committed_slot_count);
+        let index_bytes = index_file::encode_index(self.piece_bytes, &index);
+        drop(index);
+        // On a full disk, the slots of a failed store make room for the index.
+        self.truncate_file(slot_count.max(committed_slot_count))?;
+        self.file.sync_data()?;
+        // After an error, either index can be the durable one.
+        self.index.write().committed_slot_count = slot_count.max(committed_slot_count);
+        index_file::save_index(&self.directory, &index_bytes)?;
+        self.index.write().committed_slot_count = slot_count;
+        self.truncate_file(slot_count)
+    }
+
+    /// Shortens each clip version's prefix to at most the given length, moves the last slots into the freed ones,
+    /// and commits.
+    pub fn evict_pieces(&self, prefix_lengths: &[(ContentId, u32)]) -> io::Result<()> {
+        self.index.write().shorten_prefixes(prefix_lengths);
+        let moves = self.index.read().plan_compaction();
+        if !moves.is_empty() {
+            // The durable index must not refer to a slot that is about to be overwritten.
+            self.commit()?;
+        }
+        let mut buffer = vec![0; self.get_slot_bytes()];
+        for &(source, target) in &moves {
+            // An unreadable piece fails its checksum at the target too.
+            if self.file.read_exact_at(&mut buffer, self.get_offset(source)).is_ok() {
+                self.file.write_all_at(&buffer, self.get_offset(target))?;
+            }
+        }
+        self.index.write().apply_compaction(&moves);
+        self.commit()
+    }
+
+    /// Returns the stored clip versions whose pieces are not those that `assignment` means by their content IDs:
+    /// the role has changed, or the cache was filled in another cluster.
+    pub fn find_conflicts(&self, assignment: &Assignment) -> Vec<ContentId> {
+        self.index.read().find_conflicts(assignment)
+    }
+
+    fn get_slot_bytes(&self) -> usize {
+        self.piece_bytes + CHECKSUM_BYTES
+    }
+
+    fn get_offset(&self, slot: Slot) -> u64 {
+        u64::from(slot) * self.get_slot_bytes() as u64
+    }
+
+    fn truncate_file(&self, slot_count: Slot) -> io::Result<()> {
+        let length = self.get_offset(slot_count);
+        if self.file.metadata()?.len() > length { self.file.set_len(length) } else { Ok(()) }
+    }
+}
+
+fn compute_checksum(seed: u32, piece: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(piece);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Fault injection: flips one bit in `share` of the pieces that the phone with `data_directory` has committed.
+/// The phone may be running. Returns the number of damaged pieces.
+pub fn damage_cache(data_directory: &Path, share: f64, seed: u64) -> io::Result<u64> {
+    let Some((piece_bytes, index)) = index_file::load_index(data_directory)? else { return Ok(0) };
+    let slots: Vec<_> = index.list_slots().collect();
+    let cache = PieceCache::from_index(data_directory, piece_bytes, index)?;
+    let mut random = fastrand::Rng::with_seed(seed);
+    let damaged_slots = random.choose_multiple(&slots, (slots.len() as f64 * share.min(1.0)).ceil() as usize);
+    for &&slot in &damaged_slots {
+        let (offset, mut byte) = (cache.get_offset(slot) + random.u64(..piece_bytes as u64), [0]);
+        cache.file.read_exact_at(&mut byte, offset)?;
+        cache.file.write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
+    }
+    Ok(damaged_slots.len() as u64)
+}

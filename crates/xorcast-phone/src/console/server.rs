@@ -1,0 +1,183 @@
+//! The phone's end of the console.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::sync::mpsc;
+
+use super::messages::encode_line;
+use super::{Command, Event, RequestTag};
+use crate::{ClipRequest, FillProgress, Phone, PlacementRecord, RequestError, Status};
+
+const MAX_LINE_BYTES: usize = 64 << 10;
+/// When this many events wait for the parent to read, the console stops reading commands.
+const MAX_QUEUED_EVENTS: usize = 256;
+const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// The URL of a `Completed` event is valid for at least this long.
+const CLIP_RETENTION: Duration = Duration::from_secs(30);
+
+pub struct Console<'a> {
+    pub phone: &'a Phone,
+    /// The receiving end of [`crate::PhoneOptions::placement_records`].
+    pub placement_records: mpsc::UnboundedReceiver<PlacementRecord>,
+    /// Ends the console when its input closes. Otherwise it keeps writing events.
+    pub is_supervised: bool,
+    /// Enables [`Command::CorruptPayloads`]. It is off by default because such a phone wastes its cell's airtime;
+    /// fault tests turn it on (journal/phone-process.md).
+    pub is_fault_injection_enabled: bool,
+}
+
+impl Console<'_> {
+    pub async fn run(self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let Self { phone, placement_records, is_supervised, is_fault_injection_enabled } = self;
+        let (events, queued_events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let mut interpreter = Interpreter { phone, events, requests: BTreeMap::new(), is_fault_injection_enabled };
+        let read_commands = async {
+            interpreter.read_commands(input).await?;
+            if is_supervised { Ok(()) } else { std::future::pending().await }
+        };
+        tokio::select! {
+            result = read_commands => result,
+            result = write_events(phone, placement_records, queued_events, output) => result,
+        }
+    }
+}
+
+struct Interpreter<'a> {
+    phone: &'a Phone,
+    events: mpsc::Sender<Event>,
+    requests: BTreeMap<RequestTag, Weak<ClipRequest>>,
+    is_fault_injection_enabled: bool,
+}
+
+impl Interpreter<'_> {
+    async fn read_commands(&mut self, input: impl AsyncRead + Unpin) -> io::Result<()> {
+        let (mut input, mut line) = (BufReader::with_capacity(1024, input), Vec::new());
+        while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
+            if line.len() > MAX_LINE_BYTES {
+                return Err(io::Error::other(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")));
+            }
+            let permit = self.events.clone().reserve_owned().await.map_err(io::Error::other)?;
+            if !line.trim_ascii().is_empty() {
+                let command = serde_json::from_slice(&line).map_err(|error| format!("invalid command: {error}"));
+                if let Err(message) = command.and_then(|command| self.execute_command(command)) {
+                    permit.send(Event::Error { message });
+                }
+            }
+            line.clear();
+        }
+        Ok(())
+    }
+
+    fn execute_command(&mut self, command: Command) -> Result<(), String> {
+        self.requests.retain(|_, request| request.strong_count() > 0);
+        match command {
+            Command::Request { tag, .. } if self.requests.contains_key(&tag) => {
+                return Err(format!("tag {tag} belongs to an open request"));
+            }
+            Command::Request { tag, clip_id } => {
+                let request = Arc::new(self.phone.request_clip(&clip_id));
+                self.requests.insert(tag, Arc::downgrade(&request));
+                tokio::spawn(report_request(tag, request, self.events.clone()));
+            }
+            Command::Cancel { tag } => {
+                if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
+                    request.cancel();
+                }
+            }
+            Command::SetConsent { is_sharing } => {
+                let (save, events) = (self.phone.set_consent(is_sharing), self.events.clone());
+                tokio::spawn(async move {
+                    let event = match save.await {
+                        Ok(()) => Event::ConsentChanged { is_sharing },
+                        Err(error) => Event::Error { message: format!("cannot save the consent: {error}") },
+                    };
+                    events.send(event).await
+                });
+            }
+            Command::CorruptPayloads if self.is_fault_injection_enabled => self.phone.corrupt_payloads(),
+            Command::CorruptPayloads => return Err("corrupt_payloads requires --enable-fault-injection".to_owned()),
+        }
+        Ok(())
+    }
+}
+
+async fn report_request(tag: RequestTag, request: Arc<ClipRequest>, events: mpsc::Sender<Event>) {
+    if let Ok(clip) = request.wait_for_acceptance().await {
+        let (serial, version, size_bytes) = (request.serial, clip.version, clip.size_bytes);
+        _ = events.send(Event::Accepted { tag, serial, version, size_bytes }).await;
+    }
+    let result = request.wait_for_clip().await;
+    drop(request);
+    let event = match &result {
+        Ok(clip) => {
+            Event::Completed { tag, version: clip.version.version, sources: clip.source_bytes, url: clip.url.clone() }
+        }
+        &Err(RequestError::Refused { reason, retry_after }) => {
+            Event::Refused { tag, reason, retry_after_ms: retry_after.as_millis() as u64 }
+        }
+        Err(RequestError::Cancelled) => Event::Cancelled { tag },
+        Err(error) => Event::Failed { tag, message: error.to_string() },
+    };
+    if events.send(event).await.is_ok() && result.is_ok() {
+        tokio::time::sleep(CLIP_RETENTION).await;
+    }
+}
+
+async fn write_events(
+    phone: &Phone,
+    mut placement_records: mpsc::UnboundedReceiver<PlacementRecord>,
+    mut queued_events: mpsc::Receiver<Event>,
+    mut output: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let mut events = vec![Event::Ready { gateway_url: phone.get_gateway_url().to_owned() }];
+    let mut reporter = StatusReporter { previous: Status::default(), next_progress_at: Instant::now() };
+    let mut status = phone.watch_status();
+    status.mark_changed();
+    loop {
+        for event in events.drain(..) {
+            output.write_all(&encode_line(&event)).await?;
+        }
+        output.flush().await?;
+        tokio::select! {
+            // A record precedes the progress that it completes.
+            biased;
+            Some(PlacementRecord { role, sequence, is_full, holdings }) = placement_records.recv() => {
+                events.push(Event::PlacementRecorded { role, sequence, is_full, holdings });
+            }
+            Some(event) = queued_events.recv() => events.push(event),
+            _ = status.changed() => reporter.report_changes(status.borrow_and_update().clone(), &mut events),
+        }
+    }
+}
+
+struct StatusReporter {
+    previous: Status,
+    next_progress_at: Instant,
+}
+
+impl StatusReporter {
+    fn report_changes(&mut self, status: Status, events: &mut Vec<Event>) {
+        let previous = std::mem::replace(&mut self.previous, status.clone());
+        let describe_connectivity = |status: &Status| Event::Connectivity {
+            replica_count: status.connected_replica_count,
+            has_radio: status.radio_cell.is_some(),
+        };
+        events.extend(Some(describe_connectivity(&status)).filter(|event| *event != describe_connectivity(&previous)));
+        let FillProgress { revision, stored_bytes, target_bytes, is_complete } = status.fill;
+        let is_due = is_complete || previous.fill.is_complete || Instant::now() >= self.next_progress_at;
+        if status.fill != previous.fill && is_due {
+            self.next_progress_at = Instant::now() + FILL_PROGRESS_INTERVAL;
+            events.push(Event::FillProgress { revision, stored_bytes, target_bytes, is_complete });
+        }
+        if let Some(rejection) = status.rejection.filter(|_| status.rejection != previous.rejection) {
+            events.push(Event::Error { message: format!("a replica refused the connection: {rejection}") });
+        }
+        if let Some(error) = status.fill_error.as_ref().filter(|_| status.fill_error != previous.fill_error) {
+            events.push(Event::Error { message: error.to_string() });
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Connections to the coordinator replicas and to the origins.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use xorcast_net::{Address, ConnectError, Connector, MessageReader, MessageSender, ReceiveError};
+use xorcast_origin_client::{FetchClient, FetchEvent};
+use xorcast_phone_core::OriginIndex;
+use xorcast_phone_core::placement::Placement;
+use xorcast_proto::{OriginRequest, ReplicaIndex};
+
+/// Limit on a received message, and on the unsent bytes of one connection.
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(400);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
+
+/// Returns about an eighth of the outage so far, with jitter.
+fn draw_reconnect_delay(outage: Duration) -> Duration {
+    (outage / 8).clamp(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY).mul_f64(0.5 + fastrand::f64())
+}
+
+impl super::Driver {
+    pub(super) async fn run_replica_connection(
+        self: Arc<Self>,
+        replica: ReplicaIndex,
+        connector: Connector,
+        address: Address,
+    ) {
+        let mut disconnected_at = Instant::now();
+        loop {
+            match connector.connect(&address, MAX_MESSAGE_BYTES).await {
+                Ok((reader, writer)) => {
+                    let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
+                    self.set_replica_sender(replica, Some(sender.clone()));
+                    let error = tokio::select! {
+                        error = self.receive_replica_messages(replica, reader) => error,
+                        () = sender.wait_until_closed() => ReceiveError::Closed,
+                    };
+                    tracing::debug!(%replica, %error, "lost the connection to a replica");
+                    sender.close();
+                    self.set_replica_sender(replica, None);
+                    disconnected_at = Instant::now();
+                }
+                Err(ConnectError::Rejected(rejection)) => {
+                    self.update_status(|status| status.rejection = Some(rejection))
+                }
+                Err(error) => tracing::debug!(%replica, %error, "cannot connect to a replica"),
+            }
+            tokio::time::sleep(draw_reconnect_delay(disconnected_at.elapsed())).await;
+        }
+    }
+
+    fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<MessageSender>) {
+        let is_connected = sender.is_some();
+        let mut state = self.delivery.lock();
+        state.replicas.remove(&replica);
+        state.replicas.extend(sender.map(|sender| (replica, sender)));
+        drop(state);
+        self.update_delivery(|delivery, now, outputs| match is_connected {
+            true => delivery.handle_replica_connected(now, replica, outputs),
+            false => delivery.handle_replica_disconnected(replica),
+        });
+        self.update_placement(|placement, _| placement.set_replica_connected(replica, is_connected));
+        let state = self.delivery.lock();
+        self.update_status(|status| (status.connected_replica_count, status.rejection) = (state.replicas.len(), None));
+    }
+
+    async fn receive_replica_messages(&self, replica: ReplicaIndex, mut reader: MessageReader) -> ReceiveError {
+        loop {
+            match reader.receive().await {
+                Ok(message) if Placement::is_placement_message(&message) => {
+                    self.update_placement(|placement, now| placement.handle_message(now, replica, message));
+                }
+                Ok(message) => self.update_delivery(|delivery, now, outputs| {
+                    delivery.handle_coordinator_message(now, replica, message, outputs);
+                }),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    pub(super) async fn run_fetches(
+        self: Arc<Self>,
+        mut client: FetchClient,
+        mut requests: mpsc::UnboundedReceiver<(OriginIndex, OriginRequest)>,
+    ) {
+        loop {
+            tokio::select! {
+                biased;
+                Some((origin_index, request)) = requests.recv() => client.send_request(origin_index, request),
+                event = client.receive_event() => self.update_delivery(|delivery, now, outputs| match event {
+                    FetchEvent::Response { origin_index, response } => {
+                        delivery.handle_origin_response(now, origin_index, response, outputs);
+                    }
+                    FetchEvent::Disconnected { origin_index } => {
+                        delivery.handle_origin_disconnected(now, origin_index, outputs);
+                    }
+                }),
+            }
+        }
+    }
+}

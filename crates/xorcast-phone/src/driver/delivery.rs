@@ -1,0 +1,197 @@
+//! The driver of the delivery state machine: requests, settings, jobs and timeouts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use xorcast_net::{MessageSender, get_timestamp};
+use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery, RequestEvent};
+use xorcast_proto::{OriginRequest, ReplicaIndex, RequestSerial, Timestamp};
+use xorcast_radio::RadioCommand;
+
+use super::Driver;
+use crate::files::run_blocking;
+use crate::request::RequestState;
+use crate::settings::Settings;
+use crate::{ClipRequest, RequestError};
+
+/// A timeout that is handled this late shows that the process was suspended or starved.
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
+/// After a stall, the connections get this long to deliver what has arrived.
+const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
+/// With an upload budget, a changed upload count is saved at most this often.
+const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The tasks that perform outputs. The first two move each item to a bounded queue at once, and the state machine
+/// has at most one job per download or seed.
+pub(super) struct OutputQueues {
+    pub radio: mpsc::UnboundedSender<RadioCommand>,
+    pub origins: mpsc::UnboundedSender<(OriginIndex, OriginRequest)>,
+    pub urgent_jobs: mpsc::UnboundedSender<Job>,
+    /// Seeds are encoded separately, so that no request waits for one.
+    pub seed_jobs: mpsc::UnboundedSender<Job>,
+}
+
+pub(super) struct DeliveryState {
+    machine: Delivery,
+    outputs: Vec<Output>,
+    queues: OutputQueues,
+    pub replicas: BTreeMap<ReplicaIndex, MessageSender>,
+    requests: BTreeMap<RequestSerial, watch::Sender<RequestState>>,
+    last_serial: u64,
+    settings: Settings,
+    is_corrupting_payloads: bool,
+}
+
+impl DeliveryState {
+    pub fn new(machine: Delivery, queues: OutputQueues) -> Self {
+        Self {
+            machine,
+            outputs: Vec::new(),
+            queues,
+            replicas: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            last_serial: 0,
+            settings: Settings::default(),
+            is_corrupting_payloads: false,
+        }
+    }
+
+    fn refresh_settings(&mut self) -> &mut Settings {
+        self.settings.uploaded_bytes = self.machine.get_uploaded_bytes();
+        &mut self.settings
+    }
+
+    fn has_unsaved_uploads(&self) -> bool {
+        self.settings.limits.upload_budget_bytes.is_some()
+            && self.settings.uploaded_bytes != self.machine.get_uploaded_bytes()
+    }
+}
+
+impl Driver {
+    /// Passes an input to the delivery state machine, and dispatches its outputs.
+    pub fn update_delivery<T>(&self, input: impl FnOnce(&mut Delivery, Timestamp, &mut Vec<Output>) -> T) -> T {
+        self.update_delivery_state(|state, now| input(&mut state.machine, now, &mut state.outputs))
+    }
+
+    fn update_delivery_state<T>(&self, update: impl FnOnce(&mut DeliveryState, Timestamp) -> T) -> T {
+        let state = &mut *self.delivery.lock();
+        let was_sharing = state.machine.is_sharing();
+        let result = update(state, get_timestamp());
+        let mut outputs = std::mem::take(&mut state.outputs);
+        outputs.drain(..).for_each(|output| self.dispatch_output(state, output));
+        state.outputs = outputs;
+        self.delivery_timer.schedule_timeout(state.machine.next_timeout());
+        if state.machine.is_sharing() != was_sharing {
+            self.update_status(|status| status.is_sharing = !was_sharing);
+        }
+        result
+    }
+
+    /// A send fails only if its connection is ending, which the state machine then learns, or if the phone is stopping.
+    fn dispatch_output(&self, state: &mut DeliveryState, output: Output) {
+        match output {
+            Output::SendToReplica { replica, message } => {
+                _ = state.replicas.get(&replica).map(|sender| sender.send(&message))
+            }
+            Output::SendToOrigin { origin, request } => _ = state.queues.origins.send((origin, request)),
+            Output::Radio(RadioCommand::Transmit { frames, confirmation }) if state.is_corrupting_payloads => {
+                _ = state.queues.radio.send(RadioCommand::Transmit { frames: frames.corrupt_payloads(), confirmation });
+            }
+            Output::Radio(command) => _ = state.queues.radio.send(command),
+            Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
+            Output::RunJob(job) => _ = state.queues.seed_jobs.send(job),
+            Output::Request { serial, event } => self.publish_request_event(state, serial, event),
+            // The storage has notified the scrubber.
+            Output::PieceDamaged(_) => {}
+        }
+    }
+
+    fn publish_request_event(&self, state: &mut DeliveryState, serial: RequestSerial, event: RequestEvent) {
+        let Some(request) = state.requests.get(&serial) else { return };
+        let result = match event {
+            RequestEvent::Accepted(version) => {
+                return request.send_modify(|request| request.acceptance = Some(version));
+            }
+            RequestEvent::Refused { reason, retry_after } => Err(RequestError::Refused { reason, retry_after }),
+            RequestEvent::Completed(clip) => Ok(self.gateway.register_clip(clip)),
+            RequestEvent::Failed(error) => Err(error.into()),
+        };
+        request.send_modify(|request| request.result = Some(result));
+        state.requests.remove(&serial);
+    }
+
+    pub fn request_clip(self: &Arc<Self>, clip_id: &str) -> ClipRequest {
+        let (sender, receiver) = watch::channel(RequestState::default());
+        let serial = self.update_delivery_state(|state, now| {
+            // The clock keeps serials increasing across restarts, even with a wiped disk.
+            state.last_serial = now.0.max(state.last_serial + 1);
+            let serial = RequestSerial(state.last_serial);
+            state.requests.insert(serial, sender);
+            state.machine.request_clip(now, serial, clip_id.to_owned(), &mut state.outputs);
+            serial
+        });
+        ClipRequest { serial, state: receiver, driver: Arc::downgrade(self) }
+    }
+
+    pub fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
+        self.update_delivery_state(|state, now| {
+            if let Some(request) = state.requests.remove(&serial) {
+                state.machine.cancel_request(now, serial, &mut state.outputs);
+                request.send_modify(|request| request.result = Some(Err(error)));
+            }
+        });
+    }
+
+    /// Tells the planner that the phone neither receives nor transmits any longer.
+    pub fn close_requests(&self) {
+        let serials: Vec<_> = self.delivery.lock().requests.keys().copied().collect();
+        serials.into_iter().for_each(|serial| self.cancel_request(serial, RequestError::Stopped));
+        self.update_delivery(|delivery, now, outputs| delivery.set_consent(now, false, outputs));
+    }
+
+    pub fn corrupt_payloads(&self) {
+        self.delivery.lock().is_corrupting_payloads = true;
+    }
+
+    pub fn apply_settings(&self, update: impl FnOnce(&mut Settings)) {
+        self.update_delivery_state(|state, now| {
+            update(state.refresh_settings());
+            state.machine.set_uploaded_bytes(now, state.settings.uploaded_bytes, &mut state.outputs);
+            state.machine.set_sharing_policy(now, state.settings.to_policy(), &mut state.outputs);
+            self.update_status(|status| status.has_consent = state.settings.has_consent);
+        });
+    }
+
+    pub async fn save_settings(self: Arc<Self>) -> io::Result<()> {
+        run_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings())).await
+    }
+
+    pub(super) async fn run_delivery_timer(self: Arc<Self>, emulated_rtt: Duration) {
+        let mut next_save_at = Timestamp(0);
+        loop {
+            let timeout = self.delivery_timer.wait_for_timeout().await;
+            if get_timestamp() > timeout + STALL_THRESHOLD {
+                tokio::time::sleep(STALL_GRACE_PERIOD + emulated_rtt / 2).await;
+            }
+            self.update_delivery(|delivery, now, outputs| delivery.handle_timeout(now, outputs));
+            if timeout >= next_save_at && self.delivery.lock().has_unsaved_uploads() {
+                next_save_at = timeout + UPLOAD_SAVE_INTERVAL;
+                tokio::spawn(self.clone().save_settings());
+            }
+        }
+    }
+
+    /// Runs one job at a time, and frees the workspace when none is queued.
+    pub(super) async fn run_jobs(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Job>) {
+        let mut idle_workspace: Option<JobWorkspace> = None;
+        while let Some(job) = queue.recv().await {
+            let mut workspace = idle_workspace.take().unwrap_or_default();
+            let (result, workspace) = run_blocking(move || (job.run(&mut workspace), workspace)).await;
+            self.update_delivery(|delivery, now, outputs| delivery.handle_job_result(now, result, outputs));
+            idle_workspace = (!queue.is_empty()).then_some(workspace);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The only writer of the cache. It performs the downloads and evictions of the placement state machine in order.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use xorcast_origin_client::FillClient;
+use xorcast_phone_core::placement::{DownloadBatch, DownloadRange};
+use xorcast_placement::list_pieces;
+use xorcast_proto::ContentId;
+
+use super::Driver;
+use crate::cache::PieceCache;
+use crate::files::run_blocking;
+use crate::{FillError, PhoneOptions};
+
+/// The bytes of one HTTP request and one write, rounded up to whole pieces. This bounds the fill's heap.
+const CHUNK_BYTES: usize = 256 << 10;
+/// A slow download commits at least this often, which bounds what a crash loses.
+const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
+/// During a live match, the planner needs new clips soon.
+const LIVE_COMMIT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The state machine has at most one download outstanding, and one eviction per assignment.
+pub(super) enum CacheOperation {
+    Download(DownloadBatch),
+    Evict(Vec<(ContentId, u32)>),
+}
+
+pub(super) struct CacheWriter {
+    driver: Arc<Driver>,
+    options: PhoneOptions,
+    /// Present during a fill. Dropping it closes its connection.
+    client: Option<FillClient>,
+}
+
+impl CacheWriter {
+    pub fn new(driver: Arc<Driver>, options: PhoneOptions) -> Self {
+        Self { driver, options, client: None }
+    }
+
+    pub async fn run(mut self, mut operations: mpsc::UnboundedReceiver<CacheOperation>) {
+        while let Some(operation) = operations.recv().await {
+            let result = match operation {
+                CacheOperation::Download(batch) => Box::pin(self.download_batch(batch)).await,
+                CacheOperation::Evict(prefix_lengths) => self.evict_pieces(prefix_lengths).await,
+            };
+            self.driver.update_status(|status| status.fill_error = result.err());
+            self.client.take_if(|_| operations.is_empty());
+        }
+    }
+
+    async fn write_cache(
+        &self,
+        operation: impl FnOnce(&PieceCache) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), FillError> {
+        let storage = self.driver.storage.clone();
+        Ok(run_blocking(move || operation(&storage.cache)).await?)
+    }
+
+    async fn evict_pieces(&self, prefix_lengths: Vec<(ContentId, u32)>) -> Result<(), FillError> {
+        for &(content, _) in prefix_lengths.iter().filter(|(_, length)| *length == 0) {
+            self.driver.update_delivery(|delivery, _, outputs| delivery.remove_clip(content, outputs));
+        }
+        self.write_cache(move |cache| cache.evict_pieces(&prefix_lengths)).await
+    }
+
+    async fn download_batch(&mut self, batch: DownloadBatch) -> Result<(), FillError> {
+        let contents = batch.ranges.iter().map(|range| range.entry.layout.content);
+        let previous_lengths: Vec<_> =
+            contents.map(|content| (content, self.driver.storage.cache.get_prefix_length(content))).collect();
+        let mut stored_count = 0;
+        let mut result = self.store_ranges(&batch, &mut stored_count).await;
+        if stored_count > 0
+            && let Err(error) = self.write_cache(PieceCache::commit).await
+        {
+            (stored_count, result) = (0, Err(error));
+            // The index in memory rolls back even if this commit fails too.
+            _ = self.write_cache(move |cache| cache.evict_pieces(&previous_lengths)).await;
+        }
+        self.driver.finish_download(stored_count, result.is_err());
+        result
+    }
+
+    async fn store_ranges(&mut self, batch: &DownloadBatch, stored_count: &mut u32) -> Result<(), FillError> {
+        // An eviction that failed or was interrupted leaves unused slots, which count against the quota.
+        if self.driver.storage.cache.has_unused_slots() {
+            self.evict_pieces(Vec::new()).await?;
+        }
+        let to_fill_error = |error: &dyn std::error::Error| FillError::Origin(error.to_string());
+        let mut client = match self.client.take() {
+            Some(client) => client,
+            None => {
+                FillClient::new(&self.options.cluster, &self.options.token).map_err(|error| to_fill_error(&error))?
+            }
+        };
+        let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
+        let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
+        let chunk_length = CHUNK_BYTES.div_ceil(self.options.cluster.venue.geometry.piece_bytes() as usize);
+        'batch: for &DownloadRange { entry, ref list_range } in &batch.ranges {
+            let mut pieces = Vec::new();
+            list_pieces(&entry.layout, role, list_range.end, &mut pieces);
+            let chunks = pieces.get(list_range.start as usize..).unwrap_or_default().chunks(chunk_length);
+            for (first_position, chunk) in list_range.clone().step_by(chunk_length).zip(chunks) {
+                let download = client.download_pieces(&entry.clip_hash, chunk, grant).await;
+                let data = download.map_err(|error| to_fill_error(&error))?.data;
+                let byte_count = data.len() as u64;
+                self.write_cache(move |cache| {
+                    cache.require_free_space(min_free_bytes.saturating_add(byte_count))?;
+                    cache.store_pieces(role, &entry, first_position, &data)
+                })
+                .await?;
+                *stored_count += chunk.len() as u32;
+                if !self.driver.record_fill_progress(byte_count) || Instant::now() >= commit_at {
+                    break 'batch;
+                }
+            }
+        }
+        self.client = Some(client);
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Runs the delivery and placement state machines with real sockets, files and time.
+//!
+//! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
+//! outputs, none of which waits for a peer. The lock order is placement, delivery, status, cache.
+//! An idle phone wakes only to renew its lease.
+
+mod connections;
+mod delivery;
+mod fill;
+mod placement;
+mod radio;
+mod timer;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use xorcast_net::{Connector, ServerRole, generate_random_bytes};
+use xorcast_origin_client::FetchClient;
+use xorcast_phone_core::PhoneConfig;
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
+
+use self::delivery::{DeliveryState, OutputQueues};
+use self::fill::CacheWriter;
+use self::placement::PlacementState;
+pub use self::radio::RadioBackEnd;
+use self::timer::Timer;
+use crate::files::run_blocking;
+use crate::gateway::Gateway;
+use crate::storage::DiskStorage;
+use crate::{PhoneOptions, StartError, Status};
+
+pub(crate) struct Driver {
+    pub storage: Arc<DiskStorage>,
+    pub gateway: Arc<Gateway>,
+    pub status: watch::Sender<Status>,
+    /// The cell of the multicast radio.
+    pub access_point_cell: watch::Sender<Option<CellId>>,
+    delivery: Mutex<DeliveryState>,
+    delivery_timer: Timer,
+    placement: Mutex<PlacementState>,
+    placement_timer: Timer,
+}
+
+impl Driver {
+    pub async fn start(options: PhoneOptions, tasks: &mut JoinSet<()>) -> Result<Arc<Self>, StartError> {
+        let phone = validate_options(&options)?;
+        let PhoneOptions { cluster, token, data_directory, .. } = &options;
+        let (path, piece_bytes) = (data_directory.clone(), cluster.venue.geometry.piece_bytes() as usize);
+        let (storage, settings) = run_blocking(move || {
+            DiskStorage::open(&path, piece_bytes).map_err(|cause| StartError::DataDirectory { path, cause })
+        })
+        .await?;
+        let storage = Arc::new(storage);
+        let (gateway, listener) = Gateway::bind(options.gateway_port).map_err(StartError::Gateway)?;
+
+        let config = PhoneConfig {
+            phone,
+            ticket_cell: options.ticket_cell,
+            geometry: cluster.venue.geometry,
+            deadline: cluster.venue.deadline(),
+            origin_count: cluster.origins.len(),
+            origin_key: Arc::new(cluster.trust.origin_key),
+            secret: generate_random_bytes(),
+        };
+        let machine = xorcast_phone_core::Phone::new(config, storage.clone());
+        let ((radio, radio_queue), (origins, origin_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let [(urgent_jobs, urgent_queue), (seed_jobs, seed_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let (cache_operations, cache_queue) = mpsc::unbounded_channel();
+        let driver = Arc::new(Self {
+            delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
+            placement: Mutex::new(PlacementState::new(&options, &storage.cache, cache_operations)),
+            delivery_timer: Timer::default(),
+            placement_timer: Timer::default(),
+            status: watch::Sender::default(),
+            access_point_cell: watch::Sender::default(),
+            storage,
+            gateway,
+        });
+        driver.apply_settings(|current| *current = settings);
+
+        let connector = Connector::for_phone(cluster, ServerRole::Coordinator, token.clone())?;
+        for (index, coordinator) in (0..).zip(&cluster.coordinators) {
+            let address = coordinator.phone_address.clone();
+            tasks.spawn(driver.clone().run_replica_connection(ReplicaIndex(index), connector.clone(), address));
+        }
+        tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
+        if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
+            tasks.spawn(driver.clone().run_radio(radio, radio_queue));
+        }
+        tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
+        tasks.spawn(driver.clone().run_scrubber());
+        tasks.spawn(driver.clone().run_placement_timer());
+        tasks.spawn(driver.clone().run_delivery_timer(cluster.get_emulated_rtt()));
+        tasks.spawn(driver.clone().run_jobs(urgent_queue));
+        tasks.spawn(driver.clone().run_jobs(seed_queue));
+        let requester = driver.clone();
+        tasks.spawn(driver.gateway.clone().serve(listener, move |clip_id: &str| requester.request_clip(clip_id)));
+        Ok(driver)
+    }
+
+    /// Wakes the status's watchers only if `update` changes it.
+    fn update_status(&self, update: impl FnOnce(&mut Status)) {
+        self.status.send_if_modified(|status| {
+            let previous = status.clone();
+            update(status);
+            *status != previous
+        });
+    }
+}
+
+fn validate_options(options: &PhoneOptions) -> Result<PhoneId, StartError> {
+    let (ticket_cell, cell_count) = (options.ticket_cell, options.cluster.venue.cell_count);
+    if ticket_cell.0 >= cell_count {
+        return Err(StartError::InvalidTicketCell { ticket_cell, cell_count });
+    }
+    if !(0.0..=1.0).contains(&options.fill_fraction) {
+        return Err(StartError::InvalidFillFraction(options.fill_fraction));
+    }
+    options.token.read_unverified_claims().and_then(|claims| claims.require_phone()).map_err(StartError::Token)
+}

@@ -1,0 +1,135 @@
+//! The driver of the placement state machine, and the scrubber.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::mpsc;
+use xorcast_net::{generate_random_bytes, get_timestamp};
+use xorcast_phone_core::placement::{Placement, PlacementConfig, PlacementOutput};
+use xorcast_proto::Timestamp;
+
+use super::Driver;
+use super::fill::CacheOperation;
+use crate::cache::PieceCache;
+use crate::files::run_blocking;
+use crate::{PhoneOptions, PlacementRecord};
+
+/// After a scrub, the next one waits this many times its duration, so a failing disk cannot occupy the phone.
+const SCRUB_PAUSE_FACTOR: u32 = 4;
+
+pub(super) struct PlacementState {
+    machine: Placement,
+    /// The phone reports nothing before it has verified the pieces of its previous run.
+    is_cache_verified: bool,
+    /// Bytes of the current download, which the state machine does not count yet.
+    uncommitted_bytes: u64,
+    cache_operations: mpsc::UnboundedSender<CacheOperation>,
+    records: Option<mpsc::UnboundedSender<PlacementRecord>>,
+}
+
+impl PlacementState {
+    pub fn new(
+        options: &PhoneOptions,
+        cache: &PieceCache,
+        cache_operations: mpsc::UnboundedSender<CacheOperation>,
+    ) -> Self {
+        let config = PlacementConfig {
+            ticket_cell: options.ticket_cell,
+            quota_bytes: options.quota_bytes,
+            piece_bytes: options.cluster.venue.geometry.piece_bytes(),
+            fill_fraction: options.fill_fraction,
+            seed: u64::from_le_bytes(generate_random_bytes()),
+        };
+        let mut machine = Placement::new(config, cache.list_holdings());
+        machine.set_fill_allowed(false);
+        Self {
+            machine,
+            is_cache_verified: false,
+            uncommitted_bytes: 0,
+            cache_operations,
+            records: options.placement_records.clone(),
+        }
+    }
+}
+
+impl Driver {
+    /// Passes an input to the placement state machine, and dispatches its outputs.
+    pub fn update_placement(&self, input: impl FnOnce(&mut Placement, Timestamp)) {
+        self.update_placement_state(|state, now| input(&mut state.machine, now));
+    }
+
+    fn update_placement_state(&self, update: impl FnOnce(&mut PlacementState, Timestamp)) {
+        let state = &mut *self.placement.lock();
+        let now = get_timestamp();
+        update(state, now);
+        if !state.is_cache_verified {
+            return;
+        }
+        if let Some(assignment) = state.machine.peek_assignment() {
+            state.machine.discard_contents(&self.storage.cache.find_conflicts(assignment));
+        }
+        let mut outputs = Vec::new();
+        state.machine.poll_outputs(now, &mut outputs);
+        for output in outputs {
+            match output {
+                PlacementOutput::Send { replica, message } => {
+                    _ = self.delivery.lock().replicas.get(&replica).map(|sender| sender.send(&message));
+                }
+                PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Download(batch)),
+                PlacementOutput::Evict(lengths) => _ = state.cache_operations.send(CacheOperation::Evict(lengths)),
+                PlacementOutput::Recorded { role, sequence, is_full, holdings } => {
+                    let record = PlacementRecord { role, sequence, is_full, holdings };
+                    _ = state.records.as_ref().map(|records| records.send(record));
+                }
+            }
+        }
+        self.placement_timer.schedule_timeout(state.machine.next_timeout());
+        self.update_status(|status| {
+            status.fill = state.machine.get_progress();
+            status.fill.stored_bytes += state.uncommitted_bytes;
+        });
+    }
+
+    /// Counts stored bytes of the current download. Returns whether the download may continue.
+    pub(super) fn record_fill_progress(&self, byte_count: u64) -> bool {
+        let mut state = self.placement.lock();
+        state.uncommitted_bytes += byte_count;
+        self.update_status(|status| status.fill.stored_bytes += byte_count);
+        state.machine.is_download_permitted()
+    }
+
+    pub(super) fn finish_download(&self, stored_piece_count: u32, has_failed: bool) {
+        self.update_placement_state(|state, now| {
+            state.uncommitted_bytes = 0;
+            state.machine.finish_download(now, stored_piece_count, has_failed);
+            self.retract_damaged_pieces(&mut state.machine);
+        });
+    }
+
+    fn retract_damaged_pieces(&self, placement: &mut Placement) {
+        for holding in self.storage.cache.list_holdings() {
+            placement.retract_pieces(holding.content, &holding.retracted);
+        }
+    }
+
+    pub(super) async fn run_placement_timer(self: Arc<Self>) {
+        loop {
+            self.placement_timer.wait_for_timeout().await;
+            self.update_placement(|_, _| {});
+        }
+    }
+
+    /// Verifies the whole cache at the start and after any read finds damage, and retracts all damage in one report.
+    pub(super) async fn run_scrubber(self: Arc<Self>) {
+        loop {
+            let (storage, started_at) = (self.storage.clone(), Instant::now());
+            run_blocking(move || storage.cache.scrub()).await;
+            self.update_placement_state(|state, _| {
+                state.is_cache_verified = true;
+                self.retract_damaged_pieces(&mut state.machine);
+            });
+            tokio::time::sleep(started_at.elapsed() * SCRUB_PAUSE_FACTOR).await;
+            self.storage.damage_found.notified().await;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The errors of the app API.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use xorcast_net::{ConfigError, TokenError};
+use xorcast_phone_core::DownloadError;
+use xorcast_proto::{CellId, RefusalReason};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("invalid phone token: {0}")]
+    Token(TokenError),
+    #[error("ticket_cell is {ticket_cell}; expected a number below the venue's cell_count of {cell_count}")]
+    InvalidTicketCell { ticket_cell: CellId, cell_count: u32 },
+    #[error("fill_fraction is {0}; expected a number from 0 to 1")]
+    InvalidFillFraction(f64),
+    #[error("cannot open the data directory {}: {cause}", path.display())]
+    DataDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot start the gateway: {0}")]
+    Gateway(io::Error),
+    #[error("cannot start the radio: {0}")]
+    Radio(io::Error),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RequestError {
+    /// The request was never accepted.
+    #[error("the request was refused: {reason}")]
+    Refused { reason: RefusalReason, retry_after: Duration },
+    #[error("the request was cancelled")]
+    Cancelled,
+    #[error(transparent)]
+    Failed(#[from] DownloadError),
+    #[error("the phone has stopped")]
+    Stopped,
+}
+
+impl RequestError {
+    /// Returns the time after which the same request can succeed, or `None` if a retry is useless.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        use RefusalReason::{Overloaded, TooManyRequests, Unavailable};
+        match *self {
+            Self::Refused { reason: Overloaded | TooManyRequests | Unavailable, retry_after } => Some(retry_after),
+            _ => None,
+        }
+    }
+}
+
+/// Why a fill is not progressing. The phone keeps what it has stored, and retries with backoff.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FillError {
+    #[error("the disk is full: {0}")]
+    DiskFull(String),
+    #[error("cannot write the cache: {0}")]
+    Storage(String),
+    #[error("cannot download pieces: {0}")]
+    Origin(String),
+}
+
+impl From<io::Error> for FillError {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge => Self::DiskFull(error.to_string()),
+            _ => Self::Storage(error.to_string()),
+        }
+    }
+}

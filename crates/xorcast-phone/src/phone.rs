@@ -1,0 +1,197 @@
+//! The app's handle of a running phone.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use xorcast_net::{ClusterConfig, Rejection, Token};
+use xorcast_phone_core::Battery;
+use xorcast_phone_core::placement::FillProgress;
+use xorcast_proto::{CellId, Holding, Role};
+
+use crate::driver::Driver;
+use crate::{Clip, ClipRequest, FillError, RadioBackEnd, RequestError, SharingLimits, StartError};
+
+/// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
+const DEFAULT_MIN_FREE_PIECES: u64 = 3 * xorcast_proto::TYPICAL_SOURCE_PIECES;
+
+#[derive(Clone, Debug)]
+pub struct PhoneOptions {
+    pub cluster: ClusterConfig,
+    pub token: Token,
+    /// Holds the cache, the consent and the clips being played. One phone can use it at a time.
+    pub data_directory: PathBuf,
+    pub ticket_cell: CellId,
+    /// Limit on everything stored except requested clips.
+    pub quota_bytes: u64,
+    /// The fill leaves this much of the file system free.
+    pub min_free_bytes: u64,
+    /// The gateway's port on 127.0.0.1. With 0, the default, the operating system chooses one.
+    pub gateway_port: u16,
+    pub radio: RadioBackEnd,
+    /// For tests: the share of its assignment that the phone downloads.
+    pub fill_fraction: f64,
+    /// For tests: receives each acknowledged placement report.
+    pub placement_records: Option<mpsc::UnboundedSender<PlacementRecord>>,
+}
+
+impl PhoneOptions {
+    pub fn new(
+        cluster: ClusterConfig,
+        token: Token,
+        data_directory: PathBuf,
+        ticket_cell: CellId,
+        quota_bytes: u64,
+    ) -> Self {
+        Self {
+            min_free_bytes: DEFAULT_MIN_FREE_PIECES * cluster.venue.geometry.piece_bytes(),
+            cluster,
+            token,
+            data_directory,
+            ticket_cell,
+            quota_bytes,
+            gateway_port: 0,
+            radio: RadioBackEnd::default(),
+            fill_fraction: 1.0,
+            placement_records: None,
+        }
+    }
+}
+
+/// A report that a coordinator majority has recorded. Each holding replaces the record of its clip version; with
+/// `is_full`, the record holds nothing else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementRecord {
+    pub role: Role,
+    pub sequence: u64,
+    pub is_full: bool,
+    pub holdings: Vec<Holding>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub connected_replica_count: usize,
+    /// Why a replica refused the latest connection attempt, such as an expired token.
+    pub rejection: Option<Rejection>,
+    /// `None` without a radio link.
+    pub radio_cell: Option<CellId>,
+    pub has_consent: bool,
+    /// The phone has consent and a radio link, and is within its [`SharingLimits`].
+    pub is_sharing: bool,
+    pub fill: FillProgress,
+    pub fill_error: Option<FillError>,
+}
+
+/// A running phone. Dropping it stops the phone.
+pub struct Phone {
+    driver: Arc<Driver>,
+    tasks: JoinSet<()>,
+}
+
+impl Phone {
+    /// Opens the data directory and spawns the phone's tasks on the current Tokio runtime.
+    ///
+    /// The phone connects and enrols in the background, so this succeeds offline too. It does not fill before
+    /// [`Self::set_fill_allowed`], and a new phone does not share before [`Self::set_consent`].
+    pub async fn start(options: PhoneOptions) -> Result<Self, StartError> {
+        let mut tasks = JoinSet::new();
+        Ok(Self { driver: Driver::start(options, &mut tasks).await?, tasks })
+    }
+
+    /// Cancels the open requests, saves the upload count, and waits until the data directory is released.
+    pub async fn stop(mut self) -> io::Result<()> {
+        self.driver.close_requests();
+        let result = self.driver.clone().save_settings().await;
+        self.tasks.shutdown().await;
+        let storage = Arc::downgrade(&self.driver.storage);
+        drop(self);
+        // A disk operation that has started cannot be aborted.
+        while storage.strong_count() > 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        result
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.driver.status.borrow().clone()
+    }
+
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.driver.status.subscribe()
+    }
+
+    /// Returns the gateway's base URL. It contains a secret that changes at each start.
+    pub fn get_gateway_url(&self) -> &str {
+        self.driver.gateway.get_url()
+    }
+
+    /// Lets the phone download its assignment, for example while it charges on Wi-Fi. Off at each start.
+    pub fn set_fill_allowed(&self, is_allowed: bool) {
+        self.driver.update_placement(|placement, _| placement.set_fill_allowed(is_allowed));
+    }
+
+    /// A smaller quota takes effect when a coordinator majority has recorded the evictions.
+    pub fn set_quota(&self, quota_bytes: u64) {
+        self.driver.update_placement(|placement, now| placement.set_quota(now, quota_bytes));
+    }
+
+    /// Takes effect at once. The future saves the consent, and must be awaited for it to survive a restart.
+    pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
+        self.driver.apply_settings(|settings| settings.has_consent = has_consent);
+        self.driver.clone().save_settings()
+    }
+
+    /// Takes effect at once. The future saves the limits.
+    pub fn set_sharing_limits(&self, limits: SharingLimits) -> impl Future<Output = io::Result<()>> + use<> {
+        self.driver.apply_settings(|settings| settings.limits = limits);
+        self.driver.clone().save_settings()
+    }
+
+    /// Starts a new period of the upload budget. The future saves the change.
+    pub fn reset_uploaded_bytes(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        self.driver.apply_settings(|settings| settings.uploaded_bytes = 0);
+        self.driver.clone().save_settings()
+    }
+
+    /// Returns the bytes transmitted since the last reset.
+    pub fn get_uploaded_bytes(&self) -> u64 {
+        self.driver.update_delivery(|delivery, _, _| delivery.get_uploaded_bytes())
+    }
+
+    /// Until the first call, the battery does not restrict sharing.
+    pub fn set_battery(&self, battery: Battery) {
+        self.driver.update_delivery(|delivery, now, outputs| delivery.set_battery(now, battery, outputs));
+    }
+
+    /// Tells [`RadioBackEnd::Multicast`] the cell of the phone's access point. With `None`, the initial value, it has
+    /// no link.
+    pub fn set_cell(&self, cell: Option<CellId>) {
+        self.driver.access_point_cell.send_if_modified(|current| std::mem::replace(current, cell) != cell);
+    }
+
+    /// Requests the current version of a clip.
+    pub fn request_clip(&self, clip_id: &str) -> ClipRequest {
+        self.driver.request_clip(clip_id)
+    }
+
+    /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
+    pub async fn fetch_clip(&self, clip_id: &str, retry_timeout: Duration) -> Result<Clip, RequestError> {
+        let started_at = Instant::now();
+        loop {
+            let result = self.request_clip(clip_id).wait_for_clip().await;
+            match result.as_ref().err().and_then(RequestError::get_retry_delay) {
+                Some(delay) if started_at.elapsed() + delay <= retry_timeout => tokio::time::sleep(delay).await,
+                _ => return result,
+            }
+        }
+    }
+
+    /// Fault injection: makes the phone transmit wrong payloads.
+    pub(crate) fn corrupt_payloads(&self) {
+        self.driver.corrupt_payloads();
+    }
+}

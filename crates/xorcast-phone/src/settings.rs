@@ -1,0 +1,72 @@
+//! Consent and the other sharing settings on disk.
+//!
+//! The record fits one disk sector and is overwritten in place, so an opt-out needs no free space. A missing or
+//! damaged record means no consent. The file's lock keeps a second phone out of the data directory.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xorcast_phone_core::SharingPolicy;
+
+use crate::files::{RecordFormat, open_data_file};
+
+const SETTINGS_FILE: &str = "settings";
+const FORMAT: RecordFormat = RecordFormat { name: "settings", magic: *b"XCPS", version: 1 };
+
+/// Limits on sharing, which the phone enforces in addition to consent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharingLimits {
+    /// The phone does not transmit while its battery is below this level and not charging. The default is 20.
+    pub min_battery_percent: u8,
+    /// Limit on the bytes that the phone transmits until the count is reset. The default is no limit.
+    pub upload_budget_bytes: Option<u64>,
+}
+
+impl Default for SharingLimits {
+    fn default() -> Self {
+        Self { min_battery_percent: 20, upload_budget_bytes: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub has_consent: bool,
+    pub limits: SharingLimits,
+    pub uploaded_bytes: u64,
+}
+
+impl Settings {
+    pub fn to_policy(self) -> SharingPolicy {
+        let SharingLimits { min_battery_percent, upload_budget_bytes } = self.limits;
+        SharingPolicy { has_consent: self.has_consent, min_battery_percent, upload_budget_bytes }
+    }
+}
+
+pub(crate) struct SettingsFile {
+    file: File,
+    write_lock: Mutex<()>,
+}
+
+impl SettingsFile {
+    pub fn open(directory: &Path) -> io::Result<(Self, Settings)> {
+        let path = directory.join(SETTINGS_FILE);
+        let file = open_data_file(&path)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another phone is using it"),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok((Self { file, write_lock: Mutex::new(()) }, FORMAT.load_record(&path)?.unwrap_or_default()))
+    }
+
+    /// Writes and syncs the result of `get_settings`. Of concurrent calls, the last to write has the latest settings.
+    pub fn save(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
+        let guard = self.write_lock.lock();
+        self.file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)?;
+        drop(guard);
+        self.file.sync_data()
+    }
+}
