@@ -46,10 +46,12 @@ pub async fn drive_cell(
                 // An input can make a round due in the past; that is no sign of a CPU shortage.
                 let due_at = due_at.max(wakeup_time.min(input_time));
                 if let Some(delay) = record_round(&context.metrics, &outputs, due_at, now) {
+                    context.metrics.reduced_effort_count.inc_by((search_effort < 1.0).into());
                     search_effort = adjust_search_effort(search_effort, delay);
                     controller.set_search_effort(search_effort);
                 }
             }
+            context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
             now
         };
         if let Some(order_log) = &context.order_log {
@@ -70,13 +72,12 @@ pub async fn drive_cell(
 /// If `outputs` has orders, records the round that has just ended and returns its delay since `due_at`.
 fn record_round(metrics: &Metrics, outputs: &[Output], due_at: Timestamp, started_at: Timestamp) -> Option<Duration> {
     let ended_at = get_timestamp();
-    let counts = outputs.iter().filter_map(|output| match output {
-        Output::Phone { message: CoordinatorMessage::Order(order), .. } => Some((1, order.transmissions.len() as u64)),
-        _ => None,
-    });
-    let (order_count, transmission_count) = counts.reduce(|sum, count| (sum.0 + count.0, sum.1 + count.1))?;
-    metrics.order_count.inc_by(order_count);
-    metrics.transmission_count.inc_by(transmission_count);
+    let is_order = |output: &&Output| matches!(output, Output::Phone { message: CoordinatorMessage::Order(_), .. });
+    let order_count = outputs.iter().filter(is_order).count();
+    if order_count == 0 {
+        return None;
+    }
+    metrics.order_count.inc_by(order_count as u64);
     metrics.round_planning_seconds.observe(ended_at.seconds_since(started_at));
     metrics.round_delay_seconds.observe(ended_at.seconds_since(due_at));
     Some(ended_at - due_at)

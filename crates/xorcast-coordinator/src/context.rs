@@ -27,6 +27,14 @@ pub struct ReplicaView {
     pub planned_cells: Vec<CellId>,
 }
 
+#[derive(Default)]
+pub struct PeerLink {
+    /// The newest heartbeat for the peer.
+    pub heartbeat: watch::Sender<Option<Heartbeat>>,
+    /// When the peer last confirmed a heartbeat, and how many peers it then reached.
+    pub last_receipt: Mutex<Option<(Instant, usize)>>,
+}
+
 pub struct CellHandle {
     pub mailbox: Mailbox<CellInput>,
     pub statistics: Mutex<CellStatistics>,
@@ -45,8 +53,8 @@ pub struct Context {
     pub replica_mailbox: Mailbox<ReplicaInput>,
     pub replica_view: watch::Sender<ReplicaView>,
     pub is_shutting_down: watch::Sender<bool>,
-    /// The newest heartbeat for each replica.
-    pub outgoing_heartbeats: Vec<watch::Sender<Option<Heartbeat>>>,
+    /// Indexed by replica.
+    pub links: Vec<PeerLink>,
     pub lease_voter: Mutex<LeaseVoter>,
     pub order_log: Option<OrderLog>,
     pub metrics: Metrics,
@@ -70,11 +78,14 @@ impl Context {
     /// Delivers `output` without waiting.
     pub fn deliver_output(self: &Arc<Self>, output: Output) {
         match output {
-            Output::Phone { phone, message } => self.phones.send_message(phone, &message),
+            Output::Phone { phone, message } => {
+                self.metrics.sent_traffic.record_message(&message);
+                self.phones.send_message(phone, &message);
+            }
             Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_internal(input),
             Output::Replica(input) => self.replica_mailbox.send_internal(input),
             Output::Heartbeat { replica, heartbeat } => {
-                self.outgoing_heartbeats[usize::from(replica.0)].send_replace(Some(heartbeat));
+                self.links[usize::from(replica.0)].heartbeat.send_replace(Some(heartbeat));
             }
             Output::Propose { id, command } => {
                 let (context, start_time) = (self.clone(), Instant::now());

@@ -116,7 +116,7 @@ impl Coordinator {
             replica_mailbox,
             replica_view: watch::Sender::default(),
             is_shutting_down: watch::Sender::default(),
-            outgoing_heartbeats: peers.list_replicas().map(|_| watch::Sender::default()).collect(),
+            links: peers.list_replicas().map(|_| Default::default()).collect(),
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),

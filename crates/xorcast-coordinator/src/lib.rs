@@ -14,6 +14,7 @@ mod api;
 mod cell_driver;
 mod context;
 mod coordinator;
+mod leadership;
 mod mailbox;
 mod metrics;
 mod order_log;

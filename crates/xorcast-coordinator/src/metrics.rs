@@ -2,15 +2,39 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
+use serde::Serialize;
+use xorcast_net::LENGTH_PREFIX_BYTES;
 
 const DURATION_BUCKETS_S: [f64; 16] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
+
+/// Header, content type and authentication tag of a TLS 1.3 record.
+const TLS_RECORD_OVERHEAD_BYTES: usize = 22;
+
+/// One direction of all phone connections.
+#[derive(Default)]
+pub struct Traffic {
+    pub message_count: Counter,
+    /// An upper bound on the TCP payload after the handshake: messages that share a record count one each.
+    pub byte_count: Counter,
+}
+
+impl Traffic {
+    pub fn record_message(&self, message: &impl Serialize) {
+        let message_bytes = postcard::serialized_size(message).unwrap_or_default();
+        self.message_count.inc();
+        self.byte_count.inc_by((TLS_RECORD_OVERHEAD_BYTES + LENGTH_PREFIX_BYTES + message_bytes) as u64);
+    }
+}
 
 pub struct Metrics {
     pub commit_seconds: Histogram,
     pub round_planning_seconds: Histogram,
     pub round_delay_seconds: Histogram,
-    pub transmission_count: Counter,
+    pub reduced_effort_count: Counter,
+    pub cell_busy_seconds: Counter<f64>,
+    pub received_traffic: Traffic,
+    pub sent_traffic: Traffic,
     pub order_count: Counter,
     pub failed_handshake_count: Counter,
 }
@@ -21,7 +45,10 @@ impl Default for Metrics {
             commit_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_planning_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_delay_seconds: Histogram::new(DURATION_BUCKETS_S),
-            transmission_count: Counter::default(),
+            reduced_effort_count: Counter::default(),
+            cell_busy_seconds: Counter::default(),
+            received_traffic: Traffic::default(),
+            sent_traffic: Traffic::default(),
             order_count: Counter::default(),
             failed_handshake_count: Counter::default(),
         }

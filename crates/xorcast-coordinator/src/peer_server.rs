@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -75,20 +75,23 @@ impl PeerServer {
             Channel::Heartbeat => loop {
                 // The queue is full only while this replica is not ready.
                 drop(self.heartbeats.try_send(receive_from_peer(&mut reader).await?));
-                writer.send(&()).await?;
+                let peer_count = self.context.replica_view.borrow().reachable_peers.len();
+                writer.send(&peer_count).await?;
             },
         }
     }
 }
 
 async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result<Infallible> {
-    let mut heartbeats = context.outgoing_heartbeats[usize::from(replica.0)].subscribe();
+    let link = &context.links[usize::from(replica.0)];
+    let mut heartbeats = link.heartbeat.subscribe();
     let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
     loop {
         let heartbeat = heartbeats.borrow_and_update().clone();
         if let Some(heartbeat) = heartbeat {
             writer.send(&heartbeat).await?;
-            timeout(RECEIPT_TIMEOUT, receive_from_peer::<()>(&mut reader)).await??;
+            let peer_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
+            *link.last_receipt.lock() = Some((Instant::now(), peer_count));
         }
         heartbeats.changed().await.map_err(io::Error::other)?;
     }

@@ -125,11 +125,13 @@ async fn forward_messages(
     loop {
         let window_end = Instant::now() + Duration::from_secs(1);
         for _ in 0..MAX_MESSAGES_PER_SECOND {
-            tokio::select! {
+            let message = tokio::select! {
                 biased;
                 () = &mut closure => return Ok(()),
-                message = reader.receive() => session.handle_message(message?, &mut outputs)?,
-            }
+                message = reader.receive() => message?,
+            };
+            context.metrics.received_traffic.record_message(&message);
+            session.handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
         tokio::time::sleep_until(window_end).await;

@@ -9,11 +9,11 @@ use xorcast_control::{Heartbeat, Replica, ReplicaInput};
 use xorcast_net::{get_timestamp, sleep_until};
 
 use crate::context::{Context, ReplicaView};
+use crate::leadership::rebalance_leadership;
 use crate::mailbox::MailboxReceiver;
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
-const ISOLATION_TIMEOUT: Duration = Duration::from_millis(700);
 
 pub async fn drive_replica(
     context: Arc<Context>,
@@ -26,7 +26,7 @@ pub async fn drive_replica(
     }
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}
-    tokio::spawn(resign_when_isolated(context.clone()));
+    tokio::spawn(rebalance_leadership(context.clone()));
 
     let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
     let mut outputs = Vec::new();
@@ -69,19 +69,5 @@ fn publish_view(context: &Context, replica: &Replica) {
         let planned_cells: Vec<_> = view.planned_cells.iter().map(|cell| cell.0).collect();
         tracing::info!(?reachable_peers, ?planned_cells, "the replica's view changed");
         context.replica_view.send_replace(view);
-    }
-}
-
-/// A leader whose own connections work but which accepts none keeps its followers, although they cannot forward their
-/// proposals. Heartbeats need connections in both directions, so they reveal that state.
-async fn resign_when_isolated(context: Arc<Context>) {
-    let mut views = context.replica_view.subscribe();
-    let required_peer_count = context.peers.count_replicas() / 2;
-    let has_majority = |view: &ReplicaView| view.reachable_peers.len() >= required_peer_count;
-    for successor in context.peers.list_others().cycle() {
-        drop(views.wait_for(|view| !has_majority(view)).await);
-        if tokio::time::timeout(ISOLATION_TIMEOUT, views.wait_for(has_majority)).await.is_err() {
-            context.raft.transfer_leadership(successor).await;
-        }
     }
 }

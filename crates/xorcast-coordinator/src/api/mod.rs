@@ -3,6 +3,7 @@
 mod access;
 mod catalog;
 mod error;
+mod exposition;
 mod operations;
 mod status;
 
@@ -38,6 +39,7 @@ fn build_router(context: Arc<Context>) -> Router {
     use Consistency::{Any, CaughtUp, Linearizable};
     use Permission::{Edit, Operate, ServeOrigin, View};
     let routes = [
+        ("/metrics", get(exposition::get_metrics), View, Any),
         ("/v1/replica-status", get(status::get_status), View, Any),
         ("/v1/status", get(status::get_status), View, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),

@@ -79,7 +79,7 @@ pub async fn issue_token(State(context): ContextState, Json(request): Json<Token
         }
         TokenScope::Operator => Scope::Operator,
         TokenScope::Editor => Scope::Editor,
-        TokenScope::Viewer => return Err(HttpError::invalid("viewer tokens are not supported")),
+        TokenScope::Viewer => Scope::Viewer,
         TokenScope::Origin => Scope::Origin,
     };
     let find_cell = |seat: String| {

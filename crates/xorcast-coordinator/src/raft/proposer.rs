@@ -2,16 +2,18 @@
 //!
 //! One batch is in flight, so commands are applied in the order of their submission, and batches grow with the load.
 //! A response comes from this replica's own state machine, so the submitter then reads its own write.
+//! Commands expire, so one that failed during an outage cannot override later ones when the outage ends.
 
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use xorcast_net::generate_random_bytes;
-use xorcast_proto::ReplicaIndex;
+use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_proto::wire::encode_message;
+use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use super::Raft;
 use super::network::{PeerClient, Request};
@@ -25,13 +27,17 @@ const MAX_BATCH_BYTES: usize = 240 << 10;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// What a queued command counts in addition to its encoding.
 const PROPOSAL_OVERHEAD_BYTES: usize = 256;
+/// A command that has waited this long for its batch fails.
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The leader discards the commands of a batch that reaches it later than this.
+const BATCH_LIFETIME: Duration = Duration::from_millis(2500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Gets the response, or `None` if it is unknown whether the command takes effect.
 type Completion<R> = Box<dyn FnOnce(Option<R>) + Send>;
 
 enum Proposal<R> {
-    Command(Bytes, Completion<R>),
+    Command { bytes: Bytes, submitted_at: Instant, completion: Completion<R> },
     Barrier(oneshot::Sender<()>),
 }
 
@@ -51,8 +57,9 @@ impl<A: Application> Proposer<A> {
     /// Queues `command` without waiting. `completion` must not block.
     pub fn submit_command(&self, command: &A::Command, completion: impl FnOnce(Option<A::Response>) + Send + 'static) {
         let bytes = Bytes::from(encode_message(command).into_boxed_slice());
+        let (submitted_at, completion) = (Instant::now(), Box::new(completion));
         match self.reserve_bytes(bytes.len()) {
-            Some(permit) => drop(self.sender.send((Proposal::Command(bytes, Box::new(completion)), permit))),
+            Some(permit) => drop(self.sender.send((Proposal::Command { bytes, submitted_at, completion }, permit))),
             None => completion(None),
         }
     }
@@ -93,7 +100,10 @@ impl<A: Application> ProposalQueue<A> {
             for (proposal, _) in std::iter::once(first_proposal).chain(std::iter::from_fn(|| self.0.try_recv().ok())) {
                 match proposal {
                     Proposal::Barrier(sender) => barriers.push(sender),
-                    Proposal::Command(bytes, completion) => {
+                    Proposal::Command { submitted_at, completion, .. } if submitted_at.elapsed() > QUEUE_TIMEOUT => {
+                        completion(None)
+                    }
+                    Proposal::Command { bytes, completion, .. } => {
                         byte_count += bytes.len();
                         batch.commands.push(bytes);
                         completions.push(completion);
@@ -104,9 +114,10 @@ impl<A: Application> ProposalQueue<A> {
                 }
             }
 
+            let expires_at = get_timestamp() + BATCH_LIFETIME;
             let (sender, mut receiver) = oneshot::channel();
             *response_slot.lock() = Some(((proposer_id, serial), sender));
-            let mut replication = std::pin::pin!(replicate_batch(raft, peers, &mut leader_client, &batch));
+            let mut replication = std::pin::pin!(replicate_batch(raft, peers, &mut leader_client, &batch, expires_at));
             let (responses, is_request_open) = tokio::select! {
                 () = &mut replication => (receiver.await, false),
                 responses = &mut receiver => (responses, true),
@@ -122,21 +133,44 @@ impl<A: Application> ProposalQueue<A> {
     }
 }
 
+/// Commits `batch` on the leader. An expired batch is committed without its commands, which tells its proposer.
+pub(super) async fn append_batch<A: Application>(
+    raft: &Raft<A>,
+    mut batch: Batch,
+    expires_at: Timestamp,
+) -> io::Result<()> {
+    let overdue_s = get_timestamp().seconds_since(expires_at);
+    let discarded_count = if overdue_s > 0.0 { batch.commands.drain(..).count() } else { 0 };
+    raft.client_write(batch).await.map_err(io::Error::other)?;
+    if discarded_count > 0 {
+        tracing::warn!(discarded_count, overdue_s, "discarded expired commands; without an outage, check the clocks");
+    }
+    Ok(())
+}
+
 /// Returns when a leader has confirmed the commit. A change of leader abandons the attempt in progress, so a paused
 /// leader delays the batch only until the election.
-async fn replicate_batch<A: Application>(raft: &Raft<A>, peers: &Peers, client: &mut PeerClient, batch: &Batch) {
+async fn replicate_batch<A: Application>(
+    raft: &Raft<A>,
+    peers: &Peers,
+    client: &mut PeerClient,
+    batch: &Batch,
+    expires_at: Timestamp,
+) {
     let mut server_metrics = raft.server_metrics();
     loop {
         let leader = server_metrics.borrow_and_update().current_leader.map(|node_id| ReplicaIndex(node_id as u8));
         let attempt = async {
             let is_committed = match leader {
                 None => false,
-                Some(leader) if leader == peers.own_index => raft.client_write(batch.clone()).await.is_ok(),
+                Some(leader) if leader == peers.own_index => {
+                    append_batch(raft, batch.clone(), expires_at).await.is_ok()
+                }
                 Some(leader) => {
                     if client.target != leader {
                         *client = PeerClient::new(peers, leader);
                     }
-                    client.send_request::<()>(Request::Propose(batch.clone())).await.is_ok()
+                    client.send_request::<()>(Request::Propose { batch: batch.clone(), expires_at }).await.is_ok()
                 }
             };
             if !is_committed {

@@ -10,6 +10,7 @@ use xorcast_net::{MessageReader, MessageWriter};
 
 use super::RaftNode;
 use super::network::Request;
+use super::proposer::append_batch;
 use super::types::{Application, Snapshot};
 use crate::peers::receive_from_peer;
 
@@ -52,7 +53,9 @@ impl<A: Application> RaftNode<A> {
             (Request::TransferLeader(request), Some(raft)) => {
                 enqueue_response(writer, raft.handle_transfer_leader(request).await);
             }
-            (Request::Propose(batch), Some(raft)) => enqueue_response(writer, raft.client_write(batch).await.map(drop)),
+            (Request::Propose { batch, expires_at }, Some(raft)) => {
+                enqueue_response(writer, append_batch(raft, batch, expires_at).await)
+            }
         }
     }
 }
