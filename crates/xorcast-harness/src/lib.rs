@@ -1,1 +1,20 @@
-//! Runs a workload on real processes.
+//! Runs xorcast as real processes.
+//!
+//! [`LocalCluster`] starts servers and phones and injects faults; tests use it directly. [`Run`] replays a workload
+//! on such a cluster and writes the result files.
+
+mod cluster;
+mod node;
+mod operator;
+mod partition;
+mod phone;
+mod process;
+mod run;
+mod usage;
+
+pub use cluster::{ClusterOptions, LocalCluster};
+pub use node::NodeId;
+pub use operator::{ClipContent, Operator, wait_until};
+pub use phone::{PhoneLauncher, PhoneOptions, PhoneProcess};
+pub use run::{HostOptions, Progress, Run, RunOptions, Stage, merge_results};
+pub use usage::{ProcessKind, Usage};

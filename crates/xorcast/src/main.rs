@@ -4,19 +4,24 @@
 //! `fn run(Arguments) -> anyhow::Result<()>`. It starts the runtime that it needs; `main` starts none.
 
 mod api_command;
+mod harness_command;
 mod logging;
+mod replay_command;
 
 mod commands {
     pub mod backup;
     pub mod clip;
     pub mod coordinator;
+    pub mod demo;
     pub mod init;
+    pub mod merge;
     pub mod origin;
     pub mod peering;
     pub mod phase;
     pub mod phone;
     pub mod radio;
     pub mod restore;
+    pub mod run;
     pub mod seats;
     pub mod status;
     pub mod token;
@@ -53,6 +58,12 @@ macro_rules! define_subcommands {
 }
 
 define_subcommands! {
+    /// Run a small venue from placement to halftime, and check the promises.
+    Demo => demo,
+    /// Replay a workload on real processes, in real time.
+    Run => run,
+    /// Join the results of a run on several hosts.
+    Merge => merge,
     /// Create a cluster's configuration, keys and tokens.
     Init => init,
     /// Run an origin: store clips, and serve them under the egress cap.

@@ -1,0 +1,288 @@
+//! The server processes of a cluster on this host, and the faults that can be injected into them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rustix::process::Signal;
+use xorcast_net::{CONFIG_FILE, ClusterSetup, Scope, ServerRole, Topology, build_https_client};
+use xorcast_proto::{ReplicaIndex, VenueParameters};
+use xorcast_radio::RadioControlClient;
+use xorcast_workload::PartitionDirection;
+
+use crate::node::read_log_tail;
+use crate::partition::ProxyNetwork;
+use crate::process::{Process, Supervisor};
+use crate::{NodeId, Operator, PhoneLauncher, PhoneOptions, PhoneProcess, ProcessKind, Usage, wait_until};
+
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The `xorcast` executable.
+    pub executable: PathBuf,
+    pub venue: VenueParameters,
+    pub coordinator_count: usize,
+    pub origin_count: usize,
+    /// The cluster's files are in a new subdirectory of this one, which is removed at the end.
+    pub work_directory: PathBuf,
+    /// Keeps the nodes' logs here instead of in the removed directory.
+    pub log_directory: Option<PathBuf>,
+    /// The `--log` option of every node.
+    pub log_filter: Option<String>,
+    /// Routes every link to a replica through a proxy, which [`LocalCluster::partition_replica`] needs.
+    pub enable_partitions: bool,
+    pub trace_frames: bool,
+    pub radio_seed: u64,
+    pub loss_burst_frames: f64,
+}
+
+impl ClusterOptions {
+    /// Returns the options of three coordinators, one origin and one radio in the temporary directory.
+    pub fn new(executable: impl Into<PathBuf>, venue: VenueParameters) -> Self {
+        Self {
+            executable: executable.into(),
+            venue,
+            coordinator_count: 3,
+            origin_count: 1,
+            work_directory: std::env::temp_dir(),
+            log_directory: None,
+            log_filter: None,
+            enable_partitions: false,
+            trace_frames: false,
+            radio_seed: 1,
+            loss_burst_frames: 8.0,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Node {
+    /// `None` while the node is crashed or stopped.
+    process: Option<Process>,
+    is_paused: bool,
+}
+
+/// The processes are killed, and their files removed, when the cluster and all of its phones have been dropped.
+pub struct LocalCluster {
+    pub setup: Arc<ClusterSetup>,
+    pub operator: Operator,
+    pub phone_launcher: Arc<PhoneLauncher>,
+    options: ClusterOptions,
+    log_directory: PathBuf,
+    nodes: BTreeMap<NodeId, Node>,
+    network: Option<ProxyNetwork>,
+    supervisor: Arc<Supervisor>,
+}
+
+impl LocalCluster {
+    /// Starts a new cluster on free loopback ports, and waits until it is ready. The match is in the placement phase.
+    pub async fn start(options: ClusterOptions) -> Result<Self> {
+        let topology =
+            Topology::allocate_loopback(options.coordinator_count, options.origin_count, options.venue.cell_count)?;
+        let setup = ClusterSetup::generate(options.venue.clone(), topology)?;
+        let directory = tempfile::Builder::new().prefix("xorcast-").tempdir_in(&options.work_directory)?.keep();
+        Self::start_nodes(options, setup, directory, None).await
+    }
+
+    /// Starts the nodes of `setup` whose addresses name `host`, or all of them. Takes ownership of `directory`,
+    /// and reuses any data in it.
+    pub(crate) async fn start_nodes(
+        options: ClusterOptions,
+        mut setup: ClusterSetup,
+        directory: PathBuf,
+        host: Option<&str>,
+    ) -> Result<Self> {
+        xorcast_net::raise_file_limit();
+        let supervisor = Supervisor::start(directory.clone())?;
+        setup.config.emulate_control_rtt = true;
+        if !directory.join(CONFIG_FILE).exists() {
+            setup.write_directory(&directory)?;
+        }
+        let mut network = options.enable_partitions.then(ProxyNetwork::default);
+        let mut write_config = |source: Option<usize>, path: &Path| -> Result<()> {
+            let proxied_config = network.as_mut().map(|network| network.add_proxies(&setup.config, source));
+            Ok(proxied_config.transpose()?.as_ref().unwrap_or(&setup.config).save(path)?)
+        };
+        let mut nodes = BTreeMap::new();
+        for (id, address) in NodeId::list_nodes(&setup.config) {
+            if host.is_none_or(|host| host == address.host) {
+                let replica = matches!(id, NodeId::Coordinator(_)).then(|| id.get_index());
+                write_config(replica, &id.get_file_path(&directory, "toml"))?;
+                nodes.insert(id, Node::default());
+            }
+        }
+        let config_path = directory.join("phone.toml");
+        write_config(None, &config_path)?;
+
+        let log_directory = options.log_directory.clone().unwrap_or(directory);
+        let setup = Arc::new(setup);
+        let phone_launcher = Arc::new(PhoneLauncher {
+            executable: options.executable.clone(),
+            config_path,
+            log_path: log_directory.join("phones.log"),
+            log_filter: options.log_filter.clone(),
+            setup: setup.clone(),
+            supervisor: supervisor.clone(),
+        });
+        let operator = Operator::new(&setup)?;
+        let mut cluster = Self { setup, operator, phone_launcher, options, log_directory, nodes, network, supervisor };
+        for kind in ProcessKind::ALL {
+            cluster.recover_nodes(kind, false).await?;
+        }
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
+    }
+
+    /// Waits until every server of the cluster is ready.
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        let (setup, api) = (self.setup.clone(), self.operator.api.clone());
+        let origin_client = build_https_client(&setup.config, ServerRole::Origin, None)?;
+        self.supervise(async {
+            for (id, address) in NodeId::list_nodes(&setup.config) {
+                wait_until(&format!("{id} at {address}"), STARTUP_TIMEOUT, || async {
+                    match id {
+                        NodeId::Coordinator(index) => {
+                            Ok(api.get_replica_status(ReplicaIndex(index as u8)).await?.is_ready)
+                        }
+                        NodeId::Origin(_) => {
+                            let request = origin_client.get(address.format_url("/readyz")).timeout(STARTUP_TIMEOUT);
+                            Ok(request.send().await?.status().is_success())
+                        }
+                        NodeId::Radio(_) => Ok(address.connect().await.map(|_| true)?),
+                    }
+                })
+                .await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Returns the result of `future`, or an error with the node's log if a server exits first.
+    pub async fn supervise<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut exits = FuturesUnordered::new();
+        for (&id, node) in &mut self.nodes {
+            exits.extend(node.process.as_mut().map(|process| async move { (id, process.child.wait().await) }));
+        }
+        tokio::select! {
+            biased;
+            Some((id, status)) = exits.next() => {
+                let log_tail = read_log_tail(&id.get_file_path(&self.log_directory, "log"));
+                Err(anyhow!("{id} exited unexpectedly ({}):\n{log_tail}", status?))
+            }
+            result = future => result,
+        }
+    }
+
+    /// Returns the directory with the configuration, the secrets and all data directories.
+    pub fn get_directory(&self) -> &Path {
+        self.supervisor.get_directory()
+    }
+
+    /// Returns the `--config` of operator commands.
+    pub fn get_config_path(&self) -> PathBuf {
+        self.get_directory().join(CONFIG_FILE)
+    }
+
+    pub fn get_data_directory(&self, id: NodeId) -> PathBuf {
+        id.get_data_directory(self.get_directory())
+    }
+
+    /// Returns this host's nodes of `kind`, running or not.
+    pub fn list_nodes(&self, kind: ProcessKind) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|id| id.get_kind() == kind).collect()
+    }
+
+    /// Returns whether the node is on this host, and crashed or paused.
+    pub fn is_down(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.process.is_none() || node.is_paused)
+    }
+
+    pub fn measure_usage(&self) -> BTreeMap<ProcessKind, Usage> {
+        self.supervisor.measure_usage()
+    }
+
+    /// Connects to this host's radios.
+    pub async fn connect_radios(&self) -> Result<RadioControlClient> {
+        let mut config = self.setup.config.clone();
+        let radios = self.list_nodes(ProcessKind::Radio);
+        config.radios = radios.iter().map(|id| config.radios[id.get_index()].clone()).collect();
+        Ok(RadioControlClient::connect(&config, &self.setup.issue_token(Scope::Operator)).await?)
+    }
+
+    /// Starts a phone, or restarts it on its earlier data. Its radio is in its ticket's cell unless it has been moved.
+    pub async fn start_phone(&self, options: PhoneOptions) -> Result<PhoneProcess> {
+        self.phone_launcher.start_phone(options).await
+    }
+
+    /// Sends SIGKILL and waits for the exit. Like every fault, it has no effect on a node of another host.
+    pub async fn kill_node(&mut self, id: NodeId) {
+        self.end_process(id, Signal::KILL).await;
+    }
+
+    /// Sends SIGTERM and waits for the exit.
+    pub async fn stop_node(&mut self, id: NodeId) {
+        self.end_process(id, Signal::TERM).await;
+    }
+
+    /// Stops all nodes at once.
+    pub async fn stop_nodes(&mut self) {
+        let processes = self.nodes.values_mut().filter_map(|node| std::mem::take(node).process);
+        futures_util::future::join_all(processes.map(|process| process.terminate(Signal::TERM))).await;
+    }
+
+    async fn end_process(&mut self, id: NodeId, signal: Signal) {
+        if let Some(process) = self.nodes.get_mut(&id).and_then(|node| std::mem::take(node).process) {
+            process.terminate(signal).await;
+        }
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause_node(&mut self, id: NodeId) {
+        if let Some(Node { process: Some(process), is_paused }) = self.nodes.get_mut(&id) {
+            process.send_signal(Signal::STOP);
+            *is_paused = true;
+        }
+    }
+
+    /// Resumes the node if it is paused, and starts it if it is not running. Does not wait until it is ready.
+    pub async fn recover_node(&mut self, id: NodeId) -> Result<()> {
+        let Some(node) = self.nodes.get_mut(&id) else { return Ok(()) };
+        node.is_paused = false;
+        if let Some(process) = &node.process {
+            process.send_signal(Signal::CONT);
+        } else {
+            let log_path = id.get_file_path(&self.log_directory, "log");
+            let command = id.build_command(&self.options, self.supervisor.get_directory(), &log_path)?;
+            node.process = Some(self.supervisor.spawn_process(id.get_kind(), command).await?);
+        }
+        Ok(())
+    }
+
+    /// Recovers every node of `kind`. With `is_wiped`, those that are not running start with an empty disk.
+    pub async fn recover_nodes(&mut self, kind: ProcessKind, is_wiped: bool) -> Result<()> {
+        for id in self.list_nodes(kind) {
+            let directory = self.get_data_directory(id);
+            if is_wiped && self.nodes[&id].process.is_none() && directory.exists() {
+                tokio::fs::remove_dir_all(directory).await.with_context(|| format!("cannot wipe {id}"))?;
+            }
+            self.recover_node(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Blocks a replica's traffic with other replicas, phones and origins. The operator still reaches it.
+    pub fn partition_replica(&self, replica: usize, direction: PartitionDirection) -> Result<()> {
+        self.network.as_ref().context("`enable_partitions` is not set")?.partition_replica(replica, direction);
+        Ok(())
+    }
+
+    pub fn heal_partitions(&self) {
+        self.network.iter().for_each(ProxyNetwork::heal_partitions);
+    }
+}

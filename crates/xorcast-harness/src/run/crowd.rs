@@ -1,0 +1,58 @@
+//! All fans of this host.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+use xorcast_workload::Workload;
+
+use super::clock::MatchClock;
+use super::fan::{Fan, FanContext, Observations, SharedObservations};
+use super::share::HostShare;
+use crate::PhoneLauncher;
+
+const CONCURRENT_FILLS_PER_CORE: usize = 16;
+
+/// Dropping it kills the phones.
+#[derive(Default)]
+pub struct Crowd {
+    observations: Vec<SharedObservations>,
+    tasks: JoinSet<Result<()>>,
+    clock: watch::Sender<Option<MatchClock>>,
+}
+
+impl Crowd {
+    /// Starts the phones, which enrol and fill their caches.
+    pub fn start_phones(&mut self, workload: Arc<Workload>, launcher: Arc<PhoneLauncher>, share: &HostShare) {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let fill_permits = Semaphore::new(CONCURRENT_FILLS_PER_CORE * core_count);
+        let context = Arc::new(FanContext { workload, launcher, fill_permits, clock: self.clock.subscribe() });
+        for (&phone_index, event_indexes) in &share.phones {
+            let observations = SharedObservations::default();
+            self.tasks.spawn(Fan::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone()));
+            self.observations.push(observations);
+        }
+    }
+
+    pub fn start_replay(&self, clock: MatchClock) {
+        self.clock.send_replace(Some(clock));
+    }
+
+    pub fn map_observations<T>(&self, read: impl Fn(&mut Observations) -> T) -> impl Iterator<Item = T> {
+        self.observations.iter().map(move |observations| read(&mut observations.lock()))
+    }
+
+    pub fn count_phones(&self, is_counted: impl Fn(&mut Observations) -> bool) -> usize {
+        self.map_observations(is_counted).map(usize::from).sum()
+    }
+
+    /// Returns an error if a phone has exited by itself or could not be started.
+    pub fn check_phones(&mut self) -> Result<()> {
+        self.tasks.try_join_next().unwrap_or(Ok(Ok(())))?
+    }
+
+    pub async fn kill_phones(&mut self) {
+        self.tasks.shutdown().await;
+    }
+}

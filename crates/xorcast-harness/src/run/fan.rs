@@ -1,0 +1,258 @@
+//! Plays one fan: starts the phone, replays its events and records what the client observes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, watch};
+use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
+use xorcast_proto::{ContentId, Holding, Timestamp};
+use xorcast_workload::{EventKind, Outcome, PlacementAckRecord, RequestRecord, Workload};
+
+use super::clock::MatchClock;
+use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
+
+/// What all fans of a run share.
+pub struct FanContext {
+    pub workload: Arc<Workload>,
+    pub launcher: Arc<PhoneLauncher>,
+    /// Limits the phones that fill at once, and so the memory of placement.
+    pub fill_permits: Semaphore,
+    /// Set when placement has ended.
+    pub clock: watch::Receiver<Option<MatchClock>>,
+}
+
+/// What the client of one phone has observed.
+#[derive(Default)]
+pub struct Observations {
+    /// Keyed by the index of the `request` event.
+    pub requests: BTreeMap<RequestTag, RequestRecord>,
+    pub placement_acks: Vec<PlacementAckRecord>,
+    pub stored_bytes: u64,
+    pub is_filled: bool,
+    pub is_connected: bool,
+    pub last_error: Option<String>,
+    pub gateway_url: Option<String>,
+    /// The longest time by which the replay of an event was behind its schedule.
+    pub max_replay_delay_s: f64,
+    pub has_replayed_all_events: bool,
+    recorded_piece_counts: FxHashMap<ContentId, u64>,
+}
+
+impl Observations {
+    pub fn list_open_requests(&mut self) -> impl Iterator<Item = (&RequestTag, &mut RequestRecord)> {
+        self.requests.iter_mut().filter(|(_, record)| record.finished_at_s.is_none())
+    }
+
+    /// Returns the record if the request was open.
+    fn close_request(&mut self, tag: RequestTag, outcome: Outcome, time_s: f64) -> Option<&mut RequestRecord> {
+        let record = self.requests.get_mut(&tag).filter(|record| record.finished_at_s.is_none())?;
+        (record.outcome, record.finished_at_s) = (outcome, Some(time_s));
+        Some(record)
+    }
+
+    /// A refusal after an acceptance is a dropped request.
+    fn refuse_request(&mut self, tag: RequestTag, time_s: f64) {
+        if let Some(record) = self.close_request(tag, Outcome::Unfinished, time_s)
+            && record.decided_at_s.is_none()
+        {
+            (record.outcome, record.decided_at_s) = (Outcome::Refused, Some(time_s));
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct SharedObservations(Arc<Mutex<Observations>>);
+
+impl SharedObservations {
+    pub fn lock(&self) -> MutexGuard<'_, Observations> {
+        self.0.lock().expect("no holder of the observations panics")
+    }
+}
+
+pub fn count_pieces(holding: &Holding) -> u64 {
+    u64::from(holding.prefix_length).saturating_sub(holding.retracted.len() as u64)
+}
+
+pub struct Fan {
+    context: Arc<FanContext>,
+    observations: SharedObservations,
+    options: PhoneOptions,
+    is_present: bool,
+    is_crashed: bool,
+    is_malicious: bool,
+    process: Option<PhoneProcess>,
+}
+
+impl Fan {
+    pub fn new(context: Arc<FanContext>, phone_index: usize, observations: SharedObservations) -> Self {
+        let xorcast_workload::Phone { id, ticket_cell, storage_bytes, fill_fraction, cell, is_sharing } =
+            context.workload.phones[phone_index];
+        let options = PhoneOptions { id, ticket_cell, quota_bytes: storage_bytes, is_sharing, fill_fraction };
+        let is_present = cell.is_some();
+        Self { context, observations, options, is_present, is_crashed: false, is_malicious: false, process: None }
+    }
+
+    /// Replays the events with `event_indexes`, then keeps the phone running. Returns only with an error.
+    pub async fn run(mut self, event_indexes: Vec<usize>) -> Result<()> {
+        let context = self.context.clone();
+        let permit = context.fill_permits.acquire().await?;
+        self.process = Some(context.launcher.start_phone(self.options).await?);
+        while !self.observations.lock().is_filled {
+            self.observe_next_event().await?;
+        }
+        drop(permit);
+
+        let mut clock = context.clock.clone();
+        let wait_for_clock = async { clock.wait_for(Option::is_some).await.map(|clock| *clock) };
+        let clock = self.observe_during(wait_for_clock).await??.expect("the predicate requires a clock");
+        self.update_process().await?;
+        for index in event_indexes {
+            let event = context.workload.events[index];
+            self.observe_during(clock.sleep_until(event.time_s)).await?;
+            let time_s = clock.get_time_s();
+            self.replay_event(index as RequestTag, event.kind, time_s).await?;
+            let mut observations = self.observations.lock();
+            observations.max_replay_delay_s = observations.max_replay_delay_s.max(time_s - event.time_s);
+        }
+        self.observations.lock().has_replayed_all_events = true;
+        self.observe_during(std::future::pending()).await
+    }
+
+    async fn replay_event(&mut self, tag: RequestTag, kind: EventKind, time_s: f64) -> Result<()> {
+        let workload = &self.context.workload;
+        match kind {
+            EventKind::Request { clip, .. } => {
+                let clip_id = workload.clips[clip].id.clone();
+                let record =
+                    RequestRecord { phone_id: self.options.id, clip_id: clip_id.clone(), ..Default::default() };
+                self.observations.lock().requests.insert(tag, record);
+                match &self.process {
+                    Some(process) => process.send_command(Command::Request { tag, clip_id }),
+                    None => self.observations.lock().refuse_request(tag, time_s),
+                }
+            }
+            EventKind::Cancel { clip, .. } => {
+                for (&tag, record) in self.observations.lock().list_open_requests() {
+                    if record.clip_id == workload.clips[clip].id {
+                        self.send_command(Command::Cancel { tag });
+                    }
+                }
+            }
+            EventKind::OptIn { .. } | EventKind::OptOut { .. } => {
+                self.options.is_sharing = matches!(kind, EventKind::OptIn { .. });
+                self.send_command(Command::SetConsent { is_sharing: self.options.is_sharing });
+            }
+            EventKind::Move { .. } => self.is_present = true,
+            EventKind::PhoneRestart { .. } => self.is_crashed = false,
+            EventKind::PhoneCrash { .. } => {
+                self.is_crashed = true;
+                for (_, record) in self.observations.lock().list_open_requests() {
+                    (record.outcome, record.finished_at_s) = (Outcome::Interrupted, Some(time_s));
+                }
+            }
+            EventKind::PhoneCorrupt { share, .. } => {
+                let directory = self.context.launcher.get_data_directory(self.options.id);
+                let seed = workload.scenario.seed ^ tag;
+                tokio::task::spawn_blocking(move || xorcast_phone::damage_cache(&directory, share, seed)).await??;
+            }
+            EventKind::PhoneMalicious { .. } => {
+                self.is_malicious = true;
+                self.send_command(Command::CorruptPayloads);
+            }
+            _ => {}
+        }
+        self.update_process().await
+    }
+
+    /// Starts or kills the process, so that it runs while the phone is present and not crashed.
+    async fn update_process(&mut self) -> Result<()> {
+        let should_run = self.is_present && !self.is_crashed;
+        if let Some(process) = self.process.take_if(|_| !should_run) {
+            self.observations.lock().gateway_url = None;
+            process.kill().await;
+        } else if should_run && self.process.is_none() {
+            self.process = Some(self.context.launcher.start_phone(self.options).await?);
+            if self.is_malicious {
+                self.send_command(Command::CorruptPayloads);
+            }
+        }
+        Ok(())
+    }
+
+    fn send_command(&self, command: Command) {
+        if let Some(process) = &self.process {
+            process.send_command(command);
+        }
+    }
+
+    async fn observe_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            tokio::select! {
+                biased;
+                result = self.observe_next_event() => result?,
+                value = &mut future => return Ok(value),
+            }
+        }
+    }
+
+    /// Cancel safe.
+    async fn observe_next_event(&mut self) -> Result<()> {
+        let Some(process) = &mut self.process else { return std::future::pending().await };
+        let (time, event) = process.receive_event().await?;
+        self.record_event(time, event);
+        Ok(())
+    }
+
+    fn record_event(&self, time: Timestamp, event: ClientEvent) {
+        let phone_id = self.options.id;
+        let time_s = self.context.clock.borrow().map_or(0.0, |clock| clock.to_time_s(time));
+        let mut observations = self.observations.lock();
+        let event = match event {
+            ClientEvent::Phone(event) => event,
+            ClientEvent::Received(clip) => {
+                if let Some(record) = observations.close_request(clip.tag, Outcome::Completed, time_s) {
+                    (record.version, record.hash) = (Some(clip.version), Some(xorcast_coding::format_hash(&clip.hash)));
+                    record.set_source_bytes(clip.sources);
+                }
+                return;
+            }
+            ClientEvent::Exited => return,
+        };
+        match event {
+            Event::Ready { gateway_url } => observations.gateway_url = Some(gateway_url),
+            Event::Connectivity { replica_count, has_radio } => {
+                let coordinator_count = self.context.workload.scenario.coordinator_count;
+                observations.is_connected = has_radio && replica_count == usize::from(coordinator_count);
+            }
+            Event::FillProgress { stored_bytes, is_complete, .. } => {
+                (observations.stored_bytes, observations.is_filled) = (stored_bytes, is_complete);
+            }
+            Event::PlacementRecorded { sequence, is_full, holdings, .. } => {
+                let piece_counts = &mut observations.recorded_piece_counts;
+                if is_full {
+                    piece_counts.clear();
+                }
+                piece_counts.extend(holdings.iter().map(|holding| (holding.content, count_pieces(holding))));
+                let piece_count = piece_counts.values().sum();
+                observations.placement_acks.push(PlacementAckRecord { phone_id, sequence, piece_count });
+            }
+            Event::Accepted { tag, .. } => {
+                observations.requests.entry(tag).and_modify(|record| record.decided_at_s = Some(time_s));
+            }
+            Event::Refused { tag, .. } => observations.refuse_request(tag, time_s),
+            Event::Cancelled { tag } => drop(observations.close_request(tag, Outcome::Cancelled, time_s)),
+            Event::Failed { tag, message } => {
+                tracing::warn!(%phone_id, "a request failed: {message}");
+                observations.refuse_request(tag, time_s);
+            }
+            Event::Error { message } => {
+                tracing::debug!(%phone_id, "{message}");
+                observations.last_error = Some(message);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Joins the results of all hosts of one run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use xorcast_net::ClusterConfig;
+use xorcast_proto::Scheme;
+use xorcast_workload::{
+    FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, Record, RecordWriter, Report,
+    RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory, read_records, visit_records,
+    write_records, write_report,
+};
+
+use super::HostOptions;
+use crate::NodeId;
+
+const SUMMARY_FILE: &str = "host.json";
+
+/// What all hosts of a run have in common.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunSettings {
+    scale: u64,
+    scheme: Scheme,
+    overrides: Vec<String>,
+    start_unix_s: u64,
+    hosts: BTreeSet<String>,
+}
+
+impl RunSettings {
+    pub fn new(workload: &Workload, scheme: Scheme, host: &HostOptions, config: &ClusterConfig) -> Self {
+        let hosts = NodeId::list_nodes(config).map(|(_, address)| address.host.clone()).collect();
+        Self {
+            scale: workload.scale,
+            scheme,
+            overrides: workload.overrides.clone(),
+            start_unix_s: host.start_unix_s,
+            hosts,
+        }
+    }
+}
+
+/// Written last, so it also marks a host's results as complete.
+#[derive(Serialize, Deserialize)]
+pub struct HostSummary {
+    pub host: String,
+    pub settings: RunSettings,
+    /// The event index of each row of the host's requests.csv.
+    pub request_indexes: Vec<u64>,
+    pub statistics: Value,
+}
+
+impl HostSummary {
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(SUMMARY_FILE);
+        std::fs::write(&path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn remove(directory: &Path) -> Result<()> {
+        let path = directory.join(SUMMARY_FILE);
+        if path.exists() {
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    fn load(directory: &Path) -> Result<Self> {
+        let path = directory.join(SUMMARY_FILE);
+        let read_summary = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+        read_summary().with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+/// Writes the result files and the report of the whole run. `host_directories` must cover every host once.
+pub fn merge_results(
+    workload_directory: &Path,
+    host_directories: &[PathBuf],
+    output_directory: &Path,
+) -> Result<Report> {
+    let summaries =
+        host_directories.iter().map(|directory| HostSummary::load(directory)).collect::<Result<Vec<_>>>()?;
+    let settings = &summaries.first().context("no host directory was given")?.settings;
+    let (mut statistics, mut requests) = (BTreeMap::new(), BTreeMap::new());
+    for (HostSummary { host, settings: other, request_indexes, statistics: host_statistics }, directory) in
+        summaries.iter().zip(host_directories)
+    {
+        ensure!(other == settings, "the results of {host} belong to another run: {other:?}; expected {settings:?}");
+        ensure!(statistics.insert(host, host_statistics).is_none(), "the results of {host} were given twice");
+        requests.extend(request_indexes.iter().zip(read_records::<RequestRecord>(directory)?));
+    }
+    let missing_hosts: Vec<_> = settings.hosts.iter().filter(|host| !statistics.contains_key(host)).collect();
+    ensure!(missing_hosts.is_empty(), "the results of these hosts are missing: {missing_hosts:?}");
+    let is_host_directory = output_directory.join(SUMMARY_FILE).exists();
+    ensure!(!is_host_directory, "the output directory {} holds the results of a host", output_directory.display());
+    let workload = Workload::load(workload_directory, &settings.overrides, settings.scale)?;
+
+    prepare_output_directory(output_directory)?;
+    write_records(output_directory, &Vec::from_iter(requests.into_values()))?;
+    for concatenate in [
+        concatenate_records::<VersionRecord>,
+        concatenate_records::<OriginRecord>,
+        concatenate_records::<FrameRecord>,
+        concatenate_records::<SenderRecord>,
+        concatenate_records::<OrderRecord>,
+        concatenate_records::<PlacementAckRecord>,
+        concatenate_records::<PlacementStateRecord>,
+    ] {
+        concatenate(host_directories, output_directory)?;
+    }
+    Ok(write_report(&workload, settings.scheme, output_directory, json!({ "hosts": statistics }))?)
+}
+
+fn concatenate_records<T: Record>(host_directories: &[PathBuf], output_directory: &Path) -> Result<()> {
+    if !host_directories.iter().any(|directory| directory.join(T::FILE_NAME).exists()) {
+        return Ok(());
+    }
+    let mut writer = RecordWriter::create(output_directory)?;
+    let mut result = Ok(());
+    for directory in host_directories {
+        visit_records(directory, |record: T| {
+            if result.is_ok() {
+                result = writer.write(&record);
+            }
+        })?;
+    }
+    Ok(result.and_then(|()| writer.flush())?)
+}

@@ -1,0 +1,317 @@
+//! A workload on real processes: publish, place, go live, replay, and collect the records.
+
+mod clock;
+mod crowd;
+mod editor;
+mod fan;
+mod faults;
+mod merge;
+mod preflight;
+mod records;
+mod share;
+mod statistics;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::sync::watch;
+use xorcast_api::Phase;
+use xorcast_net::get_timestamp;
+use xorcast_proto::Scheme;
+use xorcast_workload::{Report, VersionRecord, Workload, write_records, write_report};
+
+use self::clock::MatchClock;
+use self::crowd::Crowd;
+use self::editor::{Editor, list_library_clips};
+pub use self::merge::merge_results;
+pub use self::share::HostOptions;
+use self::share::HostShare;
+use self::statistics::Statistics;
+use crate::operator::{PHASE_PROPAGATION_DELAY, POLL_INTERVAL};
+use crate::{ClusterOptions, LocalCluster, wait_until};
+
+/// Placement fails after this long without progress.
+const PLACEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// A request that is still open this long after the last deadline is recorded as unfinished.
+const DRAIN_TIMEOUT_S: f64 = 180.0;
+/// Hosts cannot see each other's open requests, so all of them stop their phones this long after the last deadline.
+const MULTI_HOST_DRAIN_S: f64 = 5.0;
+/// A coordinator's host waits this long for the operator's host to read the placement records.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// The `xorcast` executable.
+    pub executable: PathBuf,
+    pub scheme: Scheme,
+    /// With `None`, the result files and logs are removed with the caches.
+    pub output_directory: Option<PathBuf>,
+    /// Caches and stores are in a subdirectory of this one, which is removed at the end.
+    pub work_directory: PathBuf,
+    pub trace_frames: bool,
+    /// The `--log` option of every node.
+    pub log_filter: Option<String>,
+    /// `None` runs everything on this host.
+    pub host: Option<HostOptions>,
+    pub progress: watch::Sender<Progress>,
+}
+
+impl RunOptions {
+    pub fn new(executable: impl Into<PathBuf>) -> Self {
+        Self {
+            executable: executable.into(),
+            scheme: Scheme::default(),
+            output_directory: None,
+            work_directory: std::env::temp_dir(),
+            trace_frames: false,
+            log_filter: None,
+            host: None,
+            progress: watch::Sender::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    #[default]
+    Startup,
+    /// Counts clips.
+    Publishing,
+    /// Counts filled phones.
+    Placement,
+    /// On several hosts: from the end of this host's placement to the start time.
+    Waiting,
+    /// Counts requests that have ended.
+    Halftime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub stage: Stage,
+    pub completed_count: usize,
+    pub total_count: usize,
+}
+
+/// Dropping a run kills its processes and removes its work directory.
+pub struct Run {
+    crowd: Crowd,
+    pub cluster: LocalCluster,
+    workload: Arc<Workload>,
+    options: RunOptions,
+    share: HostShare,
+    versions: Vec<VersionRecord>,
+    statistics: Statistics,
+}
+
+impl Run {
+    /// Checks this host's resources, and starts its servers.
+    pub async fn start(workload: Workload, options: RunOptions) -> Result<Self> {
+        let scenario = &workload.scenario;
+        let cluster_options = ClusterOptions {
+            coordinator_count: scenario.coordinator_count.into(),
+            origin_count: scenario.origin_count.into(),
+            work_directory: options.work_directory.clone(),
+            log_directory: options.output_directory.as_ref().map(|directory| directory.join(records::LOG_DIRECTORY)),
+            log_filter: options.log_filter.clone(),
+            enable_partitions: preflight::has_partitions(&workload),
+            trace_frames: options.trace_frames,
+            radio_seed: scenario.seed,
+            loss_burst_frames: scenario.bus_loss_burst_frames,
+            ..ClusterOptions::new(&options.executable, workload.get_venue_parameters(options.scheme))
+        };
+        let prepare_host = |share: HostShare| -> Result<HostShare> {
+            records::create_directory(&options.work_directory)?;
+            preflight::check_resources(&workload, &options, &share)?;
+            options.output_directory.as_deref().map(records::prepare_output).transpose()?;
+            Ok(share)
+        };
+        let mut statistics = Statistics::default();
+        let (share, cluster) = match &options.host {
+            None => (prepare_host(HostShare::for_single_host(&workload))?, LocalCluster::start(cluster_options).await?),
+            Some(host) => {
+                let setup = host.load_setup(&workload, &cluster_options.venue)?;
+                let share = prepare_host(HostShare::for_host(&workload, &setup.config, &host.host)?)?;
+                // The same command finds the servers' data again after the host has lost power.
+                let directory = options.work_directory.join(format!("xorcast-{}-{}", host.host, host.start_unix_s));
+                records::create_directory(&directory)?;
+                (share, LocalCluster::start_nodes(cluster_options, setup, directory, Some(&host.host)).await?)
+            }
+        };
+        statistics.end_stage(Stage::Startup, &cluster);
+        let (crowd, workload, versions) = (Crowd::default(), Arc::new(workload), Vec::new());
+        Ok(Self { crowd, cluster, workload, options, share, versions, statistics })
+    }
+
+    /// Runs all stages and writes the result files. Returns the report, or `None` for one host of several,
+    /// whose results go to [`merge_results`]. On a single host, all processes are still running afterwards.
+    pub async fn execute(&mut self) -> Result<Option<Report>> {
+        self.publish_library().await?;
+        self.statistics.end_stage(Stage::Publishing, &self.cluster);
+        self.fill_phones().await?;
+        self.statistics.end_stage(Stage::Placement, &self.cluster);
+        let clock = self.start_match().await?;
+        self.replay_events(clock).await?;
+        self.statistics.end_stage(Stage::Halftime, &self.cluster);
+        self.write_results(clock).await
+    }
+
+    /// Returns the gateway URL of a running phone that has requested nothing.
+    pub fn find_gateway_url(&self) -> Option<String> {
+        self.crowd
+            .map_observations(|phone| phone.gateway_url.clone().filter(|_| phone.requests.is_empty()))
+            .flatten()
+            .next()
+    }
+
+    fn create_editor(&self) -> Editor {
+        Editor { workload: self.workload.clone(), operator: self.cluster.operator.clone() }
+    }
+
+    async fn publish_library(&mut self) -> Result<()> {
+        let (editor, operator) = (self.create_editor(), self.cluster.operator.clone());
+        let total_count = list_library_clips(&self.workload).len();
+        let report_progress = |completed_count| {
+            self.options.progress.send_replace(Progress { stage: Stage::Publishing, completed_count, total_count });
+        };
+        match &self.options.host {
+            Some(_) if !self.share.is_operator && self.share.phones.is_empty() => return Ok(()),
+            Some(host) if !self.share.is_operator => {
+                let is_published = || async { Ok(operator.api.get_status().await?.clip_count >= total_count) };
+                wait_until("the clips", host.get_start_time() - get_timestamp(), is_published).await?;
+            }
+            _ => self.versions = self.cluster.supervise(editor.publish_library(report_progress)).await?,
+        }
+        self.cluster.supervise(operator.wait_for_allocation()).await
+    }
+
+    async fn fill_phones(&mut self) -> Result<()> {
+        let cells: Vec<_> =
+            self.workload.phones.iter().filter_map(|phone| Some((phone.id, Some(phone.cell?)))).collect();
+        self.cluster.connect_radios().await?.set_phone_cells(&cells).await?;
+        let Self { crowd, cluster, options, .. } = self;
+        crowd.start_phones(self.workload.clone(), cluster.phone_launcher.clone(), &self.share);
+        let total_count = self.share.phones.len();
+        let wait_for_fills = async {
+            let (mut last_state, mut last_progress_at) = ((0, 0), get_timestamp());
+            loop {
+                crowd.check_phones()?;
+                let completed_count = crowd.count_phones(|phone| phone.is_filled && phone.is_connected);
+                options.progress.send_replace(Progress { stage: Stage::Placement, completed_count, total_count });
+                if completed_count == total_count {
+                    return Ok(());
+                }
+                let state = (completed_count, crowd.map_observations(|phone| phone.stored_bytes).sum::<u64>());
+                if state != last_state {
+                    (last_state, last_progress_at) = (state, get_timestamp());
+                }
+                let (deadline, cause) = match &options.host {
+                    Some(host) => (host.get_start_time(), "did not end before the start time"),
+                    None => (last_progress_at + PLACEMENT_STALL_TIMEOUT, "has stalled"),
+                };
+                if get_timestamp() > deadline {
+                    let error = crowd.map_observations(|phone| phone.last_error.clone()).flatten().next();
+                    let error = error.map(|error| format!("; a phone reports: {error}")).unwrap_or_default();
+                    bail!("placement {cause}: {completed_count} of {total_count} phones are filled{error}");
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        cluster.supervise(wait_for_fills).await
+    }
+
+    async fn start_match(&mut self) -> Result<MatchClock> {
+        let start_time = self.options.host.as_ref().map(HostOptions::get_start_time);
+        if let Some(start_time) = start_time {
+            xorcast_net::sleep_until(start_time - 2 * PHASE_PROPAGATION_DELAY).await;
+            self.statistics.end_stage(Stage::Waiting, &self.cluster);
+        }
+        if self.share.is_operator {
+            self.cluster.operator.start_match().await.context("cannot start the match")?;
+        }
+        Ok(MatchClock::new(self.workload.get_start_time_s(), start_time.unwrap_or_else(get_timestamp)))
+    }
+
+    async fn replay_events(&mut self, clock: MatchClock) -> Result<()> {
+        let editor = self.share.is_operator.then(|| self.create_editor());
+        let radios = self.cluster.connect_radios().await?;
+        let Self { crowd, cluster, options, workload, .. } = self;
+        crowd.start_replay(clock);
+
+        let last_deadline_s =
+            workload.list_requests().last().map_or(0.0, |(time_s, ..)| time_s + workload.scenario.deadline_s);
+        let end_s = last_deadline_s + if options.host.is_some() { MULTI_HOST_DRAIN_S } else { DRAIN_TIMEOUT_S };
+        let total_count =
+            workload.list_requests().filter(|(_, phone, _)| self.share.phones.contains_key(phone)).count();
+        let wait_for_requests = async {
+            loop {
+                crowd.check_phones()?;
+                let completed_count =
+                    crowd.map_observations(|phone| phone.requests.len() - phone.list_open_requests().count()).sum();
+                options.progress.send_replace(Progress { stage: Stage::Halftime, completed_count, total_count });
+                let is_over = clock.get_time_s() > end_s || (options.host.is_none() && completed_count == total_count);
+                if is_over && crowd.count_phones(|phone| !phone.has_replayed_all_events) == 0 {
+                    return Ok(());
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let publish_clips = async {
+            match editor {
+                Some(editor) => editor.replay_publications(clock).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        let (completion_sender, completion) = tokio::sync::oneshot::channel();
+        let run_clients = async {
+            let replay_radios = faults::replay_radio_events(radios, workload.clone(), clock);
+            let (versions, ..) = tokio::try_join!(publish_clips, replay_radios, wait_for_requests)?;
+            completion_sender.send(versions).ok().context("the replay of server events has ended")
+        };
+        let run_servers = async {
+            faults::replay_server_events(cluster, workload, clock).await?;
+            cluster.supervise(async { Ok(completion.await?) }).await
+        };
+        self.versions.extend(tokio::try_join!(run_servers, run_clients)?.0);
+        Ok(())
+    }
+
+    async fn write_results(&mut self, clock: MatchClock) -> Result<Option<Report>> {
+        let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
+        // The acknowledgments are written first, so that the state read afterwards must include all of them.
+        let request_indexes = records::write_client_records(&self.crowd, directory)?;
+        self.statistics.max_replay_delay_s =
+            self.crowd.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
+        self.statistics.time_zero_unix_s = clock.zero_unix_s;
+        self.statistics.cells = self.cluster.connect_radios().await?.get_statistics().await?;
+        faults::end_faults(&mut self.cluster).await?;
+        let api = self.cluster.operator.api.clone();
+        if self.options.host.is_some() {
+            self.crowd.kill_phones().await;
+            tokio::time::sleep(PHASE_PROPAGATION_DELAY).await;
+        }
+        if self.share.is_operator {
+            write_records(directory, &self.versions)?;
+            self.cluster.supervise(records::write_placement_state(&api, &self.workload, directory)).await?;
+        }
+        records::write_node_records(&self.cluster, clock, directory).await?;
+        let statistics = serde_json::to_value(&self.statistics)?;
+        let Some(host) = &self.options.host else {
+            return Ok(Some(write_report(&self.workload, self.options.scheme, directory, statistics)?));
+        };
+
+        let settings = merge::RunSettings::new(&self.workload, self.options.scheme, host, &self.cluster.setup.config);
+        merge::HostSummary { host: host.host.clone(), settings, request_indexes, statistics }.save(directory)?;
+        if self.share.is_operator {
+            api.set_phase(Phase::Closed).await?;
+        } else if self.share.coordinator_count > 0 {
+            let is_closed = || async { Ok(api.get_status().await?.phase == Phase::Closed) };
+            wait_until("the operator's host to close the match", CLOSE_TIMEOUT, is_closed).await?;
+        }
+        // The other hosts need a quorum until they too have seen the phase.
+        tokio::time::sleep(2 * PHASE_PROPAGATION_DELAY).await;
+        Ok(None)
+    }
+}

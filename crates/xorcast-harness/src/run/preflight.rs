@@ -1,0 +1,72 @@
+//! Checks, before any process starts, that this host has the disk space and the file limit for its share of a run.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use xorcast_proto::Scheme;
+use xorcast_workload::{EventKind, Workload};
+
+use super::RunOptions;
+use super::share::HostShare;
+
+/// An origin stores the primary pieces of a clip: two to three times its size.
+const ORIGIN_EXPANSION: f64 = 3.0;
+/// A phone keeps the received symbols or the seed pieces of a requested clip beside the clip.
+const DOWNLOAD_EXPANSION: f64 = 2.5;
+/// The Raft store and the record logs of one server.
+const SERVER_BYTES: f64 = 50e6;
+/// The harness holds two pipes and a process descriptor for each phone, and reads from some gateways.
+const FILES_PER_PHONE: usize = 4;
+const SPARE_FILES: usize = 128;
+
+pub fn check_resources(workload: &Workload, options: &RunOptions, share: &HostShare) -> Result<()> {
+    check_disk_space(&options.work_directory, estimate_disk_bytes(workload, options.scheme, share))?;
+    let proxy_files = if has_partitions(workload) { 2 * usize::from(workload.scenario.coordinator_count) } else { 0 };
+    let harness_files = share.phones.len() * (FILES_PER_PHONE + proxy_files);
+    let server_files = if share.coordinator_count + share.origin_count > 0 { workload.phones.len() } else { 0 };
+    let required_files = (harness_files.max(server_files) + SPARE_FILES) as u64;
+    let file_limit = xorcast_net::raise_file_limit();
+    ensure!(
+        file_limit >= required_files,
+        "the run needs {required_files} open files, but the hard limit is {file_limit}; raise it with `ulimit -n`"
+    );
+    Ok(())
+}
+
+pub fn has_partitions(workload: &Workload) -> bool {
+    workload.events.iter().any(|event| matches!(event.kind, EventKind::CoordinatorPartition { .. }))
+}
+
+fn estimate_disk_bytes(workload: &Workload, scheme: Scheme, share: &HostShare) -> f64 {
+    let get_size = |clip: usize| workload.clips[clip].size_bytes as f64;
+    let library_bytes: f64 = (0..workload.clips.len()).map(get_size).sum();
+    let (mut version_bytes, mut requested_bytes) = (library_bytes, 0.0);
+    for event in &workload.events {
+        match event.kind {
+            EventKind::Republish { clip } => version_bytes += get_size(clip),
+            EventKind::Request { phone, clip } if share.phones.contains_key(&phone) => {
+                requested_bytes += get_size(clip)
+            }
+            _ => {}
+        }
+    }
+    let max_cache_bytes = if scheme == Scheme::Origin { 0.0 } else { library_bytes };
+    let get_cache_bytes = |&phone: &usize| (workload.phones[phone].storage_bytes as f64).min(max_cache_bytes);
+    share.phones.keys().map(get_cache_bytes).sum::<f64>()
+        + requested_bytes * DOWNLOAD_EXPANSION
+        + version_bytes * ORIGIN_EXPANSION * share.origin_count as f64
+        + SERVER_BYTES * (share.coordinator_count + share.origin_count) as f64
+}
+
+fn check_disk_space(directory: &Path, required_bytes: f64) -> Result<()> {
+    let status = rustix::fs::statvfs(directory).with_context(|| format!("cannot access {}", directory.display()))?;
+    let free_bytes = status.f_bavail as f64 * status.f_frsize as f64;
+    ensure!(
+        free_bytes >= required_bytes,
+        "the run needs about {:.1} GB in {}, but {:.1} GB is free; free some space or choose another --work-directory",
+        required_bytes / 1e9,
+        directory.display(),
+        free_bytes / 1e9,
+    );
+    Ok(())
+}

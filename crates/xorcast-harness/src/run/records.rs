@@ -1,0 +1,107 @@
+//! Writes the result files from the clients' observations, the nodes' own logs and the replicated state.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt};
+use xorcast_api::ApiClient;
+use xorcast_workload::{
+    FrameRecord, OrderRecord, OriginRecord, PlacementStateRecord, Record, RecordWriter, SenderRecord, Workload,
+    prepare_output_directory, write_records,
+};
+
+use super::clock::MatchClock;
+use super::crowd::Crowd;
+use super::fan::count_pieces;
+use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG};
+use crate::{LocalCluster, ProcessKind};
+
+/// The subdirectory of the output directory that holds the nodes' standard error.
+pub const LOG_DIRECTORY: &str = "logs";
+/// Nodes have appended a record to their log within this time.
+const LOG_FLUSH_DELAY: Duration = Duration::from_millis(1200);
+const CONCURRENT_PLACEMENT_READS: usize = 32;
+
+pub fn create_directory(directory: &Path) -> Result<()> {
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))
+}
+
+/// Removes the records of an earlier run. Logs are appended to.
+pub fn prepare_output(directory: &Path) -> Result<()> {
+    super::merge::HostSummary::remove(directory)?;
+    prepare_output_directory(directory)?;
+    create_directory(&directory.join(LOG_DIRECTORY))
+}
+
+/// Returns the event index of each row of requests.csv.
+pub fn write_client_records(crowd: &Crowd, directory: &Path) -> Result<Vec<u64>> {
+    let acks: Vec<_> = crowd.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
+    write_records(directory, &acks)?;
+    let requests: BTreeMap<_, _> = crowd.map_observations(|phone| phone.requests.clone()).flatten().collect();
+    let (event_indexes, records): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
+    write_records(directory, &records)?;
+    Ok(event_indexes)
+}
+
+pub async fn write_placement_state(api: &ApiClient, workload: &Workload, directory: &Path) -> Result<()> {
+    let reads = futures_util::stream::iter(&workload.phones).map(|phone| api.get_phone_placement(phone.id));
+    let mut placements = reads.buffered(CONCURRENT_PLACEMENT_READS);
+    let mut records = Vec::new();
+    while let Some(placement) = placements.try_next().await.context("cannot read the placement records")? {
+        records.extend(placement.map(|placement| PlacementStateRecord {
+            phone_id: placement.phone,
+            sequence: placement.sequence,
+            piece_count: placement.holdings.iter().map(count_pieces).sum(),
+        }));
+    }
+    Ok(write_records(directory, &records)?)
+}
+
+pub async fn write_node_records(cluster: &LocalCluster, clock: MatchClock, directory: &Path) -> Result<()> {
+    tokio::time::sleep(LOG_FLUSH_DELAY).await;
+    let logs = NodeLogs { cluster, output_directory: directory };
+    logs.convert(ProcessKind::Origin, EGRESS_LOG, |record: &mut OriginRecord| record.second -= clock.zero_unix_s)?;
+    logs.convert(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
+    logs.convert(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {
+        record.time_s = clock.convert_unix_time(record.time_s);
+    })?;
+    logs.convert(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
+        record.time_s = clock.convert_unix_time(record.time_s);
+    })
+}
+
+struct NodeLogs<'a> {
+    cluster: &'a LocalCluster,
+    output_directory: &'a Path,
+}
+
+impl NodeLogs<'_> {
+    /// Joins the logs of this host's nodes of `kind` into one result file, if there are any.
+    fn convert<T: Record>(&self, kind: ProcessKind, extension: &str, shift_time: impl Fn(&mut T)) -> Result<()> {
+        let nodes = self.cluster.list_nodes(kind).into_iter();
+        let paths = nodes.map(|id| id.get_file_path(self.cluster.get_directory(), extension));
+        let paths: Vec<_> = paths.filter(|path| path.exists()).collect();
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let mut writer = RecordWriter::create(self.output_directory)?;
+        let (mut line, mut fields) = (String::new(), csv::StringRecord::new());
+        for path in paths {
+            let mut reader = BufReader::new(File::open(&path)?);
+            // The node is running, so the last line can be incomplete. All fields are numbers.
+            while reader.read_line(&mut line)? > 0 && line.ends_with('\n') {
+                fields.clear();
+                fields.extend(line.trim_end().split(','));
+                let mut record = fields.deserialize(None).with_context(|| format!("{}: {line:?}", path.display()))?;
+                shift_time(&mut record);
+                writer.write(&record)?;
+                line.clear();
+            }
+        }
+        Ok(writer.flush()?)
+    }
+}

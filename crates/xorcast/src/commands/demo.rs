@@ -1,0 +1,71 @@
+//! `xorcast demo`
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use xorcast_harness::{Run, RunOptions};
+use xorcast_proto::Scheme;
+use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
+
+use crate::harness_command::{HarnessArguments, run_with_progress};
+use crate::replay_command::print_report;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Keep the venue running after halftime, until Ctrl-C, and print a curl command to try.
+    #[arg(long)]
+    keep_running: bool,
+    /// Placement and delivery scheme: origin, unicast, multicast, grouped, random or coded.
+    #[arg(long, default_value_t)]
+    scheme: Scheme,
+    /// Seed of the generated workload.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Keep the result files and logs in this directory.
+    #[arg(long, value_name = "DIRECTORY")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    harness: HarnessArguments,
+}
+
+pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments) -> anyhow::Result<()> {
+    let generator_options = GeneratorOptions { seed, ..GeneratorOptions::from_preset(Preset::Demo) };
+    let workload = generate_workload(&generator_options)?.apply_scale(DEFAULT_SCALE)?;
+    print_venue(&workload, &generator_options);
+    let clip_id = workload.clips[0].id.clone();
+    let options = RunOptions { scheme, trace_frames: true, ..harness.build_options(output)? };
+    run_with_progress(options.progress.subscribe(), async {
+        let mut run = Run::start(workload, options).await?;
+        let report = run.execute().await?.context("a run on one host returns a report")?;
+        println!();
+        print_report(&report)?;
+        if keep_running {
+            let shutdown = xorcast_net::wait_for_shutdown_signal();
+            let gateway_url = run.find_gateway_url().context("no phone is running")?;
+            println!("\nThe venue keeps running until Ctrl-C. Request a clip through one phone:\n");
+            println!("  curl --fail --output clip.bin {gateway_url}/clips/{clip_id}");
+            shutdown.await;
+        }
+        Ok(())
+    })
+}
+
+fn print_venue(workload: &Workload, options: &GeneratorOptions) {
+    let library_bytes: u64 = workload.clips.iter().map(|clip| clip.size_bytes).sum();
+    println!(
+        "A reduced venue with the request and refusal ratios of a 40,000-seat stadium. Every node is a process.\n  \
+         {} phones with {:.0} MB of cache each; {:.0}% refuse to transmit at any time\n  \
+         {} clips of about {:.1} MB; {} requests in {} s\n  \
+         {} coordinator replicas; an origin capped at {:.1} Mbit/s; a simulated radio of {:.1} Mbit/s\n",
+        workload.phones.len(),
+        workload.phones[0].storage_bytes as f64 / 1e6,
+        options.refusal_share * 100.0,
+        workload.clips.len(),
+        library_bytes as f64 / workload.clips.len() as f64 / 1e6,
+        workload.list_requests().count(),
+        options.burst_s,
+        workload.scenario.coordinator_count,
+        workload.scenario.origin_mbit_s,
+        workload.scenario.bus_mbit_s,
+    );
+}
