@@ -69,11 +69,11 @@ impl StoredClip {
     /// Returns the clip's own bytes, verified.
     pub fn read_content(&self) -> Result<Bytes, StoreError> {
         let manifest = &self.manifest;
-        let content = if manifest.geometry.stripe_count == 1 {
-            self.source.data.slice(..manifest.size_bytes as usize)
+        let mut content = if manifest.geometry.stripe_count == 1 {
+            self.source.data.clone()
         } else {
             let symbol_bytes = manifest.geometry.symbol_bytes as usize;
-            let mut content = vec![0; manifest.size_bytes as usize];
+            let mut content = vec![0; self.source.data.len()];
             let stripes = content.par_chunks_mut(manifest.source_piece_count as usize * symbol_bytes).enumerate();
             stripes.for_each(|(stripe, stripe_bytes)| {
                 let pieces = self.source.data.chunks(manifest.geometry.piece_bytes() as usize);
@@ -83,8 +83,9 @@ impl StoredClip {
             });
             content.into()
         };
-        verify_clip(manifest, &content).map_err(|_| StoreError::Damaged(manifest.clip_hash))?;
-        Ok(content)
+        let padding = content.split_off(manifest.size_bytes as usize);
+        let is_intact = verify_clip(manifest, &content).is_ok() && padding.iter().all(|&byte| byte == 0);
+        is_intact.then_some(content).ok_or(StoreError::Damaged(manifest.clip_hash))
     }
 
     fn count_segment_pieces(&self) -> usize {

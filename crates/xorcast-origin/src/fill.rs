@@ -55,6 +55,9 @@ pub async fn get_pieces(
         (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
         (header::CONTENT_LENGTH, reader.count_remaining().into()),
     ];
+    if capped_fill.is_none() {
+        context.metrics.free_fill_bytes.inc_by(reader.count_remaining() as u64);
+    }
     let body = match capped_fill {
         Some(fill) => pace_body(&context, fill, reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {

@@ -1,0 +1,225 @@
+//! In-process origins, and three mock replicas that serve the policy, the catalog and the cap lease.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bytes::Bytes;
+use xorcast_api::{Clip, OriginPolicy, Phase};
+use xorcast_coding::{Coder, format_hash, generate_clip};
+use xorcast_net::*;
+use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
+use xorcast_origin_client::{FetchClient, FetchEvent, FillClient, Publisher};
+use xorcast_origin_core::LeaseVoter;
+use xorcast_proto::*;
+
+pub const PHONE: PhoneId = PhoneId(7);
+pub const GEOMETRY: Geometry = Geometry { symbol_bytes: 128, stripe_count: 3 };
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct MockState {
+    /// `None` for a replica that is not ready.
+    pub policies: [Option<OriginPolicy>; 3],
+    pub catalog: Vec<Hash>,
+}
+
+pub struct Cluster {
+    pub setup: ClusterSetup,
+    pub state: Arc<Mutex<MockState>>,
+    pub retention: Duration,
+    origins: Vec<Option<OriginServer>>,
+    directory: tempfile::TempDir,
+}
+
+pub struct TestClip {
+    pub content: Bytes,
+    pub manifest: Manifest,
+    pub hash: Hash,
+}
+
+impl TestClip {
+    pub fn encode_pieces(&self, pieces: &[PieceIndex]) -> Vec<u8> {
+        let code = Coder::default().encode_pieces(&self.manifest, &self.content, 0..self.manifest.code_piece_count);
+        let code: Vec<_> = code.chunks(self.manifest.geometry.piece_bytes() as usize).collect();
+        pieces.iter().flat_map(|&piece| code[usize::from(piece)]).copied().collect()
+    }
+}
+
+pub fn create_policy(applied_log_index: u64, phase: Phase) -> Option<OriginPolicy> {
+    Some(OriginPolicy { applied_log_index, phase, revoked_token_ids: Vec::new() })
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "the condition is still false after {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
+    let (policy_state, catalog_state) = (state.clone(), state.clone());
+    let voter = Arc::new(Mutex::new(LeaseVoter::new(get_timestamp())));
+    let describe_clip = |&clip_hash: &Hash| {
+        let (version, content, size_bytes, forecast_weight, stored_fraction, holder_count) = Default::default();
+        Clip {
+            clip_id: format_hash(&clip_hash),
+            version,
+            content,
+            size_bytes,
+            clip_hash,
+            forecast_weight,
+            stored_fraction,
+            holder_count,
+        }
+    };
+    let get_policy = async move || {
+        policy_state.lock().unwrap().policies[index].clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    };
+    let list_clips =
+        async move || Json(Vec::from_iter(catalog_state.lock().unwrap().catalog.iter().map(describe_clip)));
+    let vote = async move |Json(request)| Json(voter.lock().unwrap().handle_request(get_timestamp(), request));
+    Router::new()
+        .route("/v1/origin-policy", get(get_policy))
+        .route("/v1/clips", get(list_clips))
+        .route("/v1/origin-lease", post(vote))
+}
+
+impl Cluster {
+    /// Starts a venue with a cap of 1 MB/s.
+    pub async fn start(origin_count: usize) -> Self {
+        let venue = VenueParameters { geometry: GEOMETRY, origin_mbit_s: 8.0, ..VenueParameters::reference(50) };
+        Self::start_venue(venue, origin_count).await
+    }
+
+    pub async fn start_venue(venue: VenueParameters, origin_count: usize) -> Self {
+        let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(3, origin_count, 40).unwrap()).unwrap();
+        let policies = std::array::from_fn(|_| create_policy(1, Phase::Placement));
+        let state = Arc::new(Mutex::new(MockState { policies, catalog: Vec::new() }));
+        for (index, replica) in setup.config.coordinators.iter().enumerate() {
+            let listener = HttpsListener::new(replica.api_address.listen().unwrap(), &setup.coordinator.tls).unwrap();
+            tokio::spawn(axum::serve(listener, build_replica_router(index, &state)).into_future());
+        }
+        let (origins, directory) = ((0..origin_count).map(|_| None).collect(), tempfile::tempdir().unwrap());
+        let mut cluster = Self { setup, state, retention: DEFAULT_RETENTION, origins, directory };
+        for index in 0..origin_count {
+            cluster.start_origin(index).await;
+        }
+        cluster
+    }
+
+    pub fn build_options(&self, origin_index: usize) -> OriginOptions {
+        OriginOptions {
+            config: self.setup.config.clone(),
+            secrets: self.setup.origin.clone(),
+            origin_index,
+            data_directory: self.get_path(origin_index, ""),
+            egress_log: Some(self.get_path(origin_index, "egress.csv")),
+            retention: self.retention,
+        }
+    }
+
+    pub async fn start_origin(&mut self, index: usize) {
+        self.origins[index] = Some(OriginServer::start(self.build_options(index)).unwrap());
+        wait_until(async || self.get_phase(index).await.is_some()).await;
+    }
+
+    pub async fn stop_origin(&mut self, index: usize) {
+        self.origins[index].take().unwrap().shut_down().await;
+        wait_until(async || std::fs::File::open(self.get_path(index, "lock")).unwrap().try_lock().is_ok()).await;
+    }
+
+    pub fn get_path(&self, origin_index: usize, name: &str) -> PathBuf {
+        self.directory.path().join(origin_index.to_string()).join(name)
+    }
+
+    pub fn get_clip_path(&self, origin_index: usize, clip: &TestClip) -> PathBuf {
+        self.get_path(origin_index, "clips").join(format_hash(&clip.hash))
+    }
+
+    pub fn format_url(&self, origin_index: usize, path: &str) -> String {
+        self.setup.config.origins[origin_index].http_address.format_url(path)
+    }
+
+    pub fn create_http_client(&self, scope: Scope) -> reqwest::Client {
+        build_https_client(&self.setup.config, ServerRole::Origin, Some(&self.setup.issue_token(scope))).unwrap()
+    }
+
+    pub async fn get_phase(&self, origin_index: usize) -> Option<Phase> {
+        let request = self.create_http_client(Scope::Editor).get(self.format_url(origin_index, "/readyz"));
+        request.send().await.unwrap().json().await.ok()
+    }
+
+    pub async fn set_live_phase(&self) {
+        self.state.lock().unwrap().policies.fill(create_policy(2, Phase::Live));
+        for index in 0..self.origins.len() {
+            wait_until(async || self.get_phase(index).await == Some(Phase::Live)).await;
+        }
+    }
+
+    pub fn create_publisher(&self) -> Publisher {
+        Publisher::new(&self.setup.config, &self.setup.issue_token(Scope::Editor)).unwrap()
+    }
+
+    pub fn create_fill_client(&self) -> FillClient {
+        FillClient::new(&self.setup.config, &self.setup.issue_token(Scope::Phone(PHONE))).unwrap()
+    }
+
+    pub fn create_fetch_client(&self) -> FetchClient {
+        FetchClient::new(&self.setup.config, self.setup.issue_token(Scope::Phone(PHONE))).unwrap()
+    }
+
+    pub async fn upload_clip(&self, size_bytes: usize) -> TestClip {
+        let content = Bytes::from(generate_clip(1, "clip", 1, size_bytes));
+        let manifest = self.create_publisher().upload_clip(content.clone()).await.unwrap().payload;
+        TestClip { content, hash: manifest.clip_hash, manifest }
+    }
+
+    pub fn build_fetch(&self, clip: &TestClip, pieces: &[PieceIndex]) -> OriginRequest {
+        let grant = self.setup.coordinator.signing_key.sign(Grant {
+            phone: PHONE,
+            serial: GrantSerial(u64::from_le_bytes(generate_random_bytes())),
+            content: ContentId(1),
+            clip_hash: clip.hash,
+            piece_count: pieces.len() as u32,
+            priority: Priority::Rescue,
+            deadline: get_timestamp(),
+        });
+        let query = FetchQuery::Symbols { pieces: pieces.to_vec(), stripes: 0..clip.manifest.geometry.stripe_count };
+        OriginRequest::Fetch { id: 1, authorization: Box::new(FetchAuthorization::Grant(grant)), query }
+    }
+
+    pub async fn fetch_pieces(
+        &self,
+        origin_index: usize,
+        clip: &TestClip,
+        pieces: &[PieceIndex],
+    ) -> Result<Vec<u8>, FetchRejection> {
+        let (mut client, mut received) = (self.create_fetch_client(), Vec::new());
+        client.send_request(origin_index, self.build_fetch(clip, pieces));
+        while received.len() < pieces.len() * clip.manifest.geometry.piece_bytes() as usize {
+            match tokio::time::timeout(TIMEOUT, client.receive_event()).await.unwrap() {
+                FetchEvent::Response { response: OriginResponse::Symbols { data, .. }, .. } => {
+                    received.extend_from_slice(&data)
+                }
+                FetchEvent::Response { response: OriginResponse::Rejected { reason, .. }, .. } => return Err(reason),
+                event => assert_eq!(event, FetchEvent::Response { origin_index, response: OriginResponse::Keepalive }),
+            }
+        }
+        Ok(received)
+    }
+
+    pub async fn assert_pieces_are_served(&self, origin_index: usize, clip: &TestClip, pieces: &[PieceIndex]) {
+        let data = self.fetch_pieces(origin_index, clip, pieces).await.unwrap();
+        assert!(data == clip.encode_pieces(pieces), "origin {origin_index} sent wrong bytes");
+    }
+
+    /// Returns the bytes of each row.
+    pub fn read_egress_log(&self, origin_index: usize) -> Vec<u64> {
+        let text = std::fs::read_to_string(self.get_path(origin_index, "egress.csv")).unwrap();
+        text.lines().map(|row| row.split_once(',').unwrap().1.parse().unwrap()).collect()
+    }
+}

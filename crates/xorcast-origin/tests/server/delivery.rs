@@ -1,0 +1,106 @@
+//! Fills, fetches, the cap and failover.
+
+use xorcast_coding::hash_piece;
+use xorcast_net::{Scope, get_timestamp};
+use xorcast_origin_client::protocol::format_fill_path;
+use xorcast_origin_client::{FetchEvent, verify_fill_response};
+use xorcast_proto::{FetchRejection, FillGrant, PieceIndex};
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
+    let cluster = Cluster::start(1).await;
+    for size_bytes in [1, 384, 385, 400_000] {
+        let clip = cluster.upload_clip(size_bytes).await;
+        let pieces: Vec<_> = (0..clip.manifest.code_piece_count as PieceIndex).rev().collect();
+        let verified = cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
+        assert!(verified.data == clip.encode_pieces(&pieces), "size_bytes {size_bytes}");
+        assert_eq!(verified.hashes.len(), pieces.len());
+        assert_eq!(verified.hashes[0], hash_piece(&clip.hash, pieces[0], &verified.data[..384]));
+    }
+    assert!(cluster.read_egress_log(0).is_empty());
+}
+
+#[tokio::test]
+async fn fill_response_is_immutable_and_any_change_fails_verification() {
+    let cluster = Cluster::start(2).await;
+    let (clip, mut bodies) = (cluster.upload_clip(5000).await, Vec::new());
+    for origin_index in 0..2 {
+        let url = cluster.format_url(origin_index, &format_fill_path(&clip.hash, &[3, 40]));
+        let response = cluster.create_http_client(Scope::Phone(PHONE)).get(url).send().await.unwrap();
+        assert_eq!(response.headers()["cache-control"], "public, max-age=31536000, immutable");
+        bodies.push(response.bytes().await.unwrap());
+    }
+    assert_eq!(bodies[0], bodies[1]);
+    let origin_key = &cluster.setup.config.trust.origin_key;
+    let is_valid =
+        |pieces: &[PieceIndex], body| verify_fill_response(origin_key, GEOMETRY, &clip.hash, pieces, body).is_some();
+    assert!(is_valid(&[3, 40], bodies[0].clone()));
+    assert!(!is_valid(&[3, 41], bodies[0].clone()));
+    for index in 0..bodies[0].len() {
+        let mut altered = bodies[0].to_vec();
+        altered[index] ^= 1;
+        assert!(!is_valid(&[3, 40], altered.into()) && !is_valid(&[3, 40], bodies[0].slice(..index)));
+    }
+}
+
+#[tokio::test]
+async fn malformed_fill_paths_get_client_errors() {
+    let cluster = Cluster::start(1).await;
+    let (clip, client) = (cluster.upload_clip(1).await, cluster.create_http_client(Scope::Phone(PHONE)));
+    for (path, expected_status) in [
+        (format_fill_path(&clip.hash, &[64]), 400),
+        (format_fill_path(&clip.hash, &[u16::MAX]), 400),
+        (format_fill_path(&clip.hash, &[0; 2561]), 400),
+        (format_fill_path(&clip.hash, &[]) + "AA", 400),
+        ("/v1/clips/..%2Fformat/pieces/AAA".to_owned(), 400),
+        (format_fill_path(&[0; 32], &[0]), 404),
+    ] {
+        assert_eq!(client.get(cluster.format_url(0, &path)).send().await.unwrap().status(), expected_status, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn live_fills_and_fetches_share_the_cap() {
+    let cluster = Cluster::start(1).await;
+    let (clip, pieces) = (cluster.upload_clip(1_000_000).await, Vec::from_iter(1000..4000));
+    cluster.set_live_phase().await;
+    let grant = FillGrant { phone: PHONE, byte_count: 3000 * 384, expires_at: get_timestamp() + TIMEOUT };
+    let (grant, mut client) = (cluster.setup.coordinator.signing_key.sign(grant), cluster.create_fill_client());
+    let start = std::time::Instant::now();
+    let (filled, fetched) = tokio::join!(
+        client.download_pieces(&clip.hash, &pieces, Some(&grant)),
+        cluster.fetch_pieces(0, &clip, &pieces)
+    );
+    assert!(start.elapsed().as_secs_f64() > 2.2, "2.3 MB arrived in {:?}", start.elapsed());
+    let expected = clip.encode_pieces(&pieces);
+    assert!(filled.unwrap().data == expected && fetched.unwrap() == expected);
+    let rows = cluster.read_egress_log(0);
+    let total_bytes: u64 = rows.iter().sum();
+    assert!(total_bytes > 2 * 3000 * 384 && rows.iter().all(|&byte_count| byte_count <= 1_000_000), "{rows:?}");
+    let metrics = cluster.create_http_client(Scope::Operator).get(cluster.format_url(0, "/metrics")).send().await;
+    assert!(
+        metrics.unwrap().text().await.unwrap().contains(&format!("xorcast_origin_capped_bytes_total {total_bytes}\n"))
+    );
+}
+
+#[tokio::test]
+async fn standby_serves_only_while_the_first_origin_is_down() {
+    let mut cluster = Cluster::start(2).await;
+    let (clip, pieces) = (cluster.upload_clip(100_000).await, [1, 300, 900]);
+    cluster.assert_pieces_are_served(0, &clip, &pieces).await;
+    cluster.stop_origin(0).await;
+    let mut client = cluster.create_fetch_client();
+    client.send_request(0, cluster.build_fetch(&clip, &pieces));
+    assert_eq!(client.receive_event().await, FetchEvent::Disconnected { origin_index: 0 });
+    cluster.assert_pieces_are_served(1, &clip, &pieces).await;
+    for _ in 0..8 {
+        cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
+    }
+    cluster.start_origin(0).await;
+    client.send_request(0, cluster.build_fetch(&clip, &pieces));
+    assert!(matches!(client.receive_event().await, FetchEvent::Response { origin_index: 0, .. }));
+    cluster.assert_pieces_are_served(0, &clip, &pieces).await;
+    wait_until(async || cluster.fetch_pieces(1, &clip, &pieces).await == Err(FetchRejection::Unavailable)).await;
+}

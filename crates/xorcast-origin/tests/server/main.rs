@@ -1,0 +1,7 @@
+//! Origins and their clients over loopback sockets, with mock coordinator replicas.
+
+mod access;
+mod cluster;
+mod delivery;
+mod publishing;
+mod storage;

@@ -1,0 +1,62 @@
+//! Uploads and their validation.
+
+use bytes::Bytes;
+use xorcast_coding::hash_bytes;
+use xorcast_net::Scope;
+use xorcast_origin_client::protocol::format_clip_path;
+use xorcast_origin_client::{ClipContent, ClipUpload};
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn invalid_clips_are_named_before_any_upload() {
+    let publisher = Cluster::start(1).await.create_publisher();
+    let create_upload = |clip_id: &str, size_bytes, weight| ClipUpload {
+        clip_id: clip_id.to_owned(),
+        content: ClipContent::Bytes(vec![0; size_bytes].into()),
+        forecast_weight: Some(weight),
+    };
+    for (upload, expected_message) in [
+        (create_upload("b", 0, 1.0), "clip \"b\": the clip is empty"),
+        (create_upload("b", 12_582_913, 1.0), "the clip has 12582913 bytes; the venue's limit is 12582912"),
+        (create_upload("b", 1, f64::NAN), "the forecast weight is NaN; expected a positive number"),
+        (create_upload("a", 1, 1.0), "clip \"a\": the clip ID occurs twice"),
+        (create_upload("", 1, 1.0), "the clip ID has 0 bytes; expected 1 to 255"),
+        (create_upload(&"é".repeat(128), 1, 1.0), "the clip ID has 256 bytes; expected 1 to 255"),
+    ] {
+        let message = publisher.validate_clips(&[create_upload("a", 1, 1.0), upload]).unwrap_err().to_string();
+        assert!(message.ends_with(expected_message), "{message}");
+    }
+    let valid = [create_upload("../<b>ゴール</b>", 1, 0.1), create_upload("largest", 12_582_912, 1.0)];
+    assert_eq!(publisher.validate_clips(&valid).unwrap(), 12_582_913);
+}
+
+#[tokio::test]
+async fn largest_clip_is_served() {
+    let cluster = Cluster::start(1).await;
+    let clip = cluster.upload_clip(GEOMETRY.max_clip_bytes() as usize).await;
+    cluster.assert_pieces_are_served(0, &clip, &[0, 32_767, 32_768, u16::MAX]).await;
+}
+
+#[tokio::test]
+async fn origin_stores_no_empty_or_mismatched_upload() {
+    let cluster = Cluster::start(1).await;
+    for (hashed_content, content) in [("", ""), ("clip", "other clip")] {
+        let url = cluster.format_url(0, &format_clip_path(&hash_bytes(hashed_content.as_bytes())));
+        assert_eq!(
+            cluster.create_http_client(Scope::Editor).put(url).body(content).send().await.unwrap().status(),
+            400
+        );
+    }
+    assert_eq!(std::fs::read_dir(cluster.get_path(0, "clips")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn upload_succeeds_while_one_origin_accepts_connections_but_never_answers() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.stop_origin(0).await;
+    let address = &cluster.setup.config.origins[0].http_address;
+    let (_silent_listener, publisher) = (address.listen().unwrap(), cluster.create_publisher());
+    publisher.upload_clip(Bytes::from("clip")).await.unwrap();
+    assert_eq!(Vec::from_iter(publisher.list_failed_origins().keys()), [address]);
+}

@@ -1,0 +1,94 @@
+//! The store's format, recovery and garbage collection.
+
+use std::fs;
+use std::time::Duration;
+
+use xorcast_origin::{OriginServer, StartError, StoreError};
+use xorcast_proto::FetchRejection;
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn stored_bytes_match_format_version_1() {
+    let cluster = Cluster::start(1).await;
+    let clip = cluster.upload_clip(600).await;
+    assert_eq!(fs::read(cluster.get_path(0, "format")).unwrap(), b"xorcast origin store 1, 3 stripes of 128 bytes\n");
+    let counts = [0xd8, 0x04, 0x80, 0x01, 3, 2, 64, 3];
+    let header = [&[136, 0, 0, 0], &clip.hash[..], &counts, clip.manifest.stripe_hashes.as_flattened()].concat();
+    let padded = [&clip.content[..], &[0; 168]].concat();
+    let pieces = [0, 2, 4, 1, 3, 5].map(|symbol_index| &padded[128 * symbol_index..][..128]).concat();
+    assert_eq!(fs::read(cluster.get_clip_path(0, &clip)).unwrap(), [header, pieces].concat());
+}
+
+#[tokio::test]
+async fn locked_store_other_geometry_and_other_version_are_refused() {
+    let mut cluster = Cluster::start(1).await;
+    let get_error = |options| OriginServer::start(options).err().unwrap();
+    assert!(matches!(get_error(cluster.build_options(0)), StartError::Store(StoreError::Locked(_))));
+    cluster.stop_origin(0).await;
+    let mut options = cluster.build_options(0);
+    options.config.venue.geometry.stripe_count = 4;
+    assert!(matches!(get_error(options), StartError::Store(StoreError::Format { .. })));
+    fs::write(cluster.get_path(0, "format"), "xorcast origin store 2, 3 stripes of 128 bytes\n").unwrap();
+    assert!(matches!(get_error(cluster.build_options(0)), StartError::Store(StoreError::Format { .. })));
+}
+
+#[tokio::test]
+async fn damaged_clip_is_never_served_and_is_repaired_from_another_origin() {
+    let mut cluster = Cluster::start(2).await;
+    let clip = cluster.upload_clip(100_000).await;
+    cluster.stop_origin(0).await;
+    cluster.stop_origin(1).await;
+    let path = cluster.get_clip_path(0, &clip);
+    let mut content = fs::read(&path).unwrap();
+    content[50_000] ^= 1;
+    fs::write(&path, content).unwrap();
+    cluster.start_origin(0).await;
+    assert_eq!(cluster.fetch_pieces(0, &clip, &[0]).await, Err(FetchRejection::Unavailable));
+    cluster.start_origin(1).await;
+    wait_until(async || cluster.fetch_pieces(0, &clip, &[0]).await.is_ok()).await;
+    cluster.assert_pieces_are_served(0, &clip, &[129, 500]).await;
+    assert!(fs::read(path).unwrap() == fs::read(cluster.get_clip_path(1, &clip)).unwrap());
+}
+
+#[tokio::test]
+async fn damaged_padding_is_detected() {
+    let mut cluster = Cluster::start(1).await;
+    let clip = cluster.upload_clip(600).await;
+    cluster.stop_origin(0).await;
+    let mut content = fs::read(cluster.get_clip_path(0, &clip)).unwrap();
+    *content.last_mut().unwrap() = 1;
+    fs::write(cluster.get_clip_path(0, &clip), content).unwrap();
+    cluster.start_origin(0).await;
+    assert_eq!(cluster.fetch_pieces(0, &clip, &[5]).await, Err(FetchRejection::Unavailable));
+}
+
+#[tokio::test]
+async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
+    let mut cluster = Cluster::start(2).await;
+    let (kept, replaced) = (cluster.upload_clip(1000).await, cluster.upload_clip(2000).await);
+    cluster.stop_origin(1).await;
+    let missed = cluster.upload_clip(3000).await;
+    cluster.state.lock().unwrap().catalog = vec![kept.hash, missed.hash];
+    cluster.retention = Duration::ZERO;
+    cluster.start_origin(1).await;
+    wait_until(async || cluster.get_clip_path(1, &missed).exists()).await;
+    assert!(!cluster.get_clip_path(1, &replaced).exists() && cluster.get_clip_path(0, &replaced).exists());
+    cluster.stop_origin(0).await;
+    for clip in [kept, missed] {
+        cluster.assert_pieces_are_served(1, &clip, &[0, 50]).await;
+    }
+}
+
+#[tokio::test]
+async fn origin_that_cannot_write_refuses_uploads_and_still_serves_every_clip() {
+    let cluster = Cluster::start(2).await;
+    let earlier = cluster.upload_clip(10_000).await;
+    // Every write starts in this directory, so all of them fail as on a full disk.
+    fs::remove_dir(cluster.get_path(0, "temporary")).unwrap();
+    let later = cluster.upload_clip(20_000).await;
+    assert!(!cluster.get_clip_path(0, &later).exists());
+    for clip in [earlier, later] {
+        cluster.assert_pieces_are_served(0, &clip, &[0, 100]).await;
+    }
+}
