@@ -192,14 +192,18 @@ impl SymbolStore {
         pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
     }
 
-    /// Adds a symbol, unless a verified one is present. It replaces an unverified one.
+    /// Adds a symbol that is absent or verified. A verified one confirms or replaces an unverified one.
     pub fn append_symbol(&mut self, stripe_index: StripeIndex, entry: Entry, symbol: &[u8]) -> io::Result<()> {
+        let stripe = &self.stripes[usize::from(stripe_index)];
+        if let Some(position) = stripe.find_position(entry.piece) {
+            let mut stored = vec![0; symbol.len()];
+            let is_correct = !stripe.entries[position].needs_verification()
+                || (self.read_symbol(stripe_index, entry.piece, &mut stored).is_some() && stored == symbol);
+            self.record_verification(stripe_index, position as u32, is_correct);
+        }
         let stripe = &mut self.stripes[usize::from(stripe_index)];
-        match stripe.find_position(entry.piece) {
-            Some(position) if stripe.entries[position].validity == Validity::Verified => return Ok(()),
-            Some(position) => stripe.discard_entry(position),
-            None if u32::from(entry.piece) >= self.code_piece_count => return Ok(()),
-            None => {}
+        if u32::from(entry.piece) >= self.code_piece_count || stripe.find_position(entry.piece).is_some() {
+            return Ok(());
         }
         stripe.push_entry(entry);
         let block_bytes = self.log.block_symbols * symbol.len();

@@ -66,8 +66,8 @@ impl BusClient<'_> {
         token: &Token,
         default_cell: CellId,
     ) -> Result<(), ConnectError> {
+        let (reader, mut writer) = connect_to_server(&server.address, token, Some(default_cell)).await?;
         self.commands.push_command(RadioCommand::Purge);
-        let (reader, mut writer) = connect_to_server(&server.address, token, default_cell).await?;
         // This is flushed with the `Purge` above.
         writer.enqueue(&RadioCommand::Subscribe(self.commands.lock_state().subscriptions.clone()));
         tokio::select! {
@@ -93,10 +93,11 @@ impl BusClient<'_> {
                     is_redirected = cell.is_some_and(|cell| !server.cells.contains(&cell.0));
                 }
             }
-            self.events.send(batch).await.map_err(|_| ReceiveError::Closed)?;
             if is_redirected {
+                // The phone learns its cell from the new server, once it can transmit there.
                 return Ok(());
             }
+            self.events.send(batch).await.map_err(|_| ReceiveError::Closed)?;
         }
     }
 }

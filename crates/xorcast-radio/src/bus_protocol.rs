@@ -18,8 +18,8 @@ const MAX_VERDICT_BYTES: u32 = 64;
 pub(crate) struct Hello {
     pub protocol_version: u16,
     pub token: Token,
-    /// A phone's cell until an operator sets another.
-    pub default_cell: CellId,
+    /// A phone's cell until an operator sets another. `None` opens an operator's connection.
+    pub default_cell: Option<CellId>,
 }
 
 /// A `cell` of `None` means every cell, except in `SetPhoneCells`, where it means no radio link.
@@ -61,7 +61,7 @@ pub enum ControlError {
 pub(crate) async fn connect_to_server(
     address: &Address,
     token: &Token,
-    default_cell: CellId,
+    default_cell: Option<CellId>,
 ) -> Result<(OwnedReadHalf, MessageWriter), ConnectError> {
     let handshake = async {
         let (mut reader, writer) = address.connect().await?.into_split();

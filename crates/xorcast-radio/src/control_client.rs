@@ -27,7 +27,7 @@ impl RadioControlClient {
     pub async fn connect(config: &ClusterConfig, operator_token: &Token) -> Result<Self, RadioControlError> {
         let mut servers = Vec::new();
         for address in config.radios.iter().map(|radio| radio.address.clone()) {
-            let connection = connect_to_server(&address, operator_token, CellId::default()).await;
+            let connection = connect_to_server(&address, operator_token, None).await;
             let (reader, writer) = connection.map_err(|cause| build_connection_error(&address, cause))?;
             servers.push((address, MessageReader::new(reader, MAX_MESSAGE_BYTES), writer));
         }

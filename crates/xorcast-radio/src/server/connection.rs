@@ -30,7 +30,7 @@ pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) ->
     let identity = authenticate_client(server, &hello);
     let verdict = encode_message(&identity.map(drop));
     writer.write_all(&[&(verdict.len() as u32).to_le_bytes(), &verdict[..]].concat()).await?;
-    let Some(phone) = identity.map_err(ConnectError::Rejected)? else {
+    let Some((phone, default_cell)) = identity.map_err(ConnectError::Rejected)?.zip(hello.default_cell) else {
         let mut writer = MessageWriter::new(writer);
         loop {
             writer.send(&server.handle_control_request(reader.receive().await?)).await?;
@@ -39,7 +39,7 @@ pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) ->
     let (chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let mut link = PhoneLink { server, phone, chunk_sender, cell: None };
     tokio::select! {
-        result = link.serve_commands(reader, hello.default_cell) => Ok(result?),
+        result = link.serve_commands(reader, default_cell) => Ok(result?),
         Err(error) = write_chunks(writer, chunks) => Err(error.into()),
     }
 }
@@ -51,7 +51,10 @@ fn authenticate_client(server: &ServerState, hello: &Hello) -> Result<Option<Pho
         return Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION });
     }
     let claims = hello.token.verify(&server.config.trust.token_key, get_timestamp())?;
-    Ok(claims.require_phone().map(Some).or_else(|_| claims.require_scope(Scope::Operator).map(|()| None))?)
+    Ok(match hello.default_cell {
+        Some(_) => Some(claims.require_phone()?),
+        None => claims.require_scope(Scope::Operator).map(|()| None)?,
+    })
 }
 
 async fn write_chunks(mut writer: OwnedWriteHalf, mut chunks: mpsc::Receiver<Vec<u8>>) -> std::io::Result<Infallible> {

@@ -1,0 +1,142 @@
+//! One phone receives a typical clip from three-term XOR frames, with its download buffers in temporary files.
+//! The argument is the scale. journal/phone-receive-path.md has the rooflines.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use divan::Bencher;
+use divan::counter::{BytesCount, ItemsCount};
+use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_piece};
+use xorcast_phone_core::*;
+use xorcast_proto::*;
+use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioEvent};
+
+#[global_allocator]
+static ALLOCATOR: divan::AllocProfiler = divan::AllocProfiler::system();
+
+const TARGET: ContentId = ContentId(0);
+const NOW: Timestamp = Timestamp(0);
+
+#[derive(Debug)]
+struct FileBuffer(File);
+
+impl Buffer for FileBuffer {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(output, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+}
+
+/// Every piece of the other clips has the same bytes, so two of them cancel. Each read costs a file read and a hash.
+struct UniformCache(FileBuffer);
+
+impl Storage for UniformCache {
+    fn list_pieces(&self, _content: ContentId, _pieces: &mut Vec<PieceIndex>) {}
+
+    fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
+        self.0.read_at(0, output).unwrap();
+        divan::black_box(hash_piece(&Hash::default(), term.piece, output));
+        PieceRead::Intact
+    }
+
+    fn create_buffer(&self, _expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
+        Ok(Arc::new(FileBuffer(tempfile::tempfile()?)))
+    }
+}
+
+struct Delivery {
+    key: SigningKey,
+    manifest: Arc<Signed<Manifest>>,
+    /// A random `k` of the first `1.25 k` pieces.
+    frames: FrameBatch,
+}
+
+impl Delivery {
+    fn new(scale: u64) -> Self {
+        let (key, geometry) = (SigningKey::from_seed([0; 32]), VenueParameters::reference(scale).geometry);
+        let clip = generate_clip(0, "clip", 1, 150_000_000 / scale as usize);
+        let manifest = build_manifest(&clip, geometry).unwrap();
+        let placed_count = manifest.source_piece_count * 5 / 4;
+        let encoded = Coder::default().encode_pieces(&manifest, &clip, 0..placed_count);
+        let mut pieces = Vec::from_iter((0..).zip(encoded.chunks(geometry.piece_bytes() as usize)));
+        fastrand::Rng::with_seed(0).shuffle(&mut pieces);
+        let mut frames = FrameBatchBuilder::default();
+        for &(piece, bytes) in &pieces[..manifest.source_piece_count as usize] {
+            let terms = Terms::from_iter([TARGET, ContentId(1), ContentId(2)].map(|content| Term { content, piece }));
+            for (stripe, symbol) in (0..).zip(bytes.chunks(geometry.symbol_bytes as usize)) {
+                frames.push_frame(None, &FrameHeader { round: RoundTag(0), stripe, terms: terms.clone() }, symbol);
+            }
+        }
+        Self { manifest: Arc::new(key.sign(manifest)), key, frames: frames.build() }
+    }
+
+    fn create_requester(&self) -> Phone {
+        let Manifest { geometry, clip_hash, .. } = self.manifest.payload;
+        let cache = UniformCache(FileBuffer(tempfile::tempfile().unwrap()));
+        cache.0.write_at(0, &vec![1; geometry.piece_bytes() as usize]).unwrap();
+        let (request, cell) = (RequestId { phone: PhoneId(0), serial: RequestSerial(0) }, CellId(0));
+        let config = PhoneConfig {
+            phone: request.phone,
+            ticket_cell: cell,
+            geometry,
+            deadline: Duration::from_secs(20),
+            origin_count: 1,
+            origin_key: Arc::new(self.key.verifying_key()),
+            secret: [0; 32],
+        };
+        let mut phone = Phone::new(config, Arc::new(cache));
+        let acceptance = self.key.sign(Acceptance { request, content: TARGET, version: 1, clip_hash, deadline: NOW });
+        let accepted = Box::new(Accepted { acceptance, manifest: self.manifest.clone(), seed_piece_count: 0 });
+        phone.request_clip(NOW, request.serial, String::new(), &mut Vec::new());
+        phone.handle_coordinator_message(NOW, ReplicaIndex(0), CoordinatorMessage::Accepted(accepted), &mut Vec::new());
+        phone
+    }
+
+    fn deliver_frames(&self, mut phone: Phone) -> (Phone, Vec<Output>) {
+        let mut outputs = Vec::new();
+        for frame in self.frames.iter() {
+            phone.handle_radio_event(NOW, RadioEvent::Frame { sender: PhoneId(1), frame: frame.bytes }, &mut outputs);
+        }
+        (phone, outputs)
+    }
+}
+
+/// The event loop's work.
+#[divan::bench(args = [50, 1], sample_count = 7, sample_size = 1)]
+fn receive_frames(bencher: Bencher, scale: u64) {
+    let delivery = Delivery::new(scale);
+    bencher
+        .counter(ItemsCount::new(delivery.frames.iter().count()))
+        .counter(BytesCount::new(delivery.manifest.payload.size_bytes))
+        .with_inputs(|| delivery.create_requester())
+        .bench_local_values(|phone| delivery.deliver_frames(phone));
+}
+
+/// The jobs between the last frame and the completion.
+#[divan::bench(args = [50, 1], sample_count = 7, sample_size = 1)]
+fn decode_and_verify(bencher: Bencher, scale: u64) {
+    let delivery = Delivery::new(scale);
+    bencher
+        .counter(BytesCount::new(delivery.manifest.payload.size_bytes))
+        .with_inputs(|| delivery.deliver_frames(delivery.create_requester()))
+        .bench_local_refs(|(phone, outputs)| {
+            let mut workspace = JobWorkspace::default();
+            loop {
+                match outputs.pop().expect("the request completes") {
+                    Output::RunJob(job) => phone.handle_job_result(NOW, job.run(&mut workspace), outputs),
+                    Output::Request { event: RequestEvent::Completed(_), .. } => return,
+                    _ => {}
+                }
+            }
+        });
+}
+
+fn main() {
+    divan::main();
+}

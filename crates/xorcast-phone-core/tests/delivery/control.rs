@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+use xorcast_phone_core::RequestEvent;
+use xorcast_proto::timing::*;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+#[test]
+fn new_phone_reports_its_ticket_cell_and_does_not_share() {
+    let mut fixture = Fixture::new_disconnected();
+    fixture.connect_replica(2);
+    fixture.move_to_cell(Some(CELL));
+    let build_status = |cell, has_radio| {
+        (2, PhoneMessage::Status(PhoneStatus { cell, has_radio, is_sharing: false, seeds: Vec::new() }))
+    };
+    assert_eq!(fixture.log.messages, [build_status(CellId(0), false), build_status(CELL, true)]);
+}
+
+#[test]
+fn takeover_sends_status_then_resume_then_request() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
+    fixture.storage.store_pieces(&clip, [12]);
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(PEER, &clip, [3, 4]);
+    fixture.request_clip(2);
+    fixture.advance_time(Duration::from_millis(100));
+    fixture.log.messages.clear();
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+
+    let pieces = Some(PieceSet::from_iter([3, 4, 12]));
+    let progress = Progress { serial: RequestSerial(1), deficit: 7, pieces, ..Progress::default() };
+    let expected = [
+        PhoneMessage::Status(fixture.phone.get_status()),
+        PhoneMessage::Resume { acceptance: Box::new(clip.build_accepted(1).acceptance), progress },
+        PhoneMessage::Request { serial: RequestSerial(2), clip_id: "clip".into(), age: Duration::from_millis(100) },
+    ];
+    assert_eq!(fixture.log.messages, expected.map(|message| (1, message)));
+}
+
+#[test]
+fn lower_epoch_is_superseded_and_cannot_order() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.storage.store_pieces(&clip, [0]);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    fixture.announce_epoch(CELL, EPOCH);
+    assert!(fixture.has_sent(0, PhoneMessage::Superseded { cell: CELL, epoch: NEXT_EPOCH }));
+    assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 0)]), None);
+    assert!(fixture.order_transmission(NEXT_EPOCH, &[(&clip, 0)]).is_some());
+}
+
+#[test]
+fn moved_phone_obeys_a_lower_epoch_of_its_new_cell_and_ignores_its_old_cell() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.storage.store_pieces(&clip, [0]);
+    fixture.start_download(1, &clip);
+    fixture.move_to_cell(Some(CellId(9)));
+    assert_eq!(fixture.order_transmission(NEXT_EPOCH, &[(&clip, 0)]), None);
+    fixture.announce_epoch(CellId(9), Epoch { counter: 1, replica: ReplicaIndex(2) });
+    assert!(matches!(fixture.log.messages.last(), Some((2, PhoneMessage::Resume { .. }))));
+    fixture.deliver_pieces(PEER, &clip, 1..4);
+    assert_eq!(fixture.verify_completion(1, &clip), [1.0, 0.0, 0.0, 3.0]);
+}
+
+#[test]
+fn reconnection_to_the_planner_repeats_resumes_and_unsent_closes() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    fixture.start_download(2, &clip);
+    fixture.phone.handle_replica_disconnected(ReplicaIndex(0));
+    fixture.log.messages.clear();
+    fixture.cancel_request(2);
+    fixture.connect_replica(0);
+    use PhoneMessage::{Close, Resume, Status};
+    assert!(matches!(fixture.log.messages[..], [(0, Status(_)), (0, Close { .. }), (0, Resume { .. })]));
+}
+
+#[test]
+fn close_that_a_crashed_planner_missed_reaches_its_successor() {
+    let mut fixture = Fixture::new();
+    fixture.start_download(1, &Clip::new(1, 4));
+    fixture.cancel_request(1);
+    fixture.advance_time(REPLICA_TIMEOUT);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    assert!(fixture.has_sent_cancellation(1, 1));
+}
+
+#[test]
+fn acceptance_of_a_former_planner_outweighs_any_refusal() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    let (serial, reason) = (RequestSerial(1), RefusalReason::Overloaded);
+    let refusal = CoordinatorMessage::Refused { serial, reason, retry_after: DEADLINE };
+    fixture.request_clip(1);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    fixture.send_message(0, refusal.clone());
+    fixture.send_accepted(0, clip.build_accepted(1));
+    assert!(matches!(fixture.log.messages.pop(), Some((1, PhoneMessage::Resume { .. }))));
+    fixture.send_message(1, refusal);
+    assert!(matches!(fixture.log.messages.pop(), Some((1, PhoneMessage::Resume { .. }))));
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+}
+
+#[test]
+fn planner_that_sends_orders_but_no_replies_is_reported_to_the_other_replicas() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    let report = PhoneMessage::PlannerUnresponsive { cell: CELL, epoch: Some(EPOCH) };
+    fixture.start_download(1, &clip);
+    fixture.advance_time(10 * PROGRESS_INTERVAL);
+    fixture.is_planner_responsive = false;
+    fixture.advance_time(PROGRESS_INTERVAL + PLANNER_TIMEOUT - MICROSECOND);
+    fixture.order_transmission(EPOCH, &[(&clip, 0)]);
+    assert!(!fixture.has_sent(1, report.clone()));
+    fixture.advance_time(MICROSECOND);
+    assert_eq!([0, 1, 2].map(|replica| fixture.has_sent(replica, report.clone())), [false, true, true]);
+}

@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use xorcast_proto::timing::*;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+#[test]
+fn grant_reports_open_pieces_and_continues_at_the_next_origin() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (25..35).collect()));
+    let fetch = fixture.log.fetches[0].clone();
+    fixture.send_response(0, clip.build_chunks(&fetch).remove(0));
+    for _ in 0..10 {
+        fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
+        fixture.send_response(0, OriginResponse::Keepalive);
+    }
+    assert!(matches!(fixture.get_last_progress(), Progress { deficit: 16, open_fetch_piece_count: 4, .. }));
+    assert_eq!(fixture.log.fetches[0].id, fetch.id);
+
+    fixture.advance_time(ORIGIN_TIMEOUT);
+    assert_eq!(fixture.log.fetches[0].origin, 1);
+    fixture.send_response(0, clip.build_chunks(&fetch).remove(1));
+    fixture.log.messages.clear();
+    assert_eq!(fixture.serve_fetch(&clip), build_symbol_query(29..35));
+    assert_eq!(fixture.log.messages[0], (0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 10 }));
+    assert!(matches!(fixture.get_last_progress(), Progress { deficit: 10, open_fetch_piece_count: 0, .. }));
+}
+
+#[test]
+fn phone_without_a_radio_is_served_by_grants_and_does_not_relay() {
+    let (mut fixture, clip) = (Fixture::new_disconnected(), Clip::new(1, 9));
+    fixture.set_consent(true);
+    fixture.connect_replica(0);
+    fixture.announce_epoch(CellId(0), EPOCH);
+    fixture.send_message(0, clip.build_fetch(4, Priority::Rescue, vec![1]));
+    assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 0 }));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (0..9).collect()));
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 9.0, 0.0, 0.0]);
+}
+
+#[test]
+fn expired_grant_ends_without_a_retry() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.send_message(0, clip.build_fetch(5, Priority::Spare, vec![1]));
+    let id = fixture.take_fetch().id;
+    fixture.send_response(0, OriginResponse::Rejected { id, reason: FetchRejection::Expired });
+    assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 0 }));
+    assert!(fixture.log.fetches.is_empty());
+}
+
+#[test]
+fn final_fetch_covers_what_rescue_grants_do_not() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(PEER, &clip, [0, 1, 2, 3, 24]);
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN - MICROSECOND);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Spare, vec![10, 11]));
+    fixture.take_fetch();
+    fixture.send_message(0, clip.build_fetch(2, Priority::Rescue, vec![3, 12, 13]));
+    let granted = fixture.take_fetch();
+    fixture.advance_time(MICROSECOND);
+    assert_eq!(fixture.serve_fetch(&clip), build_symbol_query([22, 23, 25]));
+    fixture.send_response(0, clip.build_chunks(&granted).remove(0));
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 5.0, 0.0, 5.0]);
+}
+
+#[test]
+fn phone_without_a_planner_fetches_by_itself_until_one_returns() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 300));
+    fixture.is_planner_responsive = false;
+    fixture.start_download(1, &clip);
+    fixture.advance_time(FALLBACK_TIMEOUT);
+    assert!(fixture.log.fetches.is_empty());
+    fixture.advance_time(PROGRESS_INTERVAL);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    fixture.serve_fetch(&clip);
+    assert!(fixture.log.fetches.is_empty());
+    fixture.deliver_pieces(PEER, &clip, 0..44);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 256.0, 0.0, 44.0]);
+}
+
+#[test]
+fn accepted_request_finishes_after_an_outage_of_every_server() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.is_planner_responsive = false;
+    fixture.start_download(1, &clip);
+    let mut attempt_count = 0;
+    for _ in 0..6000 {
+        fixture.advance_time(Duration::from_millis(10));
+        while let Some(OpenFetch { origin, .. }) = fixture.log.fetches.pop() {
+            attempt_count += 1;
+            fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, origin, outputs));
+        }
+    }
+    assert!((60..3000).contains(&attempt_count), "{attempt_count} attempts in 60 s");
+    fixture.advance_time(PROGRESS_INTERVAL);
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 8.0, 0.0, 0.0]);
+}

@@ -1,0 +1,392 @@
+//! A phone with an in-memory cache, and a record of what it has output.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::mem::take;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
+
+use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_symbol, xor_into};
+use xorcast_phone_core::*;
+use xorcast_proto::*;
+use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
+
+pub const PHONE: PhoneId = PhoneId(7);
+pub const PEER: PhoneId = PhoneId(100);
+pub const LIAR: PhoneId = PhoneId(101);
+pub const CELL: CellId = CellId(3);
+pub const EPOCH: Epoch = Epoch { counter: 10, replica: ReplicaIndex(0) };
+pub const NEXT_EPOCH: Epoch = Epoch { counter: 11, replica: ReplicaIndex(1) };
+pub const DEADLINE: Duration = Duration::from_secs(20);
+pub const GEOMETRY: Geometry = Geometry { symbol_bytes: 1344, stripe_count: 3 };
+pub const PIECE_BYTES: u64 = 3 * 1344;
+pub const MICROSECOND: Duration = Duration::from_micros(1);
+static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
+
+pub struct Clip {
+    pub content: ContentId,
+    pub bytes: Vec<u8>,
+    pub manifest: Arc<Signed<Manifest>>,
+    pieces: Vec<u8>,
+}
+
+impl Clip {
+    /// The last symbol is partly padding.
+    pub fn new(content: u32, source_piece_count: u64) -> Self {
+        Self::with_size(content, source_piece_count * PIECE_BYTES - 100)
+    }
+
+    pub fn with_size(content: u32, size_bytes: u64) -> Self {
+        let bytes = generate_clip(0, "clip", content, size_bytes as usize);
+        let manifest = build_manifest(&bytes, GEOMETRY).unwrap();
+        let pieces = Coder::default().encode_pieces(&manifest, &bytes, 0..manifest.code_piece_count);
+        Self { content: ContentId(content), bytes, manifest: Arc::new(KEY.sign(manifest)), pieces }
+    }
+
+    pub fn get_term(&self, piece: PieceIndex) -> Term {
+        Term { content: self.content, piece }
+    }
+
+    pub fn get_piece(&self, piece: PieceIndex) -> &[u8] {
+        self.pieces.chunks(PIECE_BYTES as usize).nth(piece.into()).unwrap()
+    }
+
+    pub fn get_symbol(&self, piece: PieceIndex, stripe: StripeIndex) -> &[u8] {
+        self.get_piece(piece).chunks(GEOMETRY.symbol_bytes as usize).nth(stripe.into()).unwrap()
+    }
+
+    pub fn build_accepted(&self, serial: u64) -> Accepted {
+        let Manifest { clip_hash, source_piece_count, .. } = self.manifest.payload;
+        let request = RequestId { phone: PHONE, serial: RequestSerial(serial) };
+        // The coordinator's clock is unrelated to the phone's.
+        let acceptance = Acceptance { request, content: self.content, version: 1, clip_hash, deadline: Timestamp(1) };
+        let seed_piece_count = 2 * source_piece_count;
+        Accepted { acceptance: KEY.sign(acceptance), manifest: self.manifest.clone(), seed_piece_count }
+    }
+
+    pub fn build_fetch(&self, serial: u64, priority: Priority, pieces: Vec<PieceIndex>) -> CoordinatorMessage {
+        let grant = Grant {
+            phone: PHONE,
+            serial: GrantSerial(serial),
+            content: self.content,
+            clip_hash: self.manifest.payload.clip_hash,
+            piece_count: pieces.len() as u32,
+            priority,
+            deadline: Timestamp(1),
+        };
+        CoordinatorMessage::Fetch { grant: Box::new(KEY.sign(grant)), pieces }
+    }
+
+    /// Returns an origin's answer, in chunks of four pieces.
+    pub fn build_chunks(&self, fetch: &OpenFetch) -> Vec<OriginResponse> {
+        let (FetchQuery::Symbols { pieces, stripes } | FetchQuery::SymbolHashes { pieces, stripes, .. }) = &fetch.query;
+        let build_chunk = |(offset, pieces): (u32, &[PieceIndex])| {
+            let list_symbols = |&piece| stripes.clone().map(move |stripe| self.get_symbol(piece, stripe));
+            let (id, symbols) = (fetch.id, Vec::from_iter(pieces.iter().flat_map(list_symbols)));
+            match &fetch.query {
+                FetchQuery::Symbols { .. } => OriginResponse::Symbols { id, offset, data: symbols.concat().into() },
+                FetchQuery::SymbolHashes { key, .. } => {
+                    let hashes = symbols.iter().map(|symbol| hash_symbol(key, symbol)).collect();
+                    OriginResponse::SymbolHashes { id, offset, hashes }
+                }
+            }
+        };
+        (0..).step_by(4).zip(pieces.chunks(4)).map(build_chunk).collect()
+    }
+}
+
+/// Returns the frames of the XOR of `operands`.
+pub fn build_frames(round: u16, operands: &[(&Clip, PieceIndex)]) -> FrameBatch {
+    let mut builder = FrameBatchBuilder::default();
+    for stripe in 0..GEOMETRY.stripe_count {
+        let mut payload = vec![0; GEOMETRY.symbol_bytes as usize];
+        operands.iter().for_each(|(clip, piece)| xor_into(&mut payload, clip.get_symbol(*piece, stripe)));
+        let terms = operands.iter().map(|(clip, piece)| clip.get_term(*piece)).collect();
+        builder.push_frame(None, &FrameHeader { round: RoundTag(round), stripe, terms }, &payload);
+    }
+    builder.build()
+}
+
+#[derive(Default)]
+pub struct TestStorage {
+    /// `None` is a damaged piece.
+    pieces: Mutex<BTreeMap<(ContentId, PieceIndex), StoredPiece>>,
+    pub is_full: AtomicBool,
+}
+
+type StoredPiece = Option<Vec<u8>>;
+
+impl TestStorage {
+    pub fn store_pieces(&self, clip: &Clip, pieces: impl IntoIterator<Item = PieceIndex>) {
+        let entries = pieces.into_iter().map(|piece| ((clip.content, piece), Some(clip.get_piece(piece).to_vec())));
+        self.pieces.lock().unwrap().extend(entries);
+    }
+
+    pub fn damage_piece(&self, clip: &Clip, piece: PieceIndex) {
+        self.pieces.lock().unwrap().insert((clip.content, piece), None);
+    }
+}
+
+impl Storage for TestStorage {
+    fn list_pieces(&self, content: ContentId, pieces: &mut Vec<PieceIndex>) {
+        pieces.extend(self.pieces.lock().unwrap().keys().rev().filter(|key| key.0 == content).map(|key| key.1));
+    }
+
+    fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
+        match self.pieces.lock().unwrap().get(&(term.content, term.piece)) {
+            None => PieceRead::Absent,
+            Some(None) => {
+                output.fill(0xdd);
+                PieceRead::Damaged
+            }
+            Some(Some(bytes)) => {
+                output.copy_from_slice(bytes);
+                PieceRead::Intact
+            }
+        }
+    }
+
+    fn create_buffer(&self, _expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
+        match self.is_full.load(Ordering::Relaxed) {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(Arc::new(MemoryBuffer::default())),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct OpenFetch {
+    pub origin: OriginIndex,
+    pub id: FetchId,
+    pub content: ContentId,
+    pub query: FetchQuery,
+}
+
+pub fn build_symbol_query(pieces: impl IntoIterator<Item = PieceIndex>) -> FetchQuery {
+    FetchQuery::Symbols { pieces: pieces.into_iter().collect(), stripes: 0..GEOMETRY.stripe_count }
+}
+
+#[derive(Default)]
+pub struct OutputLog {
+    pub messages: Vec<(u8, PhoneMessage)>,
+    /// The fetches that are neither answered nor cancelled.
+    pub fetches: Vec<OpenFetch>,
+    pub radio_commands: Vec<RadioCommand>,
+    pub events: Vec<(u64, RequestEvent)>,
+    pub damaged_pieces: Vec<Term>,
+    pub jobs: Vec<Job>,
+}
+
+pub struct Fixture {
+    pub phone: Phone,
+    pub storage: Arc<TestStorage>,
+    pub now: Timestamp,
+    pub log: OutputLog,
+    /// Whether each `Progress` is acknowledged at once.
+    pub is_planner_responsive: bool,
+    /// Whether jobs go to the log instead of running at once.
+    pub are_jobs_deferred: bool,
+}
+
+impl Fixture {
+    /// Returns a consenting phone in [`CELL`], connected to three replicas, that knows [`EPOCH`].
+    pub fn new() -> Self {
+        let mut fixture = Self::new_disconnected();
+        fixture.move_to_cell(Some(CELL));
+        fixture.set_consent(true);
+        (0..3).for_each(|replica| fixture.connect_replica(replica));
+        fixture.announce_epoch(CELL, EPOCH);
+        Self { log: OutputLog::default(), ..fixture }
+    }
+
+    pub fn new_disconnected() -> Self {
+        let config = PhoneConfig {
+            phone: PHONE,
+            ticket_cell: CellId(0),
+            geometry: GEOMETRY,
+            deadline: DEADLINE,
+            origin_count: 2,
+            origin_key: Arc::new(KEY.verifying_key()),
+            secret: [2; 32],
+        };
+        let (storage, log) = (Arc::new(TestStorage::default()), OutputLog::default());
+        let (phone, now) = (Phone::new(config, storage.clone()), Timestamp(1 << 40));
+        Self { phone, storage, now, log, is_planner_responsive: true, are_jobs_deferred: false }
+    }
+
+    pub fn apply_input<T>(&mut self, input: impl FnOnce(&mut Phone, Timestamp, &mut Vec<Output>) -> T) -> T {
+        let (mut outputs, mut acknowledged_serials) = (Vec::new(), Vec::new());
+        let result = input(&mut self.phone, self.now, &mut outputs);
+        for output in outputs {
+            match output {
+                Output::SendToReplica { message: PhoneMessage::RenewLease, .. } => {}
+                Output::SendToReplica { replica, message } => {
+                    if let PhoneMessage::Progress(progress) = &message {
+                        acknowledged_serials.extend(self.is_planner_responsive.then_some(progress.serial));
+                    }
+                    self.log.messages.push((replica.0, message));
+                }
+                Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
+                    let content = match *authorization {
+                        FetchAuthorization::Grant(grant) => grant.payload.content,
+                        FetchAuthorization::Acceptance(acceptance) => acceptance.payload.content,
+                    };
+                    self.log.fetches.push(OpenFetch { origin, id, content, query });
+                }
+                Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {
+                    self.log.fetches.retain(|fetch| fetch.id != id);
+                }
+                Output::Radio(command) => self.log.radio_commands.push(command),
+                Output::RunJob(job) => self.log.jobs.push(job),
+                Output::Request { serial, event } => self.log.events.push((serial.0, event)),
+                Output::PieceDamaged(term) => self.log.damaged_pieces.push(term),
+            }
+        }
+        for serial in acknowledged_serials {
+            let (epoch, is_piece_set_requested) = (self.phone.get_epoch().unwrap(), false);
+            self.send_message(
+                epoch.replica.0,
+                CoordinatorMessage::ProgressAck { epoch, serial, is_piece_set_requested },
+            );
+        }
+        if !self.are_jobs_deferred {
+            self.run_jobs();
+        }
+        result
+    }
+
+    pub fn run_jobs(&mut self) {
+        for job in take(&mut self.log.jobs) {
+            let result = job.run(&mut JobWorkspace::default());
+            self.apply_input(|phone, now, outputs| phone.handle_job_result(now, result, outputs));
+        }
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(timeout) = self.phone.next_timeout().filter(|&timeout| timeout <= end) {
+            self.now = self.now.max(timeout);
+            self.apply_input(Phone::handle_timeout);
+            assert!(self.phone.next_timeout().is_none_or(|next| next > self.now), "the timeout must advance");
+        }
+        self.now = end;
+    }
+
+    pub fn connect_replica(&mut self, replica: u8) {
+        self.apply_input(|phone, now, outputs| phone.handle_replica_connected(now, ReplicaIndex(replica), outputs));
+    }
+
+    pub fn send_message(&mut self, replica: u8, message: CoordinatorMessage) {
+        let replica = ReplicaIndex(replica);
+        self.apply_input(|phone, now, outputs| phone.handle_coordinator_message(now, replica, message, outputs));
+    }
+
+    pub fn announce_epoch(&mut self, cell: CellId, epoch: Epoch) {
+        self.send_message(epoch.replica.0, CoordinatorMessage::Announce { cell, epoch });
+    }
+
+    pub fn send_radio_event(&mut self, event: RadioEvent<'_>) {
+        self.apply_input(|phone, now, outputs| phone.handle_radio_event(now, event, outputs));
+    }
+
+    pub fn move_to_cell(&mut self, cell: Option<CellId>) {
+        self.send_radio_event(RadioEvent::Cell(cell));
+    }
+
+    pub fn set_consent(&mut self, has_consent: bool) {
+        self.apply_input(|phone, now, outputs| phone.set_consent(now, has_consent, outputs));
+    }
+
+    pub fn request_clip(&mut self, serial: u64) {
+        self.apply_input(|phone, now, outputs| phone.request_clip(now, RequestSerial(serial), "clip".into(), outputs));
+    }
+
+    pub fn cancel_request(&mut self, serial: u64) -> bool {
+        self.apply_input(|phone, now, outputs| phone.cancel_request(now, RequestSerial(serial), outputs))
+    }
+
+    pub fn send_accepted(&mut self, replica: u8, accepted: Accepted) {
+        self.send_message(replica, CoordinatorMessage::Accepted(Box::new(accepted)));
+    }
+
+    pub fn start_download(&mut self, serial: u64, clip: &Clip) {
+        self.request_clip(serial);
+        self.send_accepted(0, clip.build_accepted(serial));
+    }
+
+    pub fn deliver_frames(&mut self, sender: PhoneId, frames: &FrameBatch) {
+        frames.iter().for_each(|frame| self.send_radio_event(RadioEvent::Frame { sender, frame: frame.bytes }));
+    }
+
+    /// The frames of [`LIAR`] have wrong payloads.
+    pub fn deliver_pieces(&mut self, sender: PhoneId, clip: &Clip, pieces: impl IntoIterator<Item = PieceIndex>) {
+        for frames in pieces.into_iter().map(|piece| build_frames(1, &[(clip, piece)])) {
+            self.deliver_frames(sender, &if sender == LIAR { frames.corrupt_payloads() } else { frames });
+        }
+    }
+
+    /// Orders one transmission in round 1, and returns the frames that the phone has passed to its radio.
+    pub fn order_transmission(&mut self, epoch: Epoch, operands: &[(&Clip, PieceIndex)]) -> Option<FrameBatch> {
+        let terms = operands.iter().map(|(clip, piece)| clip.get_term(*piece)).collect();
+        let transmissions = [Transmission { terms, addressee: None }].into_iter().collect();
+        let order = Order { cell: CELL, epoch, round: RoundTag(1), is_result_requested: true, transmissions };
+        self.log.radio_commands.clear();
+        self.send_message(epoch.replica.0, CoordinatorMessage::Order(order));
+        self.log.radio_commands.iter().find_map(|command| match command {
+            RadioCommand::Transmit { frames, .. } => Some(frames.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn send_response(&mut self, origin: OriginIndex, response: OriginResponse) {
+        self.apply_input(|phone, now, outputs| phone.handle_origin_response(now, origin, response, outputs));
+    }
+
+    /// Removes the only open fetch.
+    pub fn take_fetch(&mut self) -> OpenFetch {
+        assert_eq!(self.log.fetches.len(), 1, "open fetches: {:?}", self.log.fetches);
+        self.log.fetches.remove(0)
+    }
+
+    /// Answers the only open fetch, and returns its query.
+    pub fn serve_fetch(&mut self, clip: &Clip) -> FetchQuery {
+        let fetch = self.take_fetch();
+        clip.build_chunks(&fetch).into_iter().for_each(|chunk| self.send_response(fetch.origin, chunk));
+        fetch.query
+    }
+
+    pub fn has_sent(&self, replica: u8, message: PhoneMessage) -> bool {
+        self.log.messages.contains(&(replica, message))
+    }
+
+    pub fn has_sent_cancellation(&self, replica: u8, serial: u64) -> bool {
+        self.has_sent(replica, PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled })
+    }
+
+    pub fn get_last_progress(&self) -> &Progress {
+        let mut reports = self.log.messages.iter().filter_map(|(_, message)| match message {
+            PhoneMessage::Progress(progress) | PhoneMessage::Resume { progress, .. } => Some(progress),
+            _ => None,
+        });
+        reports.next_back().unwrap()
+    }
+
+    pub fn get_last_event(&self, serial: u64) -> Option<&RequestEvent> {
+        self.log.events.iter().rfind(|event| event.0 == serial).map(|event| &event.1)
+    }
+
+    /// Checks that the request has completed with the bytes of `clip`, and returns its cache, origin, XOR and plain
+    /// bytes in units of pieces.
+    pub fn verify_completion(&self, serial: u64, clip: &Clip) -> [f64; 4] {
+        let Some(RequestEvent::Completed(completed)) = self.get_last_event(serial) else {
+            panic!("request {serial} has not completed: {:?}", self.log.events);
+        };
+        let mut bytes = vec![0; completed.clip.size_bytes as usize];
+        completed.buffer.read_at(0, &mut bytes).unwrap();
+        assert!(bytes == clip.bytes, "request {serial} has wrong bytes");
+        let SourceBytes { cache, origin, xor, plain } = completed.source_bytes;
+        assert_eq!(cache + origin + xor + plain, u64::from(clip.manifest.payload.source_piece_count) * PIECE_BYTES);
+        [cache, origin, xor, plain].map(|byte_count| byte_count as f64 / PIECE_BYTES as f64)
+    }
+}

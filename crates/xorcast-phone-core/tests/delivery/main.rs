@@ -1,0 +1,10 @@
+//! Drives one `Phone` in virtual time against scripted replicas, peers and origins.
+
+mod control;
+mod fetches;
+mod fixture;
+mod receive;
+mod repair;
+mod requests;
+mod sharing;
+mod stress;

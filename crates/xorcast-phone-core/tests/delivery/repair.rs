@@ -1,0 +1,82 @@
+use std::time::Duration;
+
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+fn list_reported_senders(fixture: &Fixture) -> Vec<PhoneId> {
+    let reports = fixture.log.messages.iter().filter_map(|(_, message)| match message {
+        PhoneMessage::ReportSenders { senders, .. } => Some(senders.clone()),
+        _ => None,
+    });
+    reports.flatten().collect()
+}
+
+/// Returns a phone that has received 40 pieces, of which `wrong_count` are wrong, and has checked their hashes.
+fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip) {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 40));
+    fixture.storage.store_pieces(&clip, 30..40);
+    fixture.start_download(1, &clip);
+    fixture.advance_time(elapsed);
+    fixture.are_jobs_deferred = true;
+    fixture.deliver_pieces(LIAR, &clip, 0..wrong_count);
+    fixture.deliver_pieces(PEER, &clip, wrong_count..30);
+    fixture.are_jobs_deferred = false;
+    fixture.run_jobs();
+    let FetchQuery::SymbolHashes { pieces, stripes, .. } = fixture.serve_fetch(&clip) else { panic!("no hash query") };
+    assert_eq!((pieces, stripes), (Vec::from_iter(0..30), 0..3));
+    assert_eq!(list_reported_senders(&fixture), [LIAR]);
+    (fixture, clip)
+}
+
+#[test]
+fn repair_takes_two_round_trips_although_the_liar_keeps_sending() {
+    let (mut fixture, clip) = check_download(2, Duration::ZERO);
+    fixture.deliver_pieces(LIAR, &clip, 50..60);
+    assert_eq!(fixture.serve_fetch(&clip), build_symbol_query([102, 103]));
+    assert_eq!(fixture.verify_completion(1, &clip), [10.0, 2.0, 0.0, 28.0]);
+}
+
+#[test]
+fn many_wrong_symbols_are_replaced_by_peers_if_time_permits() {
+    let (mut fixture, clip) = check_download(20, Duration::ZERO);
+    assert_eq!((fixture.get_last_progress().deficit, fixture.log.fetches.len()), (20, 0));
+    fixture.deliver_pieces(PEER, &clip, 0..20);
+    assert_eq!(fixture.verify_completion(1, &clip), [10.0, 0.0, 0.0, 30.0]);
+}
+
+#[test]
+fn many_wrong_symbols_are_replaced_by_the_origin_near_the_deadline() {
+    let (mut fixture, clip) = check_download(20, Duration::from_secs(18));
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.verify_completion(1, &clip), [10.0, 20.0, 0.0, 10.0]);
+}
+
+#[test]
+fn sender_is_not_blamed_for_wrong_side_information() {
+    let (mut fixture, clip, other) = (Fixture::new(), Clip::new(1, 16), Clip::new(2, 16));
+    fixture.start_download(1, &clip);
+    fixture.start_download(2, &other);
+    fixture.deliver_pieces(LIAR, &other, [0]);
+    fixture.deliver_frames(PEER, &build_frames(1, &[(&clip, 0), (&other, 0)]));
+    fixture.deliver_pieces(PEER, &clip, 1..16);
+    fixture.serve_fetch(&clip);
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 1.0, 0.0, 15.0]);
+    assert_eq!(list_reported_senders(&fixture), []);
+}
+
+#[test]
+fn damaged_cache_pieces_are_found_at_the_start_and_never_used() {
+    let (mut fixture, clip, other) = (Fixture::new(), Clip::new(1, 8), Clip::new(2, 4));
+    fixture.storage.store_pieces(&clip, 0..8);
+    fixture.storage.damage_piece(&clip, 5);
+    fixture.storage.damage_piece(&other, 1);
+    fixture.start_download(1, &clip);
+    assert_eq!(fixture.get_last_progress().deficit, 1);
+    fixture.deliver_frames(PEER, &build_frames(1, &[(&clip, 8), (&other, 1)]));
+    fixture.deliver_pieces(PEER, &clip, [5]);
+    assert_eq!(fixture.verify_completion(1, &clip), [7.0, 0.0, 0.0, 1.0]);
+    fixture.log.damaged_pieces.dedup();
+    assert_eq!(fixture.log.damaged_pieces, [clip.get_term(5), other.get_term(1)]);
+}

@@ -1,0 +1,126 @@
+use xorcast_phone_core::{Battery, Output, SharingPolicy};
+use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
+use xorcast_proto::*;
+use xorcast_radio::{RadioCommand, RadioEvent, TransmitOutcome};
+
+use crate::fixture::*;
+
+fn create_sender() -> (Fixture, Clip) {
+    let (fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.storage.store_pieces(&clip, [0, 5]);
+    (fixture, clip)
+}
+
+fn list_order_results(fixture: &Fixture) -> Vec<OrderOutcome> {
+    let results = fixture.log.messages.iter().filter_map(|(_, message)| match message {
+        PhoneMessage::OrderResult { outcome, .. } => Some(*outcome),
+        _ => None,
+    });
+    results.collect()
+}
+
+#[test]
+fn order_sends_the_xor_of_the_intact_terms_and_reports_the_confirmation() {
+    let (mut fixture, clip) = create_sender();
+    fixture.storage.damage_piece(&clip, 1);
+    let frames = fixture.order_transmission(EPOCH, &[(&clip, 1), (&clip, 0), (&clip, 2), (&clip, 5)]);
+    assert_eq!(frames, Some(build_frames(1, &[(&clip, 0), (&clip, 5)])));
+    assert_eq!(fixture.log.damaged_pieces, [clip.get_term(1)]);
+    assert_eq!(list_order_results(&fixture), []);
+    let [RadioCommand::Transmit { confirmation: Some(id), .. }] = fixture.log.radio_commands[..] else {
+        panic!("no confirmation was requested");
+    };
+    fixture.send_radio_event(RadioEvent::Confirmation { id, outcome: TransmitOutcome::Sent });
+    assert_eq!(list_order_results(&fixture), [OrderOutcome::Sent]);
+}
+
+#[test]
+fn opt_out_purges_frames_cancels_relay_fetches_and_declines_orders() {
+    let (mut fixture, clip) = create_sender();
+    fixture.send_message(0, clip.build_fetch(1, Priority::Spare, vec![9]));
+    fixture.order_transmission(EPOCH, &[(&clip, 0)]);
+    fixture.set_consent(false);
+    assert_eq!((fixture.log.radio_commands.last(), fixture.log.fetches.len()), (Some(&RadioCommand::Purge), 0));
+    let status = PhoneStatus { is_sharing: false, ..fixture.phone.get_status() };
+    assert!((0..3).all(|replica| fixture.has_sent(replica, PhoneMessage::Status(status.clone()))));
+    assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 0)]), None);
+    assert_eq!((list_order_results(&fixture), fixture.phone.next_timeout()), (vec![OrderOutcome::Declined; 2], None));
+}
+
+#[test]
+fn idle_sharer_only_renews_its_lease() {
+    let (mut phone, mut outputs) = (Fixture::new().phone, Vec::new());
+    let timeout = phone.next_timeout().unwrap();
+    phone.handle_timeout(timeout, &mut outputs);
+    assert!(matches!(outputs[..], [Output::SendToReplica { message: PhoneMessage::RenewLease, .. }]));
+    assert_eq!(phone.next_timeout(), Some(timeout + LEASE_RENEWAL_INTERVAL));
+}
+
+#[test]
+fn low_battery_stops_sharing_unless_it_is_charging() {
+    let (mut fixture, clip) = create_sender();
+    let policy = SharingPolicy { has_consent: true, min_battery_percent: 20, upload_budget_bytes: None };
+    fixture.apply_input(|phone, now, outputs| phone.set_sharing_policy(now, policy, outputs));
+    for (percent, is_charging, is_sharing) in [(20, false, true), (19, false, false), (19, true, true)] {
+        fixture.apply_input(|phone, now, outputs| phone.set_battery(now, Battery { percent, is_charging }, outputs));
+        assert_eq!(fixture.phone.get_status().is_sharing, is_sharing);
+        assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 0)]).is_some(), is_sharing);
+    }
+}
+
+#[test]
+fn upload_budget_is_never_exceeded() {
+    let (mut fixture, clip) = create_sender();
+    let policy =
+        SharingPolicy { has_consent: true, min_battery_percent: 0, upload_budget_bytes: Some(3 * PIECE_BYTES) };
+    fixture.apply_input(|phone, now, outputs| phone.set_sharing_policy(now, policy, outputs));
+    assert_eq!((0..5).filter_map(|_| fixture.order_transmission(EPOCH, &[(&clip, 0)])).count(), 2);
+    assert!((2 * PIECE_BYTES..3 * PIECE_BYTES).contains(&fixture.phone.get_uploaded_bytes()));
+    assert!(fixture.has_sent(0, PhoneMessage::Status(PhoneStatus { is_sharing: false, ..fixture.phone.get_status() })));
+    fixture.apply_input(|phone, now, outputs| phone.set_uploaded_bytes(now, 0, outputs));
+    assert!(fixture.phone.is_sharing());
+}
+
+#[test]
+fn requester_sends_granted_pieces_at_once_and_peer_pieces_only_after_verification() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    let can_send = |fixture: &mut Fixture, piece| {
+        let frames = fixture.order_transmission(EPOCH, &[(&clip, piece)]);
+        frames.inspect(|frames| assert_eq!(*frames, build_frames(1, &[(&clip, piece)]))).is_some()
+    };
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(PEER, &clip, [3, 30]);
+    fixture.deliver_pieces(LIAR, &clip, [40]);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![40]));
+    fixture.serve_fetch(&clip);
+    assert_eq!([3, 7, 30, 40].map(|piece| can_send(&mut fixture, piece)), [false, false, false, true]);
+    fixture.deliver_pieces(PEER, &clip, [1]);
+    assert_eq!([3, 7, 30, 40].map(|piece| can_send(&mut fixture, piece)), [true, true, false, true]);
+    fixture.apply_input(|phone, _, outputs| phone.remove_clip(clip.content, outputs));
+    assert_eq!([3, 7, 30, 40].map(|piece| can_send(&mut fixture, piece)), [false; 4]);
+}
+
+#[test]
+fn relay_buffer_keeps_the_newest_pieces() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 60));
+    fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, (0..=RELAY_BUFFER_PIECES as PieceIndex).collect()));
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 0), (&clip, 1)]), Some(build_frames(1, &[(&clip, 1)])));
+}
+
+#[test]
+fn newest_seeds_are_offered_and_encoded_only_with_consent() {
+    let mut fixture = Fixture::new();
+    fixture.set_consent(false);
+    for content in 0..=MAX_SEEDS_PER_PHONE as u32 {
+        let clip = Clip::new(content, 2);
+        fixture.start_download(content.into(), &clip);
+        fixture.deliver_pieces(PEER, &clip, 0..2);
+    }
+    fixture.set_consent(true);
+    for piece_count in [2, 4] {
+        let seeds = (1..=MAX_SEEDS_PER_PHONE as u32).map(|content| Seed { content: ContentId(content), piece_count });
+        let status = PhoneStatus { seeds: seeds.collect(), is_sharing: piece_count == 4, ..fixture.phone.get_status() };
+        assert!(fixture.has_sent(2, PhoneMessage::Status(status)));
+    }
+}

@@ -1,0 +1,7 @@
+//! The bus in virtual time, and both back ends on real sockets.
+
+mod bus;
+#[cfg(target_os = "linux")]
+mod multicast;
+mod server;
+mod support;

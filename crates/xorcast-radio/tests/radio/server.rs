@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use xorcast_net::*;
+use xorcast_proto::{CellId, PhoneId, VenueParameters};
+use xorcast_radio::*;
+
+use crate::support::*;
+
+/// Returns a lossless venue with cells 0 and 1 on one server and cell 2 on another.
+fn generate_setup() -> ClusterSetup {
+    let mut topology = Topology::allocate_loopback(1, 1, 2).unwrap();
+    topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 2..3 });
+    let venue = VenueParameters { cell_count: 3, bus_mbit_s: 8.0, bus_loss: 0.0, ..VenueParameters::reference(50) };
+    ClusterSetup::generate(venue, topology).unwrap()
+}
+
+fn build_options(index: usize) -> BusServerOptions {
+    BusServerOptions { index, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None }
+}
+
+/// The returned future stops the server.
+fn start_server(setup: &ClusterSetup, options: BusServerOptions) -> impl Future<Output = ()> + use<> {
+    let (shutdown_sender, shutdown) = oneshot::channel::<()>();
+    let server = BusServer::bind(setup.config.clone(), options).unwrap();
+    let task = tokio::spawn(server.serve(async { _ = shutdown.await }));
+    async {
+        drop(shutdown_sender);
+        task.await.unwrap();
+    }
+}
+
+async fn connect_phone(setup: &ClusterSetup, phone: u64, expected_cell: u32) -> Endpoint {
+    let token = setup.issue_token(Scope::Phone(PhoneId(phone)));
+    Endpoint::new(Radio::connect_to_bus(&setup.config, token, CellId(0)), expected_cell).await
+}
+
+async fn connect_operator(setup: &ClusterSetup) -> RadioControlClient {
+    RadioControlClient::connect(&setup.config, &setup.issue_token(Scope::Operator)).await.unwrap()
+}
+
+async fn wait_for_phone_count(control: &mut RadioControlClient, cell: usize, phone_count: u32) {
+    let poll_statistics = async {
+        while control.get_statistics().await.unwrap()[cell].phone_count != phone_count {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, poll_statistics).await.unwrap();
+}
+
+#[tokio::test]
+async fn frames_arrive_with_the_sender_of_the_token_and_use_contiguous_airtime() {
+    let (setup, directory) = (generate_setup(), tempfile::tempdir().unwrap());
+    let [frame_log, sender_log] = ["frames", "senders"].map(|name| Some(directory.path().join(name)));
+    let stop_server = start_server(&setup, BusServerOptions { frame_log, sender_log, ..build_options(0) });
+    let (mut sender, mut receiver) = (connect_phone(&setup, u64::MAX, 0).await, connect_phone(&setup, 2, 0).await);
+    receiver.set_subscriptions(&[5]).await;
+    sender.transmit_frames(&[5, 6], 300, None).await;
+    receiver.expect_events((0..300).map(|stripe| Event::Frame(u64::MAX, stripe))).await;
+    stop_server.await;
+
+    let read_log = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    assert_eq!(read_log("senders"), format!("{},300000\n", u64::MAX));
+    let suffix = format!(",0,{},1000,2,1", u64::MAX);
+    let parse_time = |line: &str| line.strip_suffix(&suffix).unwrap().replace('.', "").parse::<u64>().unwrap();
+    let times_us = Vec::from_iter(read_log("frames").lines().map(parse_time));
+    assert_eq!(times_us, Vec::from_iter((times_us[0]..).step_by(1000).take(300)));
+}
+
+#[tokio::test]
+async fn moved_phone_keeps_its_subscriptions_within_and_across_servers() {
+    let setup = generate_setup();
+    let _servers = [0, 1].map(|index| start_server(&setup, build_options(index)));
+    let mut control = connect_operator(&setup).await;
+    control.set_phone_cells(&[1, 2].map(|cell| (PhoneId(cell.into()), Some(CellId(cell))))).await.unwrap();
+    let mut receiver = connect_phone(&setup, 9, 0).await;
+    receiver.set_subscriptions(&[5]).await;
+    let mut previous_sender = connect_phone(&setup, 10, 0).await;
+    for cell in [1, 2] {
+        let mut sender = connect_phone(&setup, cell.into(), cell).await;
+        control.set_phone_cells(&[(PhoneId(9), Some(CellId(cell)))]).await.unwrap();
+        receiver.expect_events([Event::Cell(Some(CellId(cell)))]).await;
+        receiver.transmit_frames(&[], 0, None).await;
+        previous_sender.transmit_frames(&[5], 1, None).await;
+        sender.transmit_frames(&[5], 1, None).await;
+        receiver.expect_events([Event::Frame(cell.into(), 0)]).await;
+        previous_sender = sender;
+    }
+    control.set_phone_cells(&[(PhoneId(9), None)]).await.unwrap();
+    receiver.expect_events([Event::Cell(None)]).await;
+}
+
+#[tokio::test]
+async fn operator_sets_rate_and_loss_and_a_disconnection_purges_frames() {
+    let setup = generate_setup();
+    let _servers = [0, 1].map(|index| start_server(&setup, build_options(index)));
+    let mut control = connect_operator(&setup).await;
+    control.set_phone_loss(PhoneId(3), 0.0).await.unwrap();
+    control.set_loss(None, 1.0).await.unwrap();
+    control.set_rate(Some(CellId(0)), 0.0).await.unwrap();
+    let (mut sender, mut lossy) = (connect_phone(&setup, 1, 0).await, connect_phone(&setup, 2, 0).await);
+    let (mut lossless, mut crashing) = (connect_phone(&setup, 3, 0).await, connect_phone(&setup, 4, 0).await);
+    lossy.set_subscriptions(&[5]).await;
+    lossless.set_subscriptions(&[5]).await;
+    crashing.radio.send_command(build_transmit(&[5], 1, None));
+    tokio::time::sleep(Duration::from_millis(250)).await;
+    crashing.radio.send_command(build_transmit(&[5], 1, None));
+    crashing.expect_events([DROPPED]).await;
+    drop(crashing);
+    wait_for_phone_count(&mut control, 0, 3).await;
+
+    control.set_rate(None, 8.0).await.unwrap();
+    sender.transmit_frames(&[5], 1, None).await;
+    lossless.expect_events([Event::Frame(1, 0)]).await;
+    // A frame would precede this confirmation.
+    lossy.transmit_frames(&[], 0, None).await;
+    assert_eq!(control.get_statistics().await.unwrap()[0].frame_count, 1);
+}
+
+#[tokio::test]
+async fn phone_reconnects_after_a_server_restart() {
+    let setup = generate_setup();
+    let stop_server = start_server(&setup, build_options(0));
+    let mut phone = connect_phone(&setup, 1, 0).await;
+    phone.set_subscriptions(&[5]).await;
+    stop_server.await;
+    let _server = start_server(&setup, build_options(0));
+    phone.expect_events([Event::Cell(None), Event::Cell(Some(CellId(0)))]).await;
+    phone.radio.send_command(build_transmit(&[5], 1, None));
+    phone.expect_events([Event::Frame(1, 0), SENT]).await;
+}
+
+#[tokio::test]
+async fn control_requires_an_operator_token_and_valid_values() {
+    let setup = generate_setup();
+    let _servers = [0, 1].map(|index| start_server(&setup, build_options(index)));
+    for (token, expected) in [
+        (generate_setup().issue_token(Scope::Operator), TokenError::InvalidSignature),
+        (setup.issue_token(Scope::Editor), TokenError::WrongScope),
+        (setup.issue_token(Scope::Phone(PhoneId(1))), TokenError::WrongScope),
+    ] {
+        let message = RadioControlClient::connect(&setup.config, &token).await.err().unwrap().to_string();
+        assert!(message.ends_with(&expected.to_string()), "{message}");
+    }
+    let mut control = connect_operator(&setup).await;
+    for (result, expected) in [
+        (control.set_loss(None, 1.5).await, "loss is 1.5"),
+        (control.set_rate(None, f64::NAN).await, "rate is NaN"),
+        (control.set_phone_cells(&[(PhoneId(1), Some(CellId(3)))]).await, "cell 3 does not exist"),
+    ] {
+        assert!(result.unwrap_err().to_string().contains(expected));
+    }
+}
