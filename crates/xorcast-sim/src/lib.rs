@@ -1,1 +1,79 @@
-//! Runs a workload in virtual time on the product's state machines.
+//! Runs a whole venue in virtual time, on the product's own state machines.
+//!
+//! Time advances in windows no longer than the control network's one-way delay. No message can cross that network
+//! within one window, so the cells and the origins run each window in parallel and exchange messages between windows,
+//! in a fixed order. The results therefore depend only on the workload, not on the thread count.
+//!
+//! Three things are modelled instead of run. Raft is one log with commit and election delays. Symbols have 4 real
+//! bytes, which phones decode and hash, while the bus and the origins charge the nominal size. The fill before the
+//! match takes no time. A crash is silence: no peer sees a connection close.
+
+mod cell;
+mod context;
+mod coordinator;
+mod library;
+mod message;
+mod origins;
+mod phone;
+mod statistics;
+mod venue;
+
+use std::path::Path;
+
+use xorcast_proto::{PhoneId, Scheme};
+use xorcast_workload::{
+    DEFAULT_SCALE, GeneratorOptions, Promise, Report, Workload, WorkloadError, generate_workload,
+    prepare_output_directory,
+};
+
+use crate::context::Context;
+use crate::venue::Venue;
+
+#[derive(Clone, Debug, Default)]
+pub struct SimulationOptions {
+    pub scheme: Scheme,
+    /// Writes frames.csv and every order. Otherwise orders.csv has only the orders that the checker can reject:
+    /// those to a phone that has opted out or has left the cell.
+    pub is_tracing_frames: bool,
+    /// Logs every message that these phones send or receive, except frames.
+    pub traced_phones: Vec<PhoneId>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SimulationError {
+    #[error(transparent)]
+    Workload(#[from] WorkloadError),
+    #[error("the coordinator rejected the workload: {0}")]
+    Rejected(xorcast_control::CommandError),
+    #[error("cannot create a temporary directory: {0}")]
+    TemporaryDirectory(std::io::Error),
+}
+
+/// Simulates `workload` on the current rayon thread pool, and writes the result files to `output_directory`.
+pub fn simulate(
+    workload: &Workload,
+    options: &SimulationOptions,
+    output_directory: &Path,
+) -> Result<Report, SimulationError> {
+    prepare_output_directory(output_directory)?;
+    let context = Context::new(workload, options);
+    let mut venue = Venue::new(&context, output_directory)?;
+    while !venue.is_finished() {
+        venue.run_window()?;
+    }
+    Ok(venue.write_results(output_directory)?)
+}
+
+/// Like [`simulate`], but keeps no result files.
+pub fn simulate_without_files(workload: &Workload, options: &SimulationOptions) -> Result<Report, SimulationError> {
+    simulate(workload, options, tempfile::tempdir().map_err(SimulationError::TemporaryDirectory)?.path())
+}
+
+/// Simulates the random fault schedule of `seed`, and returns its report if it has failed.
+/// A schedule beyond the envelope may make requests late.
+pub fn test_fault_schedule(seed: u64, is_inside_envelope: bool) -> Result<Option<Report>, SimulationError> {
+    let workload = generate_workload(&GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope))?;
+    let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
+    let mut promises = Promise::ALL.into_iter().filter(|&promise| is_inside_envelope || promise != Promise::Deadline);
+    Ok(promises.any(|promise| report.count_violations(promise) > 0).then_some(report))
+}

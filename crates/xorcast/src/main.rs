@@ -10,6 +10,7 @@ mod replay_command;
 
 mod commands {
     pub mod backup;
+    pub mod check;
     pub mod clip;
     pub mod coordinator;
     pub mod demo;
@@ -23,8 +24,10 @@ mod commands {
     pub mod restore;
     pub mod run;
     pub mod seats;
+    pub mod simulate;
     pub mod status;
     pub mod token;
+    pub mod workload;
 }
 
 use std::process::ExitCode;
@@ -76,6 +79,12 @@ define_subcommands! {
     Phone => phone,
     /// Run the simulated broadcast bus.
     Radio => radio,
+    /// Generate workloads, or simulate random fault schedules.
+    Workload => workload,
+    /// Replay a workload in virtual time.
+    Simulate => simulate,
+    /// Check a result directory against the five promises.
+    Check => check,
     /// Show the phase, the counts and the state of each replica.
     Status => status,
     /// Move the match to a phase.

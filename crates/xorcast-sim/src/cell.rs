@@ -1,0 +1,302 @@
+//! One radio cell, the unit of parallel work: its bus, the phones in it, and each replica's controller for it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_control::CellController;
+use xorcast_phone_core::JobWorkspace;
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, RequestSerial, Timestamp, to_bytes_per_second};
+use xorcast_radio::{Bus, BusConfig, BusSink, RadioCommand, RadioEvent, Station};
+use xorcast_workload::{EventKind, FrameRecord, OrderRecord, RequestRecord};
+
+use crate::context::{Context, to_seconds};
+use crate::coordinator::ClusterView;
+use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, find_next_time};
+use crate::phone::PhoneNode;
+use crate::statistics::{Counters, IdleGap};
+
+pub(crate) struct Cell<'a> {
+    pub phones: FxHashMap<PhoneId, Box<PhoneNode>>,
+    pub runtime: Runtime<'a>,
+    bus: Bus,
+    bus_mbit_s: f64,
+    /// Indexed by replica; `None` while the replica is not ready.
+    controllers: Vec<Option<CellController>>,
+    idle_time_s: f64,
+}
+
+/// What a phone uses of its cell.
+pub(crate) struct Runtime<'a> {
+    pub context: &'a Context<'a>,
+    pub cell: CellId,
+    pub mailbox: Mailbox,
+    /// Messages for nodes outside this cell.
+    pub outbox: Outbox,
+    pub timers: BinaryHeap<Reverse<(Timestamp, PhoneId)>>,
+    /// Buffered, because the bus is borrowed while it delivers frames.
+    pub radio_commands: Vec<(PhoneId, RadioCommand)>,
+    pub phone_outputs: Vec<xorcast_phone_core::Output>,
+    pub control_outputs: Vec<xorcast_control::Output>,
+    pub workspace: JobWorkspace,
+    pub accepted_request_count: usize,
+    pub records: Records,
+    pub counters: Counters,
+}
+
+/// The venue collects these after each window.
+#[derive(Default)]
+pub(crate) struct Records {
+    pub requests: Vec<(RequestSerial, RequestRecord)>,
+    pub frames: Vec<FrameRecord>,
+    pub orders: Vec<OrderRecord>,
+}
+
+/// A phone between two cells.
+pub(crate) struct MovingPhone {
+    node: Box<PhoneNode>,
+    station: Option<Station>,
+    messages: Outbox,
+}
+
+impl Runtime<'_> {
+    /// Sends `control_outputs`, which a session of `replica` has pushed, over the control network.
+    pub fn send_session_outputs(&mut self, now: Timestamp, replica: ReplicaIndex) {
+        let time = now + self.context.network_delay;
+        for output in self.control_outputs.drain(..) {
+            match Message::from_output(replica, output) {
+                message @ Message::Controller(cell, ..) if cell == self.cell => self.mailbox.push(time, message),
+                message => self.outbox.push((time, message)),
+            }
+        }
+    }
+
+    pub fn send_to_origin(&mut self, now: Timestamp, origin: u8, input: OriginInput) {
+        self.outbox.push((now + self.context.network_delay, Message::Origin(origin, Box::new(input))));
+    }
+}
+
+impl<'a> Cell<'a> {
+    pub fn new(context: &'a Context<'a>, cell: CellId) -> Self {
+        let scenario = &context.workload.scenario;
+        let bus = Bus::new(BusConfig {
+            mbit_s: scenario.bus_mbit_s,
+            loss: scenario.bus_loss,
+            loss_burst_frames: scenario.bus_loss_burst_frames,
+            turnaround: Duration::from_secs_f64(scenario.bus_turnaround_us / 1e6),
+            nominal_payload_bytes: Some(context.parameters.geometry.symbol_bytes),
+            seed: context.create_rng("bus", cell.0.into()).u64(..),
+        });
+        let runtime = Runtime {
+            context,
+            cell,
+            mailbox: Mailbox::default(),
+            outbox: Vec::new(),
+            timers: BinaryHeap::new(),
+            radio_commands: Vec::new(),
+            phone_outputs: Vec::new(),
+            control_outputs: Vec::new(),
+            workspace: JobWorkspace::default(),
+            accepted_request_count: 0,
+            records: Records::default(),
+            counters: Counters::default(),
+        };
+        let controllers = (0..scenario.coordinator_count).map(|_| None).collect();
+        Self {
+            phones: FxHashMap::default(),
+            runtime,
+            bus,
+            bus_mbit_s: scenario.bus_mbit_s,
+            controllers,
+            idle_time_s: 0.0,
+        }
+    }
+
+    /// Starts the phone unless it is absent. An absent phone is kept in its ticket's cell.
+    pub fn add_phone(&mut self, now: Timestamp, mut node: PhoneNode) {
+        if node.get_radio_cell().is_some() {
+            node.start_process(now, &mut self.bus, &mut self.runtime);
+        }
+        self.phones.insert(node.id, Box::new(node));
+    }
+
+    pub fn remove_phone(&mut self, now: Timestamp, phone: PhoneId) -> MovingPhone {
+        let node = self.phones.remove(&phone).expect("the venue knows each phone's cell");
+        self.runtime.accepted_request_count -= node.client.count_accepted_requests();
+        let messages = self.runtime.mailbox.take_phone_messages(phone);
+        MovingPhone { node, station: self.bus.detach_phone(now, phone), messages }
+    }
+
+    pub fn receive_phone(&mut self, now: Timestamp, MovingPhone { mut node, station, messages }: MovingPhone) {
+        messages.into_iter().for_each(|(time, message)| self.runtime.mailbox.push(time, message));
+        self.runtime.accepted_request_count += node.client.count_accepted_requests();
+        node.enter_cell(now, station, &mut self.bus, &mut self.runtime);
+        self.phones.insert(node.id, node);
+        self.flush_radio_commands(now);
+    }
+
+    pub fn run_window(&mut self, window: &Range<Timestamp>, cluster: &ClusterView) {
+        let frame_count = self.runtime.counters.frame_count;
+        self.update_replicas(window.start, cluster);
+        let mut earliest = window.start;
+        while let Some(now) = find_next_time(self.list_timeouts(cluster), earliest, window.end) {
+            self.advance_bus(now);
+            self.handle_controller_timeouts(now, cluster);
+            while let Some(message) = self.runtime.mailbox.pop(now) {
+                self.deliver_message(now, message, cluster);
+                self.flush_radio_commands(now);
+            }
+            while let Some(&Reverse((time, phone))) = self.runtime.timers.peek().filter(|timer| timer.0.0 <= now) {
+                self.runtime.timers.pop();
+                if let Some(node) = self.phones.get_mut(&phone) {
+                    node.handle_timer(now, time, &mut self.runtime);
+                }
+            }
+            self.flush_radio_commands(now);
+            earliest = Timestamp(now.0 + 1);
+        }
+        self.advance_bus(window.end);
+        self.measure_idle_time(window, self.runtime.counters.frame_count > frame_count);
+    }
+
+    pub fn take_counters(&mut self) -> Counters {
+        let mut counters = std::mem::take(&mut self.runtime.counters);
+        self.controllers.iter().flatten().for_each(|controller| counters.add_controller(&controller.get_statistics()));
+        counters
+    }
+
+    fn list_timeouts(&self, cluster: &ClusterView) -> impl Iterator<Item = Option<Timestamp>> {
+        let running = self.controllers.iter().zip(&cluster.statuses).filter(|(_, status)| !status.is_paused);
+        let timeouts = running.map(|(controller, _)| controller.as_ref()?.next_timeout());
+        timeouts.chain([self.runtime.mailbox.get_next_time(), self.runtime.timers.peek().map(|timer| timer.0.0)])
+    }
+
+    fn update_replicas(&mut self, now: Timestamp, cluster: &ClusterView) {
+        self.runtime.mailbox.update_statuses(&cluster.statuses);
+        for ((controller, status), config) in self.controllers.iter_mut().zip(&cluster.statuses).zip(&cluster.configs) {
+            if controller.is_some() == status.is_ready {
+                continue;
+            }
+            match controller.take() {
+                Some(crashed) => self.runtime.counters.add_controller(&crashed.get_statistics()),
+                None => *controller = Some(CellController::new(config.clone(), self.runtime.cell, now)),
+            }
+            for node in self.phones.values_mut() {
+                node.handle_readiness(now, config.replica, status.is_ready, &mut self.runtime);
+            }
+        }
+    }
+
+    /// Runs before the messages of the same time, so a resumed replica first acts on its obsolete state.
+    fn handle_controller_timeouts(&mut self, now: Timestamp, cluster: &ClusterView) {
+        for (replica, status) in (0..).map(ReplicaIndex).zip(&cluster.statuses) {
+            if let Some(controller) = &mut self.controllers[usize::from(replica.0)]
+                && !status.is_paused
+                && controller.next_timeout().is_some_and(|time| time <= now)
+            {
+                controller.handle_timeout(now, cluster.get_state(replica), &mut self.runtime.control_outputs);
+                self.send_controller_outputs(now, replica);
+            }
+        }
+    }
+
+    fn deliver_message(&mut self, now: Timestamp, message: Message, cluster: &ClusterView) {
+        match message {
+            Message::Phone(phone, input) => {
+                let node = self.phones.get_mut(&phone).expect("messages move with their phone");
+                node.handle_input(now, input, &cluster.statuses, &mut self.bus, &mut self.runtime);
+            }
+            Message::Controller(_, replica, input) => {
+                if let Some(controller) = &mut self.controllers[usize::from(replica.0)] {
+                    controller.handle_input(now, cluster.get_state(replica), input, &mut self.runtime.control_outputs);
+                    self.send_controller_outputs(now, replica);
+                }
+            }
+            Message::Bus(_, EventKind::BusLoss { loss, .. }) => self.bus.set_loss(loss),
+            Message::Bus(_, EventKind::BusRate { mbit_s, .. }) => {
+                self.bus_mbit_s = mbit_s;
+                self.bus.set_rate(now, mbit_s);
+            }
+            _ => unreachable!("the venue routes no other message to a cell"),
+        }
+    }
+
+    fn send_controller_outputs(&mut self, now: Timestamp, replica: ReplicaIndex) {
+        let Runtime { context, cell, mailbox, outbox, control_outputs, records, counters, .. } = &mut self.runtime;
+        for message in control_outputs.drain(..).map(|output| Message::from_output(replica, output)) {
+            let Message::Phone(phone_id, PhoneInput::Coordinator(_, ref payload)) = message else {
+                outbox.push((now, message));
+                continue;
+            };
+            let (node, byte_count) = (self.phones.get(&phone_id), counters.add_control_message(payload));
+            if let CoordinatorMessage::Order(order) = payload {
+                counters.order_count += 1;
+                counters.order_bytes += byte_count;
+                if context.options.is_tracing_frames || node.is_none_or(|node| !node.has_consent) {
+                    let transmission_count = order.transmissions.len() as u32;
+                    records.orders.push(OrderRecord {
+                        time_s: to_seconds(now),
+                        cell: *cell,
+                        phone_id,
+                        transmission_count,
+                    });
+                }
+            }
+            match node {
+                Some(_) => mailbox.push(now + context.network_delay, message),
+                None => outbox.push((now + context.network_delay, message)),
+            }
+        }
+    }
+
+    fn advance_bus(&mut self, now: Timestamp) {
+        let bytes_per_second = to_bytes_per_second(self.bus_mbit_s);
+        self.bus
+            .advance(now, &mut Receivers { phones: &mut self.phones, runtime: &mut self.runtime, bytes_per_second });
+        self.flush_radio_commands(now);
+    }
+
+    fn flush_radio_commands(&mut self, now: Timestamp) {
+        for (phone, command) in self.runtime.radio_commands.drain(..) {
+            self.bus.handle_command(now, phone, command);
+        }
+    }
+
+    fn measure_idle_time(&mut self, window: &Range<Timestamp>, has_sent: bool) {
+        let active_time_s =
+            if self.runtime.accepted_request_count > 0 { window.end.seconds_since(window.start) } else { 0.0 };
+        self.idle_time_s = if active_time_s == 0.0 || has_sent { 0.0 } else { self.idle_time_s + active_time_s };
+        let gap = IdleGap { duration_s: self.idle_time_s, end_s: to_seconds(window.end), cell: self.runtime.cell };
+        self.runtime.counters.add_idle_gap(gap);
+        self.runtime.counters.active_time_s += active_time_s;
+    }
+}
+
+struct Receivers<'a, 'b> {
+    phones: &'b mut FxHashMap<PhoneId, Box<PhoneNode>>,
+    runtime: &'b mut Runtime<'a>,
+    bytes_per_second: f64,
+}
+
+impl BusSink for Receivers<'_, '_> {
+    fn deliver_event(&mut self, time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>) {
+        if let Some(node) = self.phones.get_mut(&receiver) {
+            node.handle_radio_event(time, event, self.runtime);
+        }
+    }
+
+    fn record_frame(&mut self, frame: xorcast_radio::FrameRecord) {
+        let xorcast_radio::FrameRecord { started_at, sender, frame_bytes, clip_count, receiver_count } = frame;
+        let Runtime { context, cell, records, counters, .. } = self.runtime;
+        counters.frame_count += 1;
+        counters.reception_count += u64::from(receiver_count);
+        counters.airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
+        self.phones.get_mut(&sender).expect("a sender is attached").sent_bytes += u64::from(frame_bytes);
+        if context.options.is_tracing_frames {
+            let (time_s, clip_count) = (to_seconds(started_at), clip_count.into());
+            records.frames.push(FrameRecord { time_s, cell: *cell, sender, frame_bytes, clip_count, receiver_count });
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The constants of one simulation, and its clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_coding::{SigningKey, VerifyingKey, hash_bytes};
+use xorcast_proto::{Geometry, Timestamp, VenueParameters};
+use xorcast_workload::Workload;
+
+use crate::SimulationOptions;
+use crate::library::Library;
+
+/// Real bytes of a symbol.
+const SYMBOL_BYTES: u32 = 4;
+/// A realistic Unix time for the start of halftime, so that timestamps have their real encoded length.
+const TIME_ZERO: Timestamp = Timestamp(1_800_000_000_000_000);
+/// A shorter delay would need more windows, and change no result that matters at the protocol's time scales.
+const MIN_NETWORK_DELAY: Duration = Duration::from_millis(1);
+/// One-way delay between two servers.
+pub(crate) const SERVER_DELAY: Duration = Duration::from_millis(1);
+
+pub(crate) struct Context<'a> {
+    pub workload: &'a Workload,
+    pub options: &'a SimulationOptions,
+    /// Has the nominal geometry.
+    pub parameters: VenueParameters,
+    pub payload_geometry: Geometry,
+    /// One-way delay between a phone and a server.
+    pub network_delay: Duration,
+    pub coordinator_key: SigningKey,
+    pub coordinator_public_key: VerifyingKey,
+    pub origin_public_key: Arc<VerifyingKey>,
+    pub library: Arc<Library>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(workload: &'a Workload, options: &'a SimulationOptions) -> Self {
+        let parameters = workload.get_venue_parameters(options.scheme);
+        let payload_geometry = Geometry { symbol_bytes: SYMBOL_BYTES, ..parameters.geometry };
+        let (coordinator_key, origin_key) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
+        Self {
+            workload,
+            options,
+            payload_geometry,
+            network_delay: (parameters.control_rtt() / 2).max(MIN_NETWORK_DELAY),
+            coordinator_public_key: coordinator_key.verifying_key(),
+            coordinator_key,
+            origin_public_key: Arc::new(origin_key.verifying_key()),
+            library: Arc::new(Library::new(workload, parameters.geometry, payload_geometry, &origin_key)),
+            parameters,
+        }
+    }
+
+    /// Returns the random stream of the node with `index` among those named `kind`.
+    pub fn create_rng(&self, kind: &str, index: u64) -> fastrand::Rng {
+        let hash = hash_bytes(format!("{} {kind} {index}", self.workload.scenario.seed).as_bytes());
+        fastrand::Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|byte_index| hash[byte_index])))
+    }
+}
+
+/// Converts a workload time, rounding up so that nothing happens early.
+pub(crate) fn to_timestamp(time_s: f64) -> Timestamp {
+    Timestamp(TIME_ZERO.0.saturating_add_signed((time_s * 1e6).floor() as i64 + 1))
+}
+
+pub(crate) fn to_seconds(time: Timestamp) -> f64 {
+    time.0.wrapping_sub(TIME_ZERO.0) as i64 as f64 / 1e6
+}

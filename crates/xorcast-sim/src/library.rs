@@ -1,0 +1,72 @@
+//! Every clip version of the workload, encoded once and shared by the origins and all caches.
+
+use std::sync::{Arc, OnceLock};
+
+use xorcast_coding::SigningKey;
+use xorcast_control::Publication;
+use xorcast_origin_core::{ClipPieces, MemoryClip};
+use xorcast_proto::{AssignmentEntry, ContentId, Geometry, Layout};
+use xorcast_workload::{EventKind, Workload};
+
+pub(crate) struct Version {
+    /// Index into the workload's clips.
+    pub clip: usize,
+    /// Negative infinity for a version that is published before placement.
+    pub publish_time_s: f64,
+    pub publication: Publication,
+    pub pieces: Arc<MemoryClip>,
+}
+
+pub(crate) struct Library {
+    /// In order of publishing.
+    pub versions: Vec<Version>,
+    /// Indexed by content ID, which the coordinator assigns consecutively.
+    placed_versions: Vec<OnceLock<(Layout, Arc<MemoryClip>)>>,
+}
+
+impl Library {
+    /// Each version has as many pieces of `payload_geometry` as its nominal size has of `nominal_geometry`.
+    pub fn new(workload: &Workload, nominal_geometry: Geometry, payload_geometry: Geometry, key: &SigningKey) -> Self {
+        let first_times = workload.clips.iter().map(|clip| clip.published_at_s.unwrap_or(f64::NEG_INFINITY));
+        let mut schedule: Vec<_> = first_times.enumerate().collect();
+        schedule.extend(workload.events.iter().filter_map(|event| match event.kind {
+            EventKind::Republish { clip } => Some((clip, event.time_s)),
+            _ => None,
+        }));
+        schedule.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let mut version_counts = vec![0; workload.clips.len()];
+        let build_version = |(index, publish_time_s): (usize, f64)| {
+            let clip = &workload.clips[index];
+            let byte_count = clip.size_bytes.div_ceil(nominal_geometry.piece_bytes()) * payload_geometry.piece_bytes();
+            version_counts[index] += 1;
+            let content = workload.generate_content(index, version_counts[index], byte_count as usize);
+            let pieces = MemoryClip::new(content, payload_geometry).expect("a scaled workload has valid clip sizes");
+            let publication = Publication {
+                clip_id: clip.id.clone(),
+                manifest: key.sign(pieces.manifest().clone()),
+                forecast_weight: Some(clip.forecast_weight),
+            };
+            Version { clip: index, publish_time_s, publication, pieces: Arc::new(pieces) }
+        };
+        let placed_versions = vec![OnceLock::new(); schedule.len() + 1];
+        Self { versions: schedule.into_iter().map(build_version).collect(), placed_versions }
+    }
+
+    /// Returns an upper bound on content IDs.
+    pub fn count_content_ids(&self) -> usize {
+        self.placed_versions.len()
+    }
+
+    /// Call before a cache stores pieces of `entry`.
+    pub fn register_layout(&self, entry: &AssignmentEntry) {
+        let (layout, _) = self.placed_versions[entry.layout.content.0 as usize].get_or_init(|| {
+            let version = self.versions.iter().find(|version| version.pieces.manifest().clip_hash == entry.clip_hash);
+            (entry.layout, version.expect("an assignment names a published version").pieces.clone())
+        });
+        assert_eq!(*layout, entry.layout, "a layout changed after a phone had stored pieces of it");
+    }
+
+    pub fn get_placed_version(&self, content: ContentId) -> Option<&(Layout, Arc<MemoryClip>)> {
+        self.placed_versions.get(content.0 as usize)?.get()
+    }
+}

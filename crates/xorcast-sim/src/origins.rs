@@ -1,0 +1,213 @@
+//! The origin processes, and the replicas' part in their cap lease.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use xorcast_origin_core::{
+    ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput, Voter,
+};
+use xorcast_placement::PIECE_OVERHEAD_BYTES;
+use xorcast_proto::timing::ORIGIN_TIMEOUT;
+use xorcast_proto::{ContentId, FetchId, OriginResponse, Timestamp};
+
+use crate::context::{Context, SERVER_DELAY, to_seconds};
+use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessInput, ReplicaStatus, find_next_time};
+
+/// Distinguishes a process's connection for fills from its connection for fetches.
+const FILL_FLAG: u64 = 1;
+/// A fill's HTTP headers and signature.
+const FILL_HEADER_BYTES: u64 = 256;
+
+pub(crate) fn build_connection_id(phone_index: usize, start_count: u32) -> ConnectionId {
+    ConnectionId((phone_index as u64) << 32 | u64::from(start_count) << 1)
+}
+
+struct OpenFill {
+    piece_count: u32,
+    unsent_bytes: u64,
+}
+
+pub(crate) struct Origins<'a> {
+    context: &'a Context<'a>,
+    pub mailbox: Mailbox,
+    pub outbox: Outbox,
+    pub bytes_by_second: BTreeMap<i64, u64>,
+    pub bytes_by_content: FxHashMap<ContentId, u64>,
+    pub fill_bytes: u64,
+    /// `None` after a crash.
+    processes: Vec<Option<Origin<MemorySource>>>,
+    /// Indexed by replica; `None` while the replica is not ready.
+    voters: Vec<Option<LeaseVoter>>,
+    fetch_contents: FxHashMap<(ConnectionId, FetchId), ContentId>,
+    open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
+}
+
+impl<'a> Origins<'a> {
+    pub fn new(context: &'a Context<'a>, now: Timestamp) -> Self {
+        let scenario = &context.workload.scenario;
+        let mut origins = Self {
+            context,
+            mailbox: Mailbox::default(),
+            outbox: Vec::new(),
+            bytes_by_second: BTreeMap::new(),
+            bytes_by_content: FxHashMap::default(),
+            fill_bytes: 0,
+            processes: (0..scenario.origin_count).map(|_| None).collect(),
+            voters: (0..scenario.coordinator_count).map(|_| None).collect(),
+            fetch_contents: FxHashMap::default(),
+            open_fills: BTreeMap::new(),
+        };
+        origins.start_processes(now);
+        origins
+    }
+
+    /// Starts the origins that are not running.
+    pub fn start_processes(&mut self, now: Timestamp) {
+        let Context { workload, parameters, library, .. } = self.context;
+        let mut source = MemorySource::default();
+        library.versions.iter().for_each(|version| source.insert_clip(version.pieces.clone()));
+        for (process, index) in self.processes.iter_mut().zip(0..) {
+            let config = OriginConfig::new(
+                parameters,
+                index,
+                workload.scenario.origin_count,
+                workload.scenario.coordinator_count,
+            );
+            process.get_or_insert_with(|| Origin::new(now, config, source.clone()));
+        }
+    }
+
+    pub fn crash_process(&mut self, now: Timestamp, origin: u8) {
+        self.processes[usize::from(origin)] = None;
+        let keys: Vec<_> = self.open_fills.keys().copied().filter(|&(other, _)| other == origin).collect();
+        keys.into_iter().for_each(|key| self.finish_fill(now + ORIGIN_TIMEOUT, key));
+    }
+
+    pub fn run_window(&mut self, window: &Range<Timestamp>, statuses: &[ReplicaStatus]) {
+        for (voter, status) in self.voters.iter_mut().zip(statuses) {
+            *voter = status.is_ready.then(|| voter.take().unwrap_or_else(|| LeaseVoter::new(window.start)));
+        }
+        let (mut earliest, mut outputs) = (window.start, Vec::new());
+        loop {
+            let timeouts = self.processes.iter().flatten().map(Origin::next_timeout);
+            let Some(now) = find_next_time(timeouts.chain([self.mailbox.get_next_time()]), earliest, window.end) else {
+                return;
+            };
+            while let Some(Message::Origin(origin, input)) = self.mailbox.pop(now) {
+                self.handle_input(now, origin, *input, &mut outputs);
+                self.send_outputs(now, origin, statuses, &mut outputs);
+            }
+            for origin in 0..self.processes.len() {
+                if let Some(process) = &mut self.processes[origin]
+                    && process.next_timeout().is_some_and(|time| time <= now)
+                {
+                    process.handle_timeout(now, &mut outputs);
+                    self.send_outputs(now, origin as u8, statuses, &mut outputs);
+                }
+            }
+            earliest = Timestamp(now.0 + 1);
+        }
+    }
+
+    fn handle_input(&mut self, now: Timestamp, origin: u8, input: OriginInput, outputs: &mut Vec<OriginOutput>) {
+        let piece_bytes = self.context.parameters.geometry.piece_bytes();
+        match (input, &mut self.processes[usize::from(origin)]) {
+            (OriginInput::Fill { connection, fill, piece_count }, process) => {
+                let (connection, byte_count) =
+                    (ConnectionId(connection.0 | FILL_FLAG), u64::from(piece_count) * piece_bytes);
+                let header_bytes = FILL_HEADER_BYTES + u64::from(piece_count) * PIECE_OVERHEAD_BYTES;
+                self.open_fills
+                    .insert((origin, connection), OpenFill { piece_count, unsent_bytes: header_bytes + byte_count });
+                match process {
+                    Some(process) => process.handle_fill(now, connection, fill, byte_count, header_bytes, outputs),
+                    None => self.finish_fill(now + ORIGIN_TIMEOUT, (origin, connection)),
+                }
+            }
+            (_, None) => {}
+            (OriginInput::Request { connection, request, fetch }, Some(process)) => {
+                self.fetch_contents.extend(fetch.map(|(id, content)| ((connection, id), content)));
+                process.handle_request(now, connection, request, outputs);
+            }
+            (OriginInput::LeaseRequest(request), Some(process)) => {
+                if process.handle_lease_request(now, request, outputs) {
+                    self.send_vote(now, Voter::Origin(origin), request);
+                }
+            }
+            (OriginInput::LeaseVote(voter, request), Some(process)) => {
+                process.handle_lease_vote(now, voter, request, outputs)
+            }
+        }
+    }
+
+    fn send_outputs(
+        &mut self,
+        now: Timestamp,
+        origin: u8,
+        statuses: &[ReplicaStatus],
+        outputs: &mut Vec<OriginOutput>,
+    ) {
+        for output in outputs.drain(..) {
+            if let OriginOutput::Send { charged_bytes, .. } | OriginOutput::SendFill { charged_bytes, .. } = output {
+                *self.bytes_by_second.entry(to_seconds(now).floor() as i64).or_default() += charged_bytes;
+            }
+            match output {
+                OriginOutput::Send { connection, response, .. } if connection.0 & FILL_FLAG != 0 => {
+                    if matches!(response, OriginResponse::Rejected { .. }) {
+                        self.finish_fill(now, (origin, connection));
+                    }
+                }
+                OriginOutput::Send { connection, response, charged_bytes } => {
+                    if let OriginResponse::Symbols { id, .. } | OriginResponse::SymbolHashes { id, .. } = response {
+                        *self.bytes_by_content.entry(self.fetch_contents[&(connection, id)]).or_default() +=
+                            charged_bytes;
+                    }
+                    self.send_to_phone(now, connection, ProcessInput::Origin(origin, response));
+                }
+                OriginOutput::SendFill { connection, byte_count, charged_bytes } => {
+                    self.fill_bytes += charged_bytes;
+                    let fill =
+                        self.open_fills.get_mut(&(origin, connection)).expect("the origin sends only open fills");
+                    fill.unsent_bytes -= byte_count;
+                    if fill.unsent_bytes == 0 {
+                        self.finish_fill(now, (origin, connection));
+                    }
+                }
+                OriginOutput::RequestLease { voter: Voter::Origin(voter), request } => {
+                    self.mailbox
+                        .push(now + SERVER_DELAY, Message::Origin(voter, Box::new(OriginInput::LeaseRequest(request))));
+                }
+                OriginOutput::RequestLease { voter: voter @ Voter::Replica(replica), request } => {
+                    let index = usize::from(replica.0);
+                    let reachable = self.voters[index].as_mut().filter(|_| statuses[index].is_reachable());
+                    if reachable.is_some_and(|voter| voter.handle_request(now + SERVER_DELAY, request)) {
+                        self.send_vote(now + SERVER_DELAY, voter, request);
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_vote(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
+        let vote = Box::new(OriginInput::LeaseVote(voter, request));
+        self.mailbox.push(now + SERVER_DELAY, Message::Origin(request.origin_index, vote));
+    }
+
+    /// The fill has failed if it has unsent bytes; the phone then keeps the pieces that have arrived.
+    fn finish_fill(&mut self, now: Timestamp, key @ (_, connection): (u8, ConnectionId)) {
+        let Some(fill) = self.open_fills.remove(&key) else { return };
+        let missing_count = fill.unsent_bytes.div_ceil(self.context.parameters.geometry.piece_bytes()) as u32;
+        let (piece_count, has_failed) = (fill.piece_count.saturating_sub(missing_count), missing_count > 0);
+        self.send_to_phone(
+            now,
+            ConnectionId(connection.0 & !FILL_FLAG),
+            ProcessInput::FillEnded { piece_count, has_failed },
+        );
+    }
+
+    fn send_to_phone(&mut self, now: Timestamp, connection: ConnectionId, input: ProcessInput) {
+        let phone = self.context.workload.phones[(connection.0 >> 32) as usize].id;
+        self.outbox
+            .push((now + self.context.network_delay, Message::Phone(phone, PhoneInput::Process(connection, input))));
+    }
+}

@@ -1,0 +1,133 @@
+//! A phone's disk: a prefix length for each clip version, over the shared library. It survives crashes.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rustc_hash::FxHashMap;
+use xorcast_origin_core::ClipPieces;
+use xorcast_phone_core::placement::DownloadBatch;
+use xorcast_phone_core::{Buffer, MemoryBuffer, PieceRead, Storage};
+use xorcast_placement::list_pieces;
+use xorcast_proto::{ContentId, Holding, PieceIndex, PieceSet, Role, Term};
+
+use crate::library::Library;
+
+/// A longer list is indexed by a bitmap.
+const MAX_SCANNED_PIECES: usize = 64;
+
+pub(super) struct Cache {
+    library: Arc<Library>,
+    state: Mutex<CacheState>,
+}
+
+#[derive(Default)]
+struct CacheState {
+    role: Role,
+    /// Indexed by content ID.
+    prefix_lengths: Vec<u16>,
+    /// Built at the first read of a clip version, because a phone reads few of them.
+    indexes: FxHashMap<ContentId, Membership>,
+    corruptions: Vec<Corruption>,
+}
+
+enum Membership {
+    List(Box<[PieceIndex]>),
+    Bitmap(PieceSet),
+}
+
+/// Damages each piece of the clip versions that were stored at its time with probability `share`.
+struct Corruption {
+    seed: u64,
+    share: f64,
+    prefix_lengths: Vec<u16>,
+}
+
+impl Corruption {
+    fn has_damaged(&self, Term { content, piece }: Term) -> bool {
+        let key = (u64::from(content.0) << 16 | u64::from(piece)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.prefix_lengths[content.0 as usize] > 0 && fastrand::Rng::with_seed(self.seed ^ key).f64() < self.share
+    }
+}
+
+impl Cache {
+    pub fn new(library: Arc<Library>) -> Self {
+        let state = CacheState { prefix_lengths: vec![0; library.count_content_ids()], ..CacheState::default() };
+        Self { library, state: Mutex::new(state) }
+    }
+
+    /// Stores the first `piece_count` pieces of `batch`.
+    pub fn store_pieces(&self, batch: &DownloadBatch, mut piece_count: u32) {
+        self.lock_state().role = batch.role;
+        for range in &batch.ranges {
+            let stored_count = piece_count.min(range.list_range.len() as u32);
+            if stored_count > 0 {
+                self.library.register_layout(&range.entry);
+                self.set_prefix_length(range.entry.layout.content, range.list_range.start + stored_count);
+            }
+            piece_count -= stored_count;
+        }
+    }
+
+    pub fn set_prefix_length(&self, content: ContentId, prefix_length: u32) {
+        let mut state = self.lock_state();
+        state.prefix_lengths[content.0 as usize] = prefix_length as u16;
+        state.indexes.remove(&content);
+    }
+
+    pub fn damage_pieces(&self, share: f64, seed: u64) {
+        let state = &mut *self.lock_state();
+        state.corruptions.push(Corruption { seed, share, prefix_lengths: state.prefix_lengths.clone() });
+    }
+
+    pub fn list_holdings(&self) -> Vec<Holding> {
+        let state = self.lock_state();
+        let lengths = (0..).map(ContentId).zip(&state.prefix_lengths).filter(|&(_, &length)| length > 0);
+        lengths
+            .map(|(content, &length)| Holding { content, prefix_length: length.into(), retracted: Vec::new() })
+            .collect()
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, CacheState> {
+        self.state.lock().expect("a panic ends the simulation")
+    }
+}
+
+impl Storage for Cache {
+    fn list_pieces(&self, content: ContentId, pieces: &mut Vec<PieceIndex>) {
+        if let Some((layout, _)) = self.library.get_placed_version(content) {
+            let (state, mut list) = (self.lock_state(), Vec::new());
+            list_pieces(layout, state.role, state.prefix_lengths[content.0 as usize].into(), &mut list);
+            pieces.append(&mut list);
+        }
+    }
+
+    fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
+        let Some((layout, clip)) = self.library.get_placed_version(term.content) else { return PieceRead::Absent };
+        let state = &mut *self.lock_state();
+        let membership = state.indexes.entry(term.content).or_insert_with(|| {
+            let mut pieces = Vec::new();
+            list_pieces(layout, state.role, state.prefix_lengths[term.content.0 as usize].into(), &mut pieces);
+            match pieces.len() {
+                ..=MAX_SCANNED_PIECES => Membership::List(pieces.into()),
+                // Inserting the highest piece first sizes the bitmap exactly.
+                _ => Membership::Bitmap(pieces.iter().max().into_iter().chain(&pieces).copied().collect()),
+            }
+        });
+        let is_stored = match membership {
+            Membership::List(pieces) => pieces.contains(&term.piece),
+            Membership::Bitmap(pieces) => pieces.contains(term.piece),
+        };
+        if !is_stored {
+            return PieceRead::Absent;
+        }
+        if state.corruptions.iter().any(|corruption| corruption.has_damaged(term)) {
+            return PieceRead::Damaged;
+        }
+        output.copy_from_slice(clip.get_piece(term.piece));
+        PieceRead::Intact
+    }
+
+    fn create_buffer(&self, _: u64) -> io::Result<Arc<dyn Buffer>> {
+        Ok(Arc::new(MemoryBuffer::default()))
+    }
+}

@@ -1,0 +1,203 @@
+//! A simulated phone: its disk, its settings and the process that runs on them.
+
+mod cache;
+mod client;
+mod placement;
+mod process;
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use xorcast_control::Command;
+use xorcast_proto::{Assignment, CellId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
+use xorcast_radio::{Bus, RadioEvent, Station};
+use xorcast_workload::{EventKind, Outcome};
+
+use self::client::Client;
+use self::placement::PlacementDriver;
+pub(crate) use self::placement::count_held_pieces;
+use self::process::Process;
+use crate::cell::Runtime;
+use crate::context::{Context, to_seconds};
+use crate::message::{Message, PhoneInput, ReplicaStatus};
+
+/// A phone repeats a failed connection attempt within this time.
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct PhoneNode {
+    pub id: PhoneId,
+    /// Index into the workload's phones.
+    index: usize,
+    pub has_consent: bool,
+    pub sent_bytes: u64,
+    pub client: Client,
+    pub placement: PlacementDriver,
+    /// `None` outside the venue.
+    radio_cell: Option<CellId>,
+    frame_loss: Option<f64>,
+    is_malicious: bool,
+    is_traced: bool,
+    rng: fastrand::Rng,
+    start_count: u32,
+    process: Option<Process>,
+    /// The time of this phone's valid entry in the cell's timer heap.
+    scheduled_timeout: Option<Timestamp>,
+}
+
+impl PhoneNode {
+    /// Returns a stopped phone that has filled its cache, and the reports that it made.
+    pub fn new(context: &Context, index: usize, assignment: Assignment) -> (Self, Vec<Command>) {
+        let phone = &context.workload.phones[index];
+        let mut rng = context.create_rng("phone", phone.id.0);
+        let (placement, reports) = PlacementDriver::new(context, phone, assignment, rng.u64(..));
+        let node = Self {
+            id: phone.id,
+            index,
+            has_consent: phone.is_sharing,
+            sent_bytes: 0,
+            client: Client::default(),
+            placement,
+            radio_cell: phone.cell,
+            frame_loss: None,
+            is_malicious: false,
+            is_traced: context.options.traced_phones.contains(&phone.id),
+            rng,
+            start_count: 0,
+            process: None,
+            scheduled_timeout: None,
+        };
+        (node, reports)
+    }
+
+    /// Does nothing if the process is running.
+    pub fn start_process(&mut self, now: Timestamp, bus: &mut Bus, runtime: &mut Runtime) {
+        if self.process.is_some() {
+            return;
+        }
+        self.start_count += 1;
+        self.process = Some(Process::new(runtime.context, self));
+        self.attach_radio(now, Station::default(), bus, runtime);
+        self.set_consent(now, self.has_consent, runtime);
+        for replica in (0..runtime.context.workload.scenario.coordinator_count).map(ReplicaIndex) {
+            self.schedule_connection(now, replica, runtime);
+        }
+    }
+
+    /// Completes a move. `station` is what the previous cell's bus returned. An absent phone starts now.
+    pub fn enter_cell(&mut self, now: Timestamp, station: Option<Station>, bus: &mut Bus, runtime: &mut Runtime) {
+        (self.radio_cell, self.scheduled_timeout) = (Some(runtime.cell), None);
+        match self.start_count {
+            0 => self.start_process(now, bus, runtime),
+            _ => self.attach_radio(now, station.unwrap_or_default(), bus, runtime),
+        }
+    }
+
+    pub fn get_radio_cell(&self) -> Option<CellId> {
+        self.radio_cell
+    }
+
+    fn attach_radio(&mut self, now: Timestamp, station: Station, bus: &mut Bus, runtime: &mut Runtime) {
+        if self.process.is_some() && self.radio_cell.is_some() {
+            bus.attach_phone(self.id, station);
+            self.frame_loss.inspect(|&loss| bus.set_phone_loss(self.id, loss));
+            self.handle_radio_event(now, RadioEvent::Cell(self.radio_cell), runtime);
+        }
+    }
+
+    /// The phone does not notice the crash of `replica`. It connects again when a new process is ready.
+    pub fn handle_readiness(&mut self, now: Timestamp, replica: ReplicaIndex, is_ready: bool, runtime: &mut Runtime) {
+        let Some(process) = &mut self.process else { return };
+        process.sessions[usize::from(replica.0)] = None;
+        if is_ready {
+            let delay = MAX_RECONNECT_DELAY.mul_f64(self.rng.f64());
+            self.schedule_connection(now + delay, replica, runtime);
+        }
+    }
+
+    /// TCP, TLS and authentication take one round trip each.
+    fn schedule_connection(&self, start: Timestamp, replica: ReplicaIndex, runtime: &mut Runtime) {
+        let time = start + 6 * runtime.context.network_delay;
+        runtime.mailbox.push(time, Message::Phone(self.id, PhoneInput::Connect(replica)));
+    }
+
+    pub fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: PhoneInput,
+        statuses: &[ReplicaStatus],
+        bus: &mut Bus,
+        runtime: &mut Runtime,
+    ) {
+        if self.is_traced {
+            tracing::info!("{:.3} s: phone {} in cell {} <- {input:?}", to_seconds(now), self.id, runtime.cell);
+        }
+        match input {
+            PhoneInput::Event(index) => self.handle_event(now, index, bus, runtime),
+            PhoneInput::Connect(replica) if self.is_connected(replica) => {}
+            PhoneInput::Connect(replica) => match statuses[usize::from(replica.0)] {
+                status if status.is_reachable() => self.open_session(now, replica, runtime),
+                status => self.handle_readiness(now, replica, status.is_ready, runtime),
+            },
+            PhoneInput::Coordinator(replica, message) => {
+                self.handle_coordinator_message(now, replica, message, runtime)
+            }
+            PhoneInput::Process(connection, input) => self.handle_process_input(now, connection, input, runtime),
+        }
+    }
+
+    fn handle_event(&mut self, now: Timestamp, index: usize, bus: &mut Bus, runtime: &mut Runtime) {
+        let workload = runtime.context.workload;
+        match workload.events[index].kind {
+            EventKind::Request { clip, .. } => {
+                if self.start_count == 0 {
+                    self.start_process(now, bus, runtime);
+                }
+                let (serial, clip_id) = (RequestSerial(index as u64 + 1), &workload.clips[clip].id);
+                self.client.open_request(serial, self.id, clip_id);
+                if self.process.is_none() {
+                    self.client.close_requests(now, Outcome::Refused, |_, _| true, runtime);
+                }
+                self.call_phone(now, runtime, |phone, outputs| {
+                    phone.request_clip(now, serial, clip_id.clone(), outputs)
+                });
+            }
+            EventKind::Cancel { clip, .. } => {
+                let clip_id = &workload.clips[clip].id;
+                for serial in
+                    self.client.close_requests(now, Outcome::Cancelled, |_, record| record.clip_id == *clip_id, runtime)
+                {
+                    self.call_phone(now, runtime, |phone, outputs| _ = phone.cancel_request(now, serial, outputs));
+                }
+            }
+            EventKind::OptOut { .. } => self.set_consent(now, false, runtime),
+            EventKind::OptIn { .. } => self.set_consent(now, true, runtime),
+            EventKind::PhoneCrash { .. } => {
+                self.process = None;
+                self.placement.reset();
+                self.client.close_requests(now, Outcome::Interrupted, |_, _| true, runtime);
+                bus.detach_phone(now, self.id);
+            }
+            EventKind::PhoneRestart { .. } => self.start_process(now, bus, runtime),
+            EventKind::PhoneCorrupt { share, .. } => self.placement.cache.damage_pieces(share, self.rng.u64(..)),
+            EventKind::PhoneMalicious { .. } => self.is_malicious = true,
+            EventKind::PhoneLoss { loss, .. } => {
+                self.frame_loss = Some(loss);
+                bus.set_phone_loss(self.id, loss);
+            }
+            kind => unreachable!("{kind:?} is not routed to a phone"),
+        }
+    }
+
+    fn set_consent(&mut self, now: Timestamp, has_consent: bool, runtime: &mut Runtime) {
+        self.has_consent = has_consent;
+        self.call_phone(now, runtime, |phone, outputs| phone.set_consent(now, has_consent, outputs));
+    }
+
+    /// A timeout that has moved later keeps its earlier heap entry, which then schedules the later one.
+    fn schedule_timeout(&mut self, timeout: Option<Timestamp>, runtime: &mut Runtime) {
+        if let Some(time) = timeout.filter(|&time| self.scheduled_timeout.is_none_or(|scheduled| time < scheduled)) {
+            self.scheduled_timeout = Some(time);
+            runtime.timers.push(Reverse((time, self.id)));
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! The driver of a phone's delivery state machine. A crash drops the [`Process`].
+
+use std::time::Duration;
+
+use xorcast_control::Session;
+use xorcast_origin_core::{ConnectionId, verify_request};
+use xorcast_phone_core::placement::Placement;
+use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
+use xorcast_proto::{CoordinatorMessage, FetchAuthorization, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_radio::{RadioCommand, RadioEvent};
+
+use super::PhoneNode;
+use crate::cell::Runtime;
+use crate::context::{Context, to_seconds};
+use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
+use crate::origins::build_connection_id;
+
+/// The decoding and verification speed that the product requires of a phone.
+const DECODE_BYTES_PER_SECOND: f64 = 300e6;
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+pub(super) struct Process {
+    phone: Phone,
+    /// Each replica's end of the connection. It runs here, when the phone sends: a connection preserves order,
+    /// so the result is the same, and the session follows the phone from cell to cell.
+    pub sessions: Vec<Option<Session>>,
+    pub connection: ConnectionId,
+}
+
+impl Process {
+    pub fn new(context: &Context, node: &mut PhoneNode) -> Self {
+        let scenario = &context.workload.scenario;
+        let config = PhoneConfig {
+            phone: node.id,
+            ticket_cell: context.workload.phones[node.index].ticket_cell,
+            geometry: context.payload_geometry,
+            deadline: context.parameters.deadline(),
+            origin_count: scenario.origin_count.into(),
+            origin_key: context.origin_public_key.clone(),
+            secret: std::array::from_fn(|_| node.rng.u8(..)),
+        };
+        Self {
+            phone: Phone::new(config, node.placement.cache.clone()),
+            sessions: vec![None; scenario.coordinator_count.into()],
+            connection: build_connection_id(node.index, node.start_count),
+        }
+    }
+}
+
+impl PhoneNode {
+    /// Calls the state machine if the process is running, and performs its outputs.
+    pub(super) fn call_phone(
+        &mut self,
+        now: Timestamp,
+        runtime: &mut Runtime,
+        call: impl FnOnce(&mut Phone, &mut Vec<Output>),
+    ) {
+        if let Some(process) = &mut self.process {
+            call(&mut process.phone, &mut runtime.phone_outputs);
+            self.perform_outputs(now, runtime);
+        }
+    }
+
+    pub fn handle_radio_event(&mut self, now: Timestamp, event: RadioEvent<'_>, runtime: &mut Runtime) {
+        let Some(process) = &mut self.process else { return };
+        process.phone.handle_radio_event(now, event, &mut runtime.phone_outputs);
+        if !(runtime.phone_outputs.is_empty() && matches!(event, RadioEvent::Frame { .. })) {
+            self.perform_outputs(now, runtime);
+        }
+    }
+
+    /// `scheduled` is the time of the timer heap's entry, which can be obsolete.
+    pub fn handle_timer(&mut self, now: Timestamp, scheduled: Timestamp, runtime: &mut Runtime) {
+        if self.scheduled_timeout != Some(scheduled) {
+            return;
+        }
+        let is_due = |timeout: Option<Timestamp>| timeout.is_some_and(|time| time <= now);
+        self.call_phone(now, runtime, |phone, outputs| {
+            if is_due(phone.next_timeout()) {
+                phone.handle_timeout(now, outputs);
+            }
+        });
+        if is_due(self.placement.machine.next_timeout()) {
+            self.poll_placement(now, runtime);
+        }
+        self.scheduled_timeout = None;
+        let Some(process) = &self.process else { return };
+        let timeout = process.phone.next_timeout().into_iter().chain(self.placement.machine.next_timeout()).min();
+        self.schedule_timeout(timeout.map(|time| time.max(now + TIMER_RESOLUTION)), runtime);
+    }
+
+    pub(super) fn is_connected(&self, replica: ReplicaIndex) -> bool {
+        self.process.as_ref().is_some_and(|process| process.sessions[usize::from(replica.0)].is_some())
+    }
+
+    pub(super) fn open_session(&mut self, now: Timestamp, replica: ReplicaIndex, runtime: &mut Runtime) {
+        let Some(process) = &mut self.process else { return };
+        let session = Session::open(&runtime.context.parameters, self.id, now.0, &mut runtime.control_outputs);
+        process.sessions[usize::from(replica.0)] = Some(session);
+        runtime.send_session_outputs(now, replica);
+        self.call_phone(now, runtime, |phone, outputs| phone.handle_replica_connected(now, replica, outputs));
+        self.placement.machine.set_replica_connected(replica, true);
+        self.poll_placement(now, runtime);
+    }
+
+    pub(super) fn handle_coordinator_message(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        message: CoordinatorMessage,
+        runtime: &mut Runtime,
+    ) {
+        if !self.is_connected(replica) {
+            return;
+        }
+        if Placement::is_placement_message(&message) {
+            self.placement.machine.handle_message(now, replica, message);
+            return self.poll_placement(now, runtime);
+        }
+        self.call_phone(now, runtime, |phone, outputs| {
+            phone.handle_coordinator_message(now, replica, message, outputs)
+        });
+    }
+
+    pub(super) fn handle_process_input(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        input: ProcessInput,
+        runtime: &mut Runtime,
+    ) {
+        let Some(process) = self.process.as_mut().filter(|process| process.connection == connection) else { return };
+        let outputs = &mut runtime.phone_outputs;
+        match input {
+            ProcessInput::Origin(origin, response) => {
+                process.phone.handle_origin_response(now, origin.into(), response, outputs)
+            }
+            ProcessInput::JobEnded(result) => process.phone.handle_job_result(now, *result, outputs),
+            ProcessInput::FillEnded { piece_count, has_failed } => {
+                return self.finish_fill(now, piece_count, has_failed, runtime);
+            }
+        }
+        self.perform_outputs(now, runtime);
+    }
+
+    fn perform_outputs(&mut self, now: Timestamp, runtime: &mut Runtime) {
+        let Some(process) = &self.process else { return };
+        let connection = process.connection;
+        self.schedule_timeout(process.phone.next_timeout(), runtime);
+        let (mut outputs, mut has_damage) = (std::mem::take(&mut runtime.phone_outputs), false);
+        for output in outputs.drain(..) {
+            if self.is_traced {
+                tracing::info!("{:.3} s: phone {} in cell {} -> {output:?}", to_seconds(now), self.id, runtime.cell);
+            }
+            match output {
+                Output::SendToReplica { replica, message } => self.send_to_replica(now, replica, message, runtime),
+                Output::SendToOrigin { origin, request } => {
+                    self.send_fetch(now, origin as u8, connection, request, runtime)
+                }
+                Output::Radio(mut command) => {
+                    if let (true, RadioCommand::Transmit { frames, .. }) = (self.is_malicious, &mut command) {
+                        *frames = frames.corrupt_payloads();
+                    }
+                    runtime.radio_commands.push((self.id, command));
+                }
+                Output::RunJob(job) => self.run_job(now, connection, job, runtime),
+                Output::Request { serial, event } => self.client.handle_event(now, serial, event, runtime),
+                Output::PieceDamaged(term) => {
+                    self.placement.machine.retract_pieces(term.content, &[term.piece]);
+                    has_damage = true;
+                }
+            }
+        }
+        runtime.phone_outputs = outputs;
+        if has_damage {
+            self.poll_placement(now, runtime);
+        }
+    }
+
+    pub(super) fn send_to_replica(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        message: PhoneMessage,
+        runtime: &mut Runtime,
+    ) {
+        let session = self.process.as_mut().and_then(|process| process.sessions[usize::from(replica.0)].as_mut());
+        let Some(session) = session else { return };
+        let byte_count = runtime.counters.add_control_message(&message);
+        if matches!(message, PhoneMessage::Status(_) | PhoneMessage::RenewLease) {
+            runtime.counters.status_bytes += byte_count;
+        }
+        session.handle_message(message, &mut runtime.control_outputs).expect("the phone follows the protocol");
+        runtime.send_session_outputs(now, replica);
+    }
+
+    /// Verifies the signature here, because the cells have more threads than the origins.
+    fn send_fetch(
+        &self,
+        now: Timestamp,
+        origin: u8,
+        connection: ConnectionId,
+        request: OriginRequest,
+        runtime: &mut Runtime,
+    ) {
+        let mut fetch = None;
+        if let OriginRequest::Fetch { id, authorization, .. } = &request {
+            let content = match &**authorization {
+                FetchAuthorization::Grant(grant) => grant.payload.content,
+                FetchAuthorization::Acceptance(acceptance) => {
+                    runtime.counters.unplanned_fetch_count += 1;
+                    acceptance.payload.content
+                }
+            };
+            fetch = Some((*id, content));
+        }
+        let request = verify_request(&runtime.context.coordinator_public_key, self.id, request);
+        runtime.send_to_origin(now, origin, OriginInput::Request { connection, request, fetch });
+    }
+
+    fn run_job(&self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {
+        let byte_count =
+            job.count_decoded_symbols() as f64 * f64::from(runtime.context.parameters.geometry.symbol_bytes);
+        let end = now + TIMER_RESOLUTION + Duration::from_secs_f64(byte_count / DECODE_BYTES_PER_SECOND);
+        let input = ProcessInput::JobEnded(Box::new(job.run(&mut runtime.workspace)));
+        runtime.mailbox.push(end, Message::Phone(self.id, PhoneInput::Process(connection, input)));
+    }
+}

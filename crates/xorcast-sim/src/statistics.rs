@@ -1,0 +1,104 @@
+//! The `statistics` object of report.json. docs/workloads.md describes its keys.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use xorcast_control::CellStatistics;
+use xorcast_proto::{CellId, MAX_TERMS};
+
+/// A message's length prefix, and the header, content type and tag of its TLS record.
+const MESSAGE_OVERHEAD_BYTES: u64 = 4 + 22;
+
+/// The counters of one cell, or their sums.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Counters {
+    /// Element `i` counts the ordered transmissions with `i + 1` terms.
+    pub transmission_counts: [u64; MAX_TERMS],
+    pub rescue_piece_count: u64,
+    pub spare_piece_count: u64,
+    pub takeover_count: u64,
+    pub refusal_counts: BTreeMap<String, u64>,
+    pub order_count: u64,
+    pub frame_count: u64,
+    /// Frames that reached a subscriber, counted once for each.
+    pub reception_count: u64,
+    /// Fetches that phones made with an acceptance: for a repair, near the deadline, or without a planner.
+    pub unplanned_fetch_count: u64,
+    /// Messages between phones and replicas, in both directions, with framing and TLS.
+    pub control_bytes: u64,
+    /// The part of `control_bytes` that is orders.
+    pub order_bytes: u64,
+    /// The part of `control_bytes` that is status reports and lease renewals, which idle phones send too.
+    pub status_bytes: u64,
+    pub airtime_s: f64,
+    /// Time during which a phone in the cell had an accepted request.
+    pub active_time_s: f64,
+    /// The longest time without a frame within `active_time_s`.
+    pub longest_idle_gap: IdleGap,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct IdleGap {
+    pub duration_s: f64,
+    pub end_s: f64,
+    pub cell: CellId,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Statistics {
+    #[serde(flatten)]
+    pub counters: Counters,
+    /// `airtime_s` over `active_time_s`.
+    pub bus_utilization: f64,
+    pub simulated_time_s: f64,
+    pub election_count: u64,
+    pub origin_fill_bytes: u64,
+    /// Without fills.
+    pub origin_bytes_by_clip: BTreeMap<String, u64>,
+}
+
+impl Counters {
+    /// Counts one control message and returns its size.
+    pub fn add_control_message(&mut self, message: &impl Serialize) -> u64 {
+        let encoded_bytes = postcard::serialized_size(message).expect("message types have no fallible serializer");
+        let byte_count = encoded_bytes as u64 + MESSAGE_OVERHEAD_BYTES;
+        self.control_bytes += byte_count;
+        byte_count
+    }
+
+    pub fn add_idle_gap(&mut self, gap: IdleGap) {
+        if gap.duration_s > self.longest_idle_gap.duration_s {
+            self.longest_idle_gap = gap;
+        }
+    }
+
+    pub fn add_controller(&mut self, statistics: &CellStatistics) {
+        self.merge(Self {
+            transmission_counts: statistics.planner_totals.transmission_counts,
+            rescue_piece_count: statistics.planner_totals.rescue_piece_count,
+            spare_piece_count: statistics.planner_totals.spare_piece_count,
+            takeover_count: statistics.counters.takeover_count,
+            ..Self::default()
+        });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.transmission_counts.iter_mut().zip(other.transmission_counts).for_each(|(sum, count)| *sum += count);
+        self.rescue_piece_count += other.rescue_piece_count;
+        self.spare_piece_count += other.spare_piece_count;
+        self.takeover_count += other.takeover_count;
+        for (reason, count) in other.refusal_counts {
+            *self.refusal_counts.entry(reason).or_default() += count;
+        }
+        self.order_count += other.order_count;
+        self.frame_count += other.frame_count;
+        self.reception_count += other.reception_count;
+        self.unplanned_fetch_count += other.unplanned_fetch_count;
+        self.control_bytes += other.control_bytes;
+        self.order_bytes += other.order_bytes;
+        self.status_bytes += other.status_bytes;
+        self.airtime_s += other.airtime_s;
+        self.active_time_s += other.active_time_s;
+        self.add_idle_gap(other.longest_idle_gap);
+    }
+}

@@ -1,0 +1,298 @@
+//! The whole venue: set-up, the serial step between windows, and the result files.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use xorcast_coding::format_hash;
+use xorcast_control::{Command, Phase, Response};
+use xorcast_proto::{CellId, ContentId, PhoneId, RequestSerial, Timestamp};
+use xorcast_workload::{
+    EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, RecordWriter, Report,
+    RequestRecord, SenderRecord, VersionRecord, WorkloadError, write_records, write_report,
+};
+
+use crate::SimulationError;
+use crate::cell::Cell;
+use crate::context::{Context, to_seconds, to_timestamp};
+use crate::coordinator::Coordinator;
+use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage};
+use crate::origins::Origins;
+use crate::phone::{PhoneNode, count_held_pieces};
+use crate::statistics::Statistics;
+
+/// Bounds the delay of commits, moves and server faults, which take effect between windows.
+const MAX_WINDOW: Duration = Duration::from_millis(20);
+/// Phones connect and planners claim their cells during this time before the first event.
+const WARM_UP_S: f64 = 10.0;
+/// Requests that are still open this long after the last event are unfinished.
+const DRAIN_TIMEOUT_S: f64 = 900.0;
+/// Bounds the memory of placement reports that have not been applied yet.
+const FILL_BATCH_PHONES: usize = 2048;
+
+pub(crate) struct Venue<'a> {
+    context: &'a Context<'a>,
+    now: Timestamp,
+    coordinator: Coordinator<'a>,
+    origins: Origins<'a>,
+    cells: Vec<Cell<'a>>,
+    phone_cells: FxHashMap<PhoneId, CellId>,
+    next_event_index: usize,
+    /// Events of the last window that take effect at its end.
+    deferred_events: Vec<EventKind>,
+    /// The library's versions that have been published.
+    versions: Vec<(ContentId, VersionRecord)>,
+    request_count: usize,
+    finished_requests: Vec<(RequestSerial, RequestRecord)>,
+    frame_writer: Option<RecordWriter<FrameRecord>>,
+    order_writer: RecordWriter<OrderRecord>,
+}
+
+impl<'a> Venue<'a> {
+    /// Returns a live venue whose placement has ended.
+    pub fn new(context: &'a Context<'a>, output_directory: &Path) -> Result<Self, SimulationError> {
+        let workload = context.workload;
+        let now = to_timestamp(workload.get_start_time_s() - WARM_UP_S);
+        let mut venue = Self {
+            context,
+            now,
+            coordinator: Coordinator::new(context),
+            origins: Origins::new(context, now),
+            cells: (0..workload.scenario.cell_count).map(|cell| Cell::new(context, CellId(cell))).collect(),
+            phone_cells: workload
+                .phones
+                .iter()
+                .map(|phone| (phone.id, phone.cell.unwrap_or(phone.ticket_cell)))
+                .collect(),
+            next_event_index: 0,
+            deferred_events: Vec::new(),
+            versions: Vec::new(),
+            request_count: workload.list_requests().count(),
+            finished_requests: Vec::new(),
+            frame_writer: context
+                .options
+                .is_tracing_frames
+                .then(|| RecordWriter::create(output_directory))
+                .transpose()?,
+            order_writer: RecordWriter::create(output_directory)?,
+        };
+        venue.publish_due_versions()?;
+        venue.place_clips()?;
+        venue.apply_command(&Command::SetPhase(Phase::Live))?;
+        Ok(venue)
+    }
+
+    fn apply_command(&mut self, command: &Command) -> Result<Response, SimulationError> {
+        match self.coordinator.view.state.apply(command) {
+            Response::Rejected(error) => Err(SimulationError::Rejected(error)),
+            response => Ok(response),
+        }
+    }
+
+    fn publish_due_versions(&mut self) -> Result<(), SimulationError> {
+        let (context, now_s) = (self.context, to_seconds(self.now));
+        let unpublished = context.library.versions[self.versions.len()..].iter();
+        for version in unpublished.take_while(|version| version.publish_time_s <= now_s) {
+            let response = self.apply_command(&Command::Publish(vec![version.publication.clone()]))?;
+            let Response::Published(published) = response else { unreachable!("{response:?} does not answer Publish") };
+            let record = VersionRecord {
+                clip_id: version.publication.clip_id.clone(),
+                version: published[0].version,
+                size_bytes: context.workload.clips[version.clip].size_bytes,
+                hash: format_hash(&version.publication.manifest.payload.clip_hash),
+                published_at_s: version.publish_time_s.is_finite().then_some(now_s),
+            };
+            self.versions.push((published[0].content, record));
+        }
+        Ok(())
+    }
+
+    fn place_clips(&mut self) -> Result<(), SimulationError> {
+        let (context, phones) = (self.context, &self.context.workload.phones);
+        self.apply_command(&self.coordinator.view.state.compute_allocation(&context.parameters))?;
+        for phone in phones {
+            self.apply_command(&Command::Enrol {
+                phone: phone.id,
+                ticket_cell: phone.ticket_cell,
+                quota_bytes: phone.storage_bytes,
+            })?;
+        }
+        for start in (0..phones.len()).step_by(FILL_BATCH_PHONES) {
+            let state = &self.coordinator.view.state;
+            let fill_phone = |index: usize| {
+                PhoneNode::new(context, index, state.get_assignment(phones[index].id).expect("the phone is enrolled"))
+            };
+            let filled: Vec<_> =
+                (start..phones.len()).into_par_iter().take(FILL_BATCH_PHONES).map(fill_phone).collect();
+            for (node, reports) in filled {
+                reports.iter().try_for_each(|report| self.apply_command(report).map(drop))?;
+                self.cells[self.phone_cells[&node.id].0 as usize].add_phone(self.now, node);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_finished(&self) -> bool {
+        let (events, versions) = (&self.context.workload.events, &self.context.library.versions);
+        let last_times =
+            [events.last().map(|event| event.time_s), versions.last().map(|version| version.publish_time_s)];
+        let drain_time_s = to_seconds(self.now) - last_times.into_iter().flatten().fold(0.0, f64::max);
+        let is_idle = self.finished_requests.len() == self.request_count && self.versions.len() == versions.len();
+        drain_time_s > if is_idle { 0.0 } else { DRAIN_TIMEOUT_S }
+    }
+
+    pub fn run_window(&mut self) -> Result<(), SimulationError> {
+        let window = self.now..self.now + self.context.network_delay.min(MAX_WINDOW);
+        std::mem::take(&mut self.deferred_events).into_iter().for_each(|kind| self.apply_deferred_event(kind));
+        self.dispatch_events(window.end);
+        self.coordinator.run_window(&window);
+        if self.coordinator.has_leader() {
+            self.publish_due_versions()?;
+        }
+        self.route_outbox(|venue| &mut venue.coordinator.outbox);
+
+        let cluster = &self.coordinator.view;
+        let mut run_origins = || self.origins.run_window(&window, &cluster.statuses);
+        match &mut self.cells[..] {
+            // One cell leaves too little parallel work to pay for waking a thread.
+            [cell] => (cell.run_window(&window, cluster), run_origins()),
+            cells => rayon::join(
+                || cells.par_iter_mut().with_max_len(1).for_each(|cell| cell.run_window(&window, cluster)),
+                run_origins,
+            ),
+        };
+
+        self.route_outbox(|venue| &mut venue.origins.outbox);
+        for index in 0..self.cells.len() {
+            self.route_outbox(|venue| &mut venue.cells[index].runtime.outbox);
+            let records = &mut self.cells[index].runtime.records;
+            self.finished_requests.append(&mut records.requests);
+            records.orders.drain(..).try_for_each(|order| self.order_writer.write(&order))?;
+            if let Some(writer) = &mut self.frame_writer {
+                records.frames.drain(..).try_for_each(|frame| writer.write(&frame))?;
+            }
+        }
+        self.now = window.end;
+        Ok(())
+    }
+
+    /// Passes the events before `end` to their nodes.
+    fn dispatch_events(&mut self, end: Timestamp) {
+        let workload = self.context.workload;
+        for event in
+            workload.events[self.next_event_index..].iter().take_while(|event| to_timestamp(event.time_s) < end)
+        {
+            let time = to_timestamp(event.time_s);
+            match (event.kind, event.kind.get_phone()) {
+                (EventKind::Republish { .. }, _) => {}
+                (EventKind::BusLoss { cell, .. } | EventKind::BusRate { cell, .. }, _) => {
+                    let cells = cell.map_or(0..workload.scenario.cell_count, |cell| cell.0..cell.0 + 1);
+                    cells.for_each(|cell| self.route_message(time, Message::Bus(CellId(cell), event.kind)));
+                }
+                (EventKind::Move { .. }, _) | (_, None) => self.deferred_events.push(event.kind),
+                (_, Some(phone)) => {
+                    self.route_message(
+                        time,
+                        Message::Phone(workload.phones[phone].id, PhoneInput::Event(self.next_event_index)),
+                    );
+                }
+            }
+            self.next_event_index += 1;
+        }
+    }
+
+    fn apply_deferred_event(&mut self, kind: EventKind) {
+        match kind {
+            EventKind::Move { phone, cell } => {
+                let phone = self.context.workload.phones[phone].id;
+                let source = &mut self.cells[self.phone_cells[&phone].0 as usize];
+                if source.phones[&phone].get_radio_cell() != Some(cell) {
+                    let moving = source.remove_phone(self.now, phone);
+                    self.cells[cell.0 as usize].receive_phone(self.now, moving);
+                    self.phone_cells.insert(phone, cell);
+                }
+            }
+            EventKind::OriginCrash { origin } => self.origins.crash_process(self.now, origin),
+            EventKind::OriginRecover => self.origins.start_processes(self.now),
+            _ => self.coordinator.handle_event(self.now, kind),
+        }
+    }
+
+    fn route_outbox(&mut self, select_outbox: impl Fn(&mut Self) -> &mut Outbox) {
+        let mut outbox = std::mem::take(select_outbox(self));
+        outbox.drain(..).for_each(|(time, message)| self.route_message(time, message));
+        *select_outbox(self) = outbox;
+    }
+
+    fn route_message(&mut self, time: Timestamp, message: Message) {
+        let mailbox = match message {
+            Message::Phone(phone, _) => &mut self.cells[self.phone_cells[&phone].0 as usize].runtime.mailbox,
+            Message::Controller(cell, ..) | Message::Bus(cell, _) => &mut self.cells[cell.0 as usize].runtime.mailbox,
+            Message::Replica(replica, ReplicaMessage::Propose(id, command)) => {
+                return self.coordinator.add_proposal(time, replica, id, command);
+            }
+            Message::Replica(..) => &mut self.coordinator.mailbox,
+            Message::Origin(..) => &mut self.origins.mailbox,
+        };
+        mailbox.push(time, message);
+    }
+
+    pub fn write_results(mut self, directory: &Path) -> Result<Report, WorkloadError> {
+        self.order_writer.flush()?;
+        self.frame_writer.as_mut().map(RecordWriter::flush).transpose()?;
+        let statistics = serde_json::json!(self.take_statistics());
+        let workload = self.context.workload;
+        let get_node =
+            |phone: &xorcast_workload::Phone| &self.cells[self.phone_cells[&phone.id].0 as usize].phones[&phone.id];
+        let (mut senders, mut acks) = (Vec::new(), Vec::new());
+        for node in workload.phones.iter().map(get_node) {
+            let (phone_id, placement) = (node.id, &node.placement);
+            self.finished_requests.extend_from_slice(&node.client.open_requests);
+            senders.push(SenderRecord { phone_id, sent_bytes: node.sent_bytes });
+            acks.push(PlacementAckRecord {
+                phone_id,
+                sequence: placement.recorded_sequence,
+                piece_count: placement.count_recorded_pieces(),
+            });
+        }
+        let state = &self.coordinator.view.state;
+        let placements = workload.phones.par_iter().filter_map(|phone| state.get_phone_placement(phone.id));
+        let placements = placements.map(|placement| PlacementStateRecord {
+            phone_id: placement.phone,
+            sequence: placement.sequence,
+            piece_count: placement.holdings.iter().map(count_held_pieces).sum(),
+        });
+        let egress =
+            self.origins.bytes_by_second.iter().map(|(&second, &sent_bytes)| OriginRecord { second, sent_bytes });
+        self.finished_requests.sort_by_key(|&(serial, _)| serial);
+        write_records(directory, &senders)?;
+        write_records(directory, &acks)?;
+        write_records(directory, &placements.collect::<Vec<_>>())?;
+        write_records(directory, &egress.collect::<Vec<_>>())?;
+        write_records(directory, &self.versions.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
+        write_records(directory, &self.finished_requests.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
+        self.cells.into_par_iter().for_each(drop);
+        write_report(workload, self.context.options.scheme, directory, statistics)
+    }
+
+    fn take_statistics(&mut self) -> Statistics {
+        let mut counters = std::mem::take(&mut self.coordinator.counters);
+        self.cells.iter_mut().for_each(|cell| counters.merge(cell.take_counters()));
+        let mut origin_bytes_by_clip = BTreeMap::new();
+        for (content, record) in &self.versions {
+            if let Some(byte_count) = self.origins.bytes_by_content.get(content) {
+                *origin_bytes_by_clip.entry(record.clip_id.clone()).or_default() += byte_count;
+            }
+        }
+        Statistics {
+            bus_utilization: counters.airtime_s / counters.active_time_s.max(f64::MIN_POSITIVE),
+            counters,
+            simulated_time_s: to_seconds(self.now) - self.context.workload.get_start_time_s() + WARM_UP_S,
+            election_count: self.coordinator.election_count,
+            origin_fill_bytes: self.origins.fill_bytes,
+            origin_bytes_by_clip,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! `xorcast workload`.
+
+use std::path::PathBuf;
+
+use clap::{ArgMatches, FromArgMatches};
+use rayon::prelude::*;
+use xorcast_sim::test_fault_schedule;
+use xorcast_workload::{FaultKind, GeneratorOptions, Preset, generate_workload};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Write a workload at full scale. Each option overrides the preset's value.
+    #[command(after_help = format!("Fault kinds: {}", FaultKind::list_names()))]
+    Generate {
+        /// The directory for the four workload files.
+        #[arg(long, value_name = "DIRECTORY")]
+        output: PathBuf,
+        /// The values of the options that are not given.
+        #[arg(long, default_value = "reference")]
+        preset: Preset,
+        #[command(flatten)]
+        overrides: GeneratorOverrides,
+    },
+    /// Simulate seeded random fault schedules in a small venue, and list the ones that break a promise.
+    Stress {
+        /// The number of schedules.
+        #[arg(long, default_value_t = 1000)]
+        count: u32,
+        /// The seed of the first schedule; the others follow consecutively.
+        #[arg(long, default_value_t = 1)]
+        first_seed: u32,
+        /// Add faults beyond the envelope, and accept late requests.
+        #[arg(long)]
+        beyond_envelope: bool,
+    },
+}
+
+/// The fields of [`GeneratorOptions`], each of them optional.
+struct GeneratorOverrides(ArgMatches);
+
+impl FromArgMatches for GeneratorOverrides {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        Ok(Self(matches.clone()))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        self.0.clone_from(matches);
+        Ok(())
+    }
+}
+
+impl clap::Args for GeneratorOverrides {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        Self::augment_args_for_update(command)
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        GeneratorOptions::augment_args_for_update(command)
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Generate { output, preset, overrides: GeneratorOverrides(matches) } => {
+            let mut options = match matches.get_one("seed") {
+                Some(&seed) => GeneratorOptions::from_seeded_preset(preset, seed),
+                None => GeneratorOptions::from_preset(preset),
+            };
+            options.update_from_arg_matches(&matches)?;
+            let workload = generate_workload(&options)?;
+            workload.save(&output)?;
+            let (phone_count, clip_count) = (workload.phones.len(), workload.clips.len());
+            let request_count = workload.list_requests().count();
+            println!(
+                "Wrote {phone_count} phones, {clip_count} clips and {request_count} requests to {}",
+                output.display()
+            );
+            Ok(())
+        }
+        Command::Stress { count, first_seed, beyond_envelope } => run_schedules(first_seed, count, !beyond_envelope),
+    }
+}
+
+fn run_schedules(first_seed: u32, count: u32, is_inside_envelope: bool) -> anyhow::Result<()> {
+    let preset = if is_inside_envelope { "random" } else { "random-excessive" };
+    let progress = indicatif::ProgressBar::new(count.into());
+    let run_schedule = |seed| {
+        let failure = test_fault_schedule(seed, is_inside_envelope)?;
+        if let Some(report) = &failure {
+            progress.suspend(|| println!("FAILED: --preset {preset} --seed {seed}\n{report}\n"));
+        }
+        progress.inc(1);
+        anyhow::Ok(u32::from(failure.is_some()))
+    };
+    // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
+    let seeds = (u64::from(first_seed)..).take(count as usize).par_bridge();
+    let failure_count = seeds.map(run_schedule).sum::<anyhow::Result<u32>>()?;
+    progress.finish_and_clear();
+    anyhow::ensure!(failure_count == 0, "{failure_count} of {count} schedules failed");
+    println!("All {count} schedules passed");
+    Ok(())
+}
