@@ -2,8 +2,10 @@
 
 #[cfg(feature = "client")]
 mod client;
+mod readiness;
 mod types;
 
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError};
+pub use readiness::*;
 pub use types::*;

@@ -50,3 +50,8 @@ fn read_records_of_cell() -> usize {
 fn get_placement_progress() -> u64 {
     STATE.get_placement_progress().recorded_piece_count
 }
+
+#[divan::bench(sample_count = 3)]
+fn get_readiness() -> usize {
+    STATE.get_readiness(&VenueParameters::reference(50)).cells.len()
+}

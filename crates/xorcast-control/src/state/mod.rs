@@ -7,6 +7,7 @@ mod allocation;
 mod catalog;
 mod phones;
 mod queries;
+mod readiness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

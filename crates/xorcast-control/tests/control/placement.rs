@@ -120,3 +120,19 @@ fn snapshot_restores_an_equal_state() {
     cluster.advance_ms(100);
     assert_eq!(decode_message::<VenueState>(&encode_message(&cluster.state)).unwrap(), cluster.state);
 }
+
+#[test]
+fn readiness_follows_the_recorded_holders() {
+    let parameters = VenueParameters { cell_count: 3, phones_per_cell: 200, ..VenueParameters::reference(50) };
+    let mut state = crate::venue::create_filled_state(&parameters, 100);
+    // Cell 1 keeps the records of 60 phones, and cell 2 of none.
+    for phone in (260..600).map(PhoneId) {
+        state.apply(&Command::RecordPlacement { phone, sequence: 2, is_full: true, holdings: Vec::new() });
+    }
+    state.apply(&Command::Publish(vec![create_publication("unplaced", 100, None)]));
+    let cells = state.get_readiness(&parameters).cells;
+    assert_eq!(cells[0].at_forecast_refusals.missing_clip_ids, ["unplaced"]);
+    assert!(cells[1].at_tolerated_refusals.rebuildable_clip_count < cells[1].at_forecast_refusals.rebuildable_clip_count);
+    assert_eq!((cells[2].enrolled_phone_count, cells[2].at_forecast_refusals.rebuildable_clip_count), (200, 0));
+    assert_eq!(state.get_placement_progress().complete_phone_count, 260);
+}

@@ -1,0 +1,107 @@
+//! Which clips each cell could rebuild from the committed records.
+//!
+//! With refusal share `q`, a piece with `t` holders is available with probability `1 - q^t`. The sum over the pieces
+//! is the expected supply of distinct pieces.
+
+use std::collections::BTreeMap;
+
+use xorcast_api::{CellReadiness, Coverage, Readiness};
+use xorcast_placement::list_pieces;
+use xorcast_planner::PlacementView;
+use xorcast_proto::{CellId, Layout, Role, VenueParameters};
+
+use super::VenueState;
+use super::catalog::Slot;
+use super::phones::PhoneEntry;
+
+/// A clip counts as rebuildable if fewer pieces than this are expected to be missing.
+const MAX_EXPECTED_DEFICIT: f64 = 0.5;
+
+/// The holders of one clip in one cell.
+#[derive(Clone)]
+struct Supply {
+    /// Phones that can each rebuild the clip alone.
+    whole_holder_count: i32,
+    /// For each piece, its holders among the other phones.
+    holder_counts: Vec<u8>,
+}
+
+/// Element `t` is the probability that one of `t` holders shares.
+struct Availability([f64; 256]);
+
+impl Availability {
+    fn new(refusal_share: f64) -> Self {
+        Self(std::array::from_fn(|holder_count| 1.0 - refusal_share.powi(holder_count as i32)))
+    }
+
+    fn is_rebuildable(&self, supply: &Supply, source_piece_count: u32) -> bool {
+        let expected_count: f64 = supply.holder_counts.iter().map(|&count| self.0[usize::from(count)]).sum();
+        let deficit = f64::from(source_piece_count) - expected_count;
+        deficit * (1.0 - self.0[1]).powi(supply.whole_holder_count) < MAX_EXPECTED_DEFICIT
+    }
+}
+
+impl VenueState {
+    /// Reads every record: call it on a clone, not under a lock.
+    pub fn get_readiness(&self, parameters: &VenueParameters) -> Readiness {
+        let forecast_refusal_share = parameters.forecast_refusal_share;
+        let tolerated_refusal_share = 1.0 - (1.0 - forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss);
+        let availabilities = [forecast_refusal_share, tolerated_refusal_share].map(Availability::new);
+        let create_cell = |index| CellReadiness {
+            cell: CellId(index),
+            enrolled_phone_count: 0,
+            at_forecast_refusals: Coverage::default(),
+            at_tolerated_refusals: Coverage::default(),
+        };
+        let mut cells: Vec<_> = (0..parameters.cell_count).map(create_cell).collect();
+        let mut phones_by_role: BTreeMap<Role, Vec<&PhoneEntry>> = BTreeMap::new();
+        for phone in self.phones.entries.values().filter(|phone| phone.ticket_cell.0 < parameters.cell_count) {
+            cells[phone.ticket_cell.0 as usize].enrolled_phone_count += 1;
+            phones_by_role.entry(phone.role).or_default().push(phone);
+        }
+        let mut clips: Vec<_> = self.catalog.list_current().collect();
+        clips.sort_by(|first, second| second.forecast_weight.total_cmp(&first.forecast_weight));
+        for clip in &clips {
+            let (content, source_piece_count) = (clip.version.content, clip.version.manifest.payload.source_piece_count);
+            let supplies = self.get_layout(content).map(|layout| count_holders(&layout, clip.slot, &phones_by_role, cells.len()));
+            for (index, cell) in cells.iter_mut().enumerate() {
+                let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
+                for (coverage, availability) in coverages.into_iter().zip(&availabilities) {
+                    if supplies.as_ref().is_some_and(|supplies| availability.is_rebuildable(&supplies[index], source_piece_count)) {
+                        coverage.rebuildable_clip_count += 1;
+                        coverage.rebuildable_request_share += self.get_forecast_share(content);
+                    } else {
+                        coverage.missing_clip_ids.push(clip.clip_id.clone());
+                    }
+                }
+            }
+        }
+        Readiness { clip_count: clips.len(), forecast_refusal_share, tolerated_refusal_share, cells }
+    }
+}
+
+/// Returns each cell's supply of one clip. It computes each role's list once for all cells.
+fn count_holders(layout: &Layout, slot: Slot, phones_by_role: &BTreeMap<Role, Vec<&PhoneEntry>>, cell_count: usize) -> Vec<Supply> {
+    let mut supplies = vec![Supply { whole_holder_count: 0, holder_counts: vec![0; layout.placed_piece_count as usize] }; cell_count];
+    let mut pieces = Vec::new();
+    for (&role, phones) in phones_by_role {
+        pieces.clear();
+        for phone in phones {
+            let supply = &mut supplies[phone.ticket_cell.0 as usize];
+            let (length, retracted) = (phone.get_prefix_length(slot).min(layout.placed_piece_count), phone.get_retracted(slot));
+            if length >= layout.source_piece_count + retracted.len() as u32 {
+                supply.whole_holder_count += 1;
+                continue;
+            }
+            if pieces.len() < length as usize {
+                pieces.clear();
+                list_pieces(layout, role, length, &mut pieces);
+            }
+            for &piece in pieces.iter().take(length as usize).filter(|piece| retracted.binary_search(piece).is_err()) {
+                let count = &mut supply.holder_counts[usize::from(piece)];
+                *count = count.saturating_add(1);
+            }
+        }
+    }
+    supplies
+}

@@ -1,0 +1,25 @@
+//! Numbers as text.
+
+/// Groups the digits by three: `12,345`.
+pub fn format_count(count: u64) -> String {
+    match count {
+        0..1000 => count.to_string(),
+        _ => format!("{},{:03}", format_count(count / 1000), count % 1000),
+    }
+}
+
+/// Formats `part / total` as a percentage, or as a dash if `total` is 0. It rounds down, so `100.0%` means all.
+pub fn format_share(part: u64, total: u64) -> String {
+    let permille = (u128::from(part) * 1000).checked_div(total.into());
+    permille.map_or("–".to_owned(), |permille| format!("{}.{}%", permille / 10, permille % 10))
+}
+
+/// Formats an axis value without floating-point noise.
+pub(crate) fn format_value(value: f64) -> String {
+    if value >= 1000.0 { format_count(value.round() as u64) } else { ((value * 1e6).round() / 1e6 + 0.0).to_string() }
+}
+
+/// Formats the `points` attribute of a polyline or a polygon.
+pub(crate) fn format_points(points: impl IntoIterator<Item = (f64, f64)>) -> String {
+    points.into_iter().map(|(x, y)| format!("{x:.1},{y:.1}")).collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,143 @@
+//! report.html: the dashboard's page, filled from the records of a finished run.
+
+use std::path::Path;
+
+use xorcast_dashboard::{CellView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_crowds};
+
+use crate::check::{RequestSummary, summarize_requests};
+use crate::{EventKind, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records};
+
+const FILE_NAME: &str = "report.html";
+/// A longer run has intervals of several seconds.
+const MAX_INTERVAL_COUNT: f64 = 300.0;
+/// Longer waits fall in the histogram's last bucket.
+const MAX_WAIT_S: usize = 300;
+
+pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory: &Path) -> Result<(), WorkloadError> {
+    let requests = read_records(directory)?;
+    let summaries = summarize_requests(workload, &read_records(directory)?, &requests);
+    let figure_rows = report.list_figures().into_iter().map(|(label, value)| Row::new(label.replace("  ", "… "), value, Indicator::None));
+    let mut view = VenueView {
+        title: "Run report".to_owned(),
+        badges: vec![if report.has_passed() { "no violation found" } else { "A CHECK FAILED" }.to_owned()],
+        is_live: false,
+        deadline_s: workload.scenario.deadline_s,
+        origin_cap_mbit_s: workload.scenario.origin_mbit_s,
+        cells: vec![CellView::default(); workload.scenario.cell_count as usize],
+        intervals: create_intervals(&summaries),
+        tables: vec![
+            ("Promises", report.verdicts.iter().map(describe_verdict).collect()),
+            ("Figures", figure_rows.collect()),
+            ("Workload, after scaling", describe_workload(workload)),
+        ],
+    };
+    summaries.iter().for_each(|summary| add_request(&mut view, summary));
+    add_crowds(&mut view, workload);
+    visit_records(directory, |record: OriginRecord| {
+        if let Some(interval) = find_interval(&mut view.intervals, record.second as f64) {
+            *interval.origin_bytes_per_second.get_or_insert_default() += record.sent_bytes as f64 / interval.duration_s;
+        }
+    })?;
+    let path = directory.join(FILE_NAME);
+    std::fs::write(&path, view.render_page()).map_err(|error| WorkloadError::from_write(&path, error))
+}
+
+/// Returns empty intervals from the first request to the last result.
+fn create_intervals(summaries: &[RequestSummary]) -> Vec<Interval> {
+    let start_s = summaries.iter().map(|summary| summary.start_s).fold(0.0, f64::min).floor();
+    let end_times = summaries.iter().map(|summary| summary.record.finished_at_s.unwrap_or(summary.start_s));
+    let span_s = end_times.fold(1.0, f64::max).floor() + 1.0 - start_s;
+    let duration_s = (span_s / MAX_INTERVAL_COUNT).ceil();
+    let create_interval = |number| Interval {
+        end_s: start_s + duration_s * f64::from(number),
+        duration_s,
+        origin_bytes_per_second: Some(0.0),
+        ..Interval::default()
+    };
+    (1..=(span_s / duration_s).ceil() as u32).map(create_interval).collect()
+}
+
+fn find_interval(intervals: &mut [Interval], time_s: f64) -> Option<&mut Interval> {
+    let index = intervals.partition_point(|interval| interval.end_s <= time_s);
+    intervals.get_mut(index).filter(|interval| interval.end_s - interval.duration_s <= time_s)
+}
+
+fn add_request(view: &mut VenueView, summary: &RequestSummary) {
+    let record = summary.record;
+    let (is_refused, bytes) = (record.outcome == Outcome::Refused, record.get_source_bytes());
+    let decision = RequestCounts {
+        accepted_count: (!is_refused && record.decided_at_s.is_some()).into(),
+        refused_count: (is_refused && !summary.is_abandoned).into(),
+        ..RequestCounts::default()
+    };
+    let mut result = RequestCounts {
+        served_count: (summary.is_served && !summary.is_abandoned).into(),
+        late_count: (!(is_refused || summary.is_served || summary.is_abandoned)).into(),
+        source_bytes: [bytes.cache, bytes.xor, bytes.plain, bytes.origin],
+        ..RequestCounts::default()
+    };
+    if let Some(finished_at_s) = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed) {
+        result.wait_histogram.resize(((finished_at_s - summary.start_s) as usize).min(MAX_WAIT_S), 0);
+        result.wait_histogram.push(1);
+    }
+    for (counts, time_s) in [(decision, record.decided_at_s), (result, record.finished_at_s)] {
+        view.cells[summary.cell.0 as usize].counts.add_counts(&counts);
+        if let Some(interval) = time_s.and_then(|time_s| find_interval(&mut view.intervals, time_s)) {
+            interval.counts.add_counts(&counts);
+        }
+    }
+}
+
+/// Replays the phones' events. The cells keep the crowds of the last interval.
+fn add_crowds(view: &mut VenueView, workload: &Workload) {
+    let mut phones = workload.phones.clone();
+    let mut is_running = vec![true; phones.len()];
+    let mut events = workload.events.iter().peekable();
+    for interval in &mut view.intervals {
+        while let Some(event) = events.next_if(|event| event.time_s < interval.end_s) {
+            match event.kind {
+                EventKind::OptOut { phone } => phones[phone].is_sharing = false,
+                EventKind::OptIn { phone } => phones[phone].is_sharing = true,
+                EventKind::Move { phone, cell } => phones[phone].cell = Some(cell),
+                EventKind::PhoneCrash { phone } => is_running[phone] = false,
+                EventKind::PhoneRestart { phone } => is_running[phone] = true,
+                _ => {}
+            }
+        }
+        view.cells.iter_mut().for_each(|cell| cell.crowd = Default::default());
+        for (phone, &is_running) in phones.iter().zip(&is_running) {
+            if let Some(cell) = phone.cell.filter(|_| is_running) {
+                let crowd = &mut view.cells[cell.0 as usize].crowd;
+                crowd.phone_count += 1;
+                crowd.sharer_count += u64::from(phone.is_sharing);
+            }
+        }
+        interval.crowd = sum_crowds(&view.cells);
+    }
+}
+
+fn describe_verdict(verdict: &Verdict) -> Row {
+    let violations: Vec<_> = verdict.violations.iter().map(|violation| format!("{} × {}", violation.count, violation.rule)).collect();
+    let (status, health) = match (violations.is_empty(), verdict.is_checked) {
+        (false, _) => (violations.join(", "), Health::Failed),
+        (true, true) => ("pass".to_owned(), Health::Good),
+        (true, false) => ("not checked".to_owned(), Health::Degraded),
+    };
+    Row::new(verdict.promise.get_description(), status, Indicator::Health(health))
+}
+
+fn describe_workload(workload: &Workload) -> Vec<Row> {
+    let scenario = &workload.scenario;
+    let format_length = |length: usize| xorcast_dashboard::format_count(length as u64);
+    let rows = [
+        ("Phones", format_length(workload.phones.len())),
+        ("Cells", scenario.cell_count.to_string()),
+        ("Clips", format_length(workload.clips.len())),
+        ("Requests", format_length(workload.list_requests().count())),
+        ("Bus of each cell", format!("{:.1} Mbit/s, {:.1}% loss", scenario.bus_mbit_s, 100.0 * scenario.bus_loss)),
+        ("Origin cap", format!("{:.1} Mbit/s", scenario.origin_mbit_s)),
+        ("Seed", scenario.seed.to_string()),
+    ];
+    let overrides = workload.overrides.iter().map(|text| ("Override", text.clone()));
+    rows.into_iter().chain(overrides).map(|(label, value)| Row::new(label, value, Indicator::None)).collect()
+}
