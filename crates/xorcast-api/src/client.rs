@@ -119,6 +119,16 @@ impl ApiClient {
         self.get_json("/v1/placement").await
     }
 
+    pub async fn get_readiness(&self) -> Result<crate::Readiness, ApiError> {
+        self.get_json("/v1/readiness").await
+    }
+
+    /// Returns the dashboard's HTML, after one attempt at each replica.
+    pub async fn get_dashboard_page(&self) -> Result<String, ApiError> {
+        let client = self.clone().with_retry_timeout(Duration::ZERO);
+        Ok(client.send_with_failover(Method::GET, crate::DASHBOARD_PATH, |request| request).await?.text().await?)
+    }
+
     /// Returns the committed records of `phone`, or `None` if it is not enrolled. The read is linearizable.
     pub async fn get_phone_placement(&self, phone: PhoneId) -> Result<Option<PhonePlacement>, ApiError> {
         match self.get_json(&format!("/v1/phones/{phone}")).await {

@@ -2,10 +2,14 @@
 
 #[cfg(feature = "client")]
 mod client;
+#[cfg(feature = "client")]
+mod dashboard_proxy;
 mod readiness;
 mod types;
 
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError};
+#[cfg(feature = "client")]
+pub use dashboard_proxy::{DASHBOARD_PATH, DashboardProxy};
 pub use readiness::*;
 pub use types::*;

@@ -58,6 +58,7 @@ pub struct Context {
     pub lease_voter: Mutex<LeaseVoter>,
     pub order_log: Option<OrderLog>,
     pub metrics: Metrics,
+    pub monitor: crate::api::dashboard::Monitor,
 }
 
 impl Context {

@@ -120,6 +120,7 @@ impl Coordinator {
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),
+            monitor: crate::api::dashboard::Monitor::new(config.venue.cell_count),
             peers,
             config,
             secrets,

@@ -20,7 +20,14 @@ const MAX_LABELED_CELL_COUNT: usize = 120;
 pub fn render_bowl(title: &str, cells: &[CellView]) -> Markup {
     let tier_count = (cells.len() as f64 / 20.0).sqrt().ceil().max(1.0) as usize;
     let tier_length = cells.len().div_ceil(tier_count).max(1);
-    let legend = [("≥ 90%", GREEN), ("≥ 75%", LIME), ("≥ 50%", AMBER), ("less", ORANGE), ("late", RED), ("no requests", IDLE_COLOR)];
+    let legend = [
+        ("≥ 90%", GREEN),
+        ("≥ 75%", LIME),
+        ("≥ 50%", AMBER),
+        ("less", ORANGE),
+        ("late", RED),
+        ("no requests", IDLE_COLOR),
+    ];
     let content = html! {
         (render_legend(legend))
         g transform={ "translate(" (CENTER.0) " " (CENTER.1) ")" } fill="none" stroke="#4f8f73" {
@@ -72,7 +79,10 @@ fn locate_point(turn: f64, depth: f64) -> (f64, f64) {
     // A superellipse, which has straighter sides than an ellipse.
     let scale = (sine.abs().powi(3) + cosine.abs().powi(3)).cbrt().recip();
     let get_radius = |inner: f64, outer: f64| scale * (inner + depth * (outer - inner));
-    (CENTER.0 + sine * get_radius(INNER_RADII.0, OUTER_RADII.0), CENTER.1 - cosine * get_radius(INNER_RADII.1, OUTER_RADII.1))
+    (
+        CENTER.0 + sine * get_radius(INNER_RADII.0, OUTER_RADII.0),
+        CENTER.1 - cosine * get_radius(INNER_RADII.1, OUTER_RADII.1),
+    )
 }
 
 fn choose_color(cell: &CellView) -> &'static str {

@@ -8,10 +8,9 @@ pub fn format_count(count: u64) -> String {
     }
 }
 
-/// Formats `part / total` as a percentage, or as a dash if `total` is 0. It rounds down, so `100.0%` means all.
+/// Formats `part / total` as a percentage, or as a dash if `total` is 0.
 pub fn format_share(part: u64, total: u64) -> String {
-    let permille = (u128::from(part) * 1000).checked_div(total.into());
-    permille.map_or("–".to_owned(), |permille| format!("{}.{}%", permille / 10, permille % 10))
+    if total == 0 { "–".to_owned() } else { format!("{:.1}%", 100.0 * part as f64 / total as f64) }
 }
 
 /// Formats an axis value without floating-point noise.

@@ -95,7 +95,10 @@ impl History {
             cell.crowd = planner.map_or(Crowd::default(), |(_, planner)| planner.crowd);
             cell.detail = Some(planner.map_or("no planner".to_owned(), |(replica, planner)| {
                 let open_count = format_count(planner.open_request_count);
-                format!("replica {replica} plans {open_count} requests; the bus carries {:.0} Mbit/s", planner.bus_mbit_s)
+                format!(
+                    "replica {replica} plans {open_count} requests; the bus carries {:.0} Mbit/s",
+                    planner.bus_mbit_s
+                )
             }));
         }
     }

@@ -62,7 +62,13 @@ impl LineChart {
             [] => Axis::linear(0.0, 1.0),
         };
         let max_y = y_values.into_iter().fold(self.threshold.as_ref().map_or(0.0, |(y, _)| *y), f64::max);
-        Plot { title: &self.title, x_axis, y_axis: Axis::from_zero(max_y), x_label: &self.x_label, y_label: &self.y_label }
+        Plot {
+            title: &self.title,
+            x_axis,
+            y_axis: Axis::from_zero(max_y),
+            x_label: &self.x_label,
+            y_label: &self.y_label,
+        }
     }
 }
 

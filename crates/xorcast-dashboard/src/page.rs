@@ -86,7 +86,8 @@ impl VenueView {
         });
         let get_egress = |interval: &Interval| interval.origin_bytes_per_second.unwrap_or(f64::NAN) * MEGABITS_PER_BYTE;
         let mut origin = create_chart("Origin load", "Mbit/s", true, vec![create_series("egress", AMBER, &get_egress)]);
-        origin.threshold = Some((self.origin_cap_mbit_s, format!("cap: {} Mbit/s", format_value(self.origin_cap_mbit_s))));
+        origin.threshold =
+            Some((self.origin_cap_mbit_s, format!("cap: {} Mbit/s", format_value(self.origin_cap_mbit_s))));
         let decisions = vec![
             create_rate("accepted", GREEN, &|counts| counts.accepted_count as f64),
             create_rate("refused", RED, &|counts| counts.refused_count as f64),

@@ -5,7 +5,9 @@ use std::path::Path;
 use xorcast_dashboard::{CellView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_crowds};
 
 use crate::check::{RequestSummary, summarize_requests};
-use crate::{EventKind, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records};
+use crate::{
+    EventKind, Figures, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records,
+};
 
 const FILE_NAME: &str = "report.html";
 /// A longer run has intervals of several seconds.
@@ -16,10 +18,13 @@ const MAX_WAIT_S: usize = 300;
 pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory: &Path) -> Result<(), WorkloadError> {
     let requests = read_records(directory)?;
     let summaries = summarize_requests(workload, &read_records(directory)?, &requests);
-    let figure_rows = report.list_figures().into_iter().map(|(label, value)| Row::new(label.replace("  ", "… "), value, Indicator::None));
     let mut view = VenueView {
         title: "Run report".to_owned(),
-        badges: vec![if report.has_passed() { "no violation found" } else { "A CHECK FAILED" }.to_owned()],
+        badges: vec![
+            format!("scheme: {}", report.scheme),
+            format!("scale: {}", report.scale),
+            if report.has_passed() { "no violation found" } else { "A CHECK FAILED" }.to_owned(),
+        ],
         is_live: false,
         deadline_s: workload.scenario.deadline_s,
         origin_cap_mbit_s: workload.scenario.origin_mbit_s,
@@ -27,7 +32,7 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
         intervals: create_intervals(&summaries),
         tables: vec![
             ("Promises", report.verdicts.iter().map(describe_verdict).collect()),
-            ("Figures", figure_rows.collect()),
+            ("Figures", describe_figures(&report.figures)),
             ("Workload, after scaling", describe_workload(workload)),
         ],
     };
@@ -117,13 +122,37 @@ fn add_crowds(view: &mut VenueView, workload: &Workload) {
 }
 
 fn describe_verdict(verdict: &Verdict) -> Row {
-    let violations: Vec<_> = verdict.violations.iter().map(|violation| format!("{} × {}", violation.count, violation.rule)).collect();
+    let violations: Vec<_> =
+        verdict.violations.iter().map(|violation| format!("{} × {}", violation.count, violation.rule)).collect();
     let (status, health) = match (violations.is_empty(), verdict.is_checked) {
         (false, _) => (violations.join(", "), Health::Failed),
         (true, true) => ("pass".to_owned(), Health::Good),
         (true, false) => ("not checked".to_owned(), Health::Degraded),
     };
     Row::new(verdict.promise.get_description(), status, Indicator::Health(health))
+}
+
+fn describe_figures(figures: &Figures) -> Vec<Row> {
+    let shares = [
+        ("Served by bytes", figures.served_byte_share),
+        ("Served in the worst cell", figures.worst_cell_served_share),
+        ("Served in the least popular quartile", figures.served_share_by_quartile[3]),
+        ("Served mostly by XOR", figures.coded_share),
+    ];
+    let durations = [
+        ("Median wait", figures.latency_p50_s),
+        ("99th percentile wait", figures.latency_p99_s),
+        ("Slowest refusal", figures.slowest_refusal_s),
+    ];
+    let share_rows = shares.map(|(label, share)| {
+        Row::new(
+            label,
+            format!("{:.1}%", 100.0 * share),
+            Indicator::Progress { part: (1000.0 * share) as u64, total: 1000 },
+        )
+    });
+    let duration_rows = durations.map(|(label, seconds)| Row::new(label, format!("{seconds:.2} s"), Indicator::None));
+    share_rows.into_iter().chain(duration_rows).collect()
 }
 
 fn describe_workload(workload: &Workload) -> Vec<Row> {

@@ -7,6 +7,7 @@ mod error;
 mod event;
 mod figures;
 mod generator;
+mod html_report;
 mod records;
 mod report;
 mod scenario;

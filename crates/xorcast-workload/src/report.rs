@@ -64,6 +64,7 @@ pub fn write_report(
     let path = directory.join(FILE_NAME);
     let text = serde_json::to_string_pretty(&report).map_err(|error| WorkloadError::from_write(&path, error))?;
     std::fs::write(&path, text + "\n").map_err(|error| WorkloadError::from_write(&path, error))?;
+    crate::html_report::write_html_report(workload, &report, directory)?;
     Ok(report)
 }
 

@@ -13,6 +13,7 @@ mod commands {
     pub mod check;
     pub mod clip;
     pub mod coordinator;
+    pub mod dashboard;
     pub mod demo;
     pub mod init;
     pub mod merge;
@@ -87,6 +88,8 @@ define_subcommands! {
     Check => check,
     /// Show the phase, the counts and the state of each replica.
     Status => status,
+    /// Serve the live dashboard to a browser on this machine.
+    Dashboard => dashboard,
     /// Move the match to a phase.
     Phase => phase,
     /// Switch transmissions between phones on or off.

@@ -20,6 +20,13 @@ pub struct AllocationUpdate {
     is_top_up: bool,
 }
 
+impl AllocationUpdate {
+    /// Overrides the optimizer, to simulate another allocation.
+    pub fn replace_allocation(&mut self, allocation: Allocation) {
+        self.allocation = allocation;
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CommittedAllocation {
     pub(super) revision: u64,

@@ -37,7 +37,11 @@ impl PhoneEntry {
         self.retracted.get(&slot).map_or(&[], Vec::as_slice)
     }
 
-    fn set_records<'a>(&mut self, records: impl Iterator<Item = (Slot, u32, &'a [PieceIndex])>) {
+    fn set_records<'a>(
+        &mut self,
+        holder_counts: &mut Vec<u32>,
+        records: impl Iterator<Item = (Slot, u32, &'a [PieceIndex])>,
+    ) {
         let mut prefix_lengths = self.prefix_lengths.as_chunks::<2>().0.to_vec();
         let mut retracted_count: usize = self.retracted.values().map(Vec::len).sum();
         for (slot, mut prefix_length, retracted) in records {
@@ -49,6 +53,9 @@ impl PhoneEntry {
                 self.retracted.insert(slot, retracted.to_vec());
             }
             prefix_lengths.resize(prefix_lengths.len().max(slot as usize + 1), [0; 2]);
+            holder_counts.resize(holder_counts.len().max(slot as usize + 1), 0);
+            holder_counts[slot as usize] += u32::from(prefix_length > 0);
+            holder_counts[slot as usize] -= u32::from(prefix_lengths[slot as usize] != [0; 2]);
             prefix_lengths[slot as usize] = u16::try_from(prefix_length).unwrap_or(u16::MAX).to_le_bytes();
         }
         self.prefix_lengths = Bytes::copy_from_slice(prefix_lengths.as_flattened());
@@ -60,6 +67,8 @@ pub(super) struct PhoneTable {
     pub(super) entries: FxHashMap<PhoneId, PhoneEntry>,
     /// For each cell, the number of its phones that have each role.
     role_counts: BTreeMap<CellId, Vec<u32>>,
+    /// For each slot, the number of phones with a record.
+    holder_counts: Vec<u32>,
 }
 
 impl PhoneTable {
@@ -93,21 +102,33 @@ impl PhoneTable {
             return Err(CommandError::StaleReport { sequence, recorded_sequence: entry.report_sequence });
         }
         entry.report_sequence = sequence;
-        if is_full {
-            entry.prefix_lengths.clear();
-            entry.retracted.clear();
-        }
-        entry.set_records(holdings.iter().filter_map(|holding| {
-            Some((catalog.versions.get(&holding.content)?.slot, holding.prefix_length, holding.retracted.as_slice()))
-        }));
+        let cleared_slots = 0..if is_full { entry.prefix_lengths.len() as Slot / 2 } else { 0 };
+        entry.set_records(
+            &mut self.holder_counts,
+            cleared_slots.map(create_empty_record).chain(holdings.iter().filter_map(|holding| {
+                Some((
+                    catalog.versions.get(&holding.content)?.slot,
+                    holding.prefix_length,
+                    holding.retracted.as_slice(),
+                ))
+            })),
+        );
         Ok(())
+    }
+
+    pub(super) fn count_holders(&self, slot: Slot) -> usize {
+        self.holder_counts.get(slot as usize).map_or(0, |&count| count as usize)
     }
 
     pub(super) fn clear_slots(&mut self, slots: &BTreeSet<Slot>) {
         for entry in self.entries.values_mut() {
             if slots.iter().any(|&slot| entry.get_prefix_length(slot) > 0) {
-                entry.set_records(slots.iter().map(|&slot| (slot, 0, [].as_slice())));
+                entry.set_records(&mut self.holder_counts, slots.iter().copied().map(create_empty_record));
             }
         }
     }
+}
+
+fn create_empty_record<'a>(slot: Slot) -> (Slot, u32, &'a [PieceIndex]) {
+    (slot, 0, &[])
 }

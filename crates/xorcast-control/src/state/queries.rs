@@ -49,36 +49,26 @@ impl VenueState {
     }
 
     pub fn get_clip(&self, _parameters: &VenueParameters, clip_id: &str) -> Option<Clip> {
-        self.describe_clips(&[self.catalog.get_current(clip_id)?]).pop()
+        self.catalog.get_current(clip_id).map(|entry| self.describe_clip(entry))
     }
 
-    /// Reads every record: call it on a clone, not under a lock.
     pub fn list_clips(&self, _parameters: &VenueParameters) -> Vec<Clip> {
-        self.describe_clips(&self.catalog.list_current().collect::<Vec<_>>())
+        self.catalog.list_current().map(|entry| self.describe_clip(entry)).collect()
     }
 
-    fn describe_clips(&self, entries: &[&VersionEntry]) -> Vec<Clip> {
-        let mut holder_counts = vec![0; entries.len()];
-        for phone in self.phones.entries.values() {
-            for (count, entry) in holder_counts.iter_mut().zip(entries) {
-                *count += usize::from(phone.get_prefix_length(entry.slot) > 0);
-            }
+    fn describe_clip(&self, entry: &VersionEntry) -> Clip {
+        let ClipVersion { content, version, ref manifest } = entry.version;
+        let mean_piece_count = self.allocation.get_clip(content).map_or(0.0, ClipAllocation::get_mean_piece_count);
+        Clip {
+            clip_id: entry.clip_id.clone(),
+            version,
+            content,
+            size_bytes: manifest.payload.size_bytes,
+            clip_hash: manifest.payload.clip_hash,
+            forecast_weight: entry.forecast_weight,
+            stored_fraction: mean_piece_count / f64::from(manifest.payload.source_piece_count),
+            holder_count: self.phones.count_holders(entry.slot),
         }
-        let describe_clip = |(entry, holder_count): (&&VersionEntry, usize)| {
-            let ClipVersion { content, version, ref manifest } = entry.version;
-            let mean_piece_count = self.allocation.get_clip(content).map_or(0.0, ClipAllocation::get_mean_piece_count);
-            Clip {
-                clip_id: entry.clip_id.clone(),
-                version,
-                content,
-                size_bytes: manifest.payload.size_bytes,
-                clip_hash: manifest.payload.clip_hash,
-                forecast_weight: entry.forecast_weight,
-                stored_fraction: mean_piece_count / f64::from(manifest.payload.source_piece_count),
-                holder_count,
-            }
-        };
-        entries.iter().zip(holder_counts).map(describe_clip).collect()
     }
 
     /// Returns the assignment of an enrolled phone, without a fill grant.

@@ -62,12 +62,17 @@ impl VenueState {
         let mut clips: Vec<_> = self.catalog.list_current().collect();
         clips.sort_by(|first, second| second.forecast_weight.total_cmp(&first.forecast_weight));
         for clip in &clips {
-            let (content, source_piece_count) = (clip.version.content, clip.version.manifest.payload.source_piece_count);
-            let supplies = self.get_layout(content).map(|layout| count_holders(&layout, clip.slot, &phones_by_role, cells.len()));
+            let (content, source_piece_count) =
+                (clip.version.content, clip.version.manifest.payload.source_piece_count);
+            let supplies =
+                self.get_layout(content).map(|layout| count_holders(&layout, clip.slot, &phones_by_role, cells.len()));
             for (index, cell) in cells.iter_mut().enumerate() {
                 let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
                 for (coverage, availability) in coverages.into_iter().zip(&availabilities) {
-                    if supplies.as_ref().is_some_and(|supplies| availability.is_rebuildable(&supplies[index], source_piece_count)) {
+                    if supplies
+                        .as_ref()
+                        .is_some_and(|supplies| availability.is_rebuildable(&supplies[index], source_piece_count))
+                    {
                         coverage.rebuildable_clip_count += 1;
                         coverage.rebuildable_request_share += self.get_forecast_share(content);
                     } else {
@@ -81,14 +86,21 @@ impl VenueState {
 }
 
 /// Returns each cell's supply of one clip. It computes each role's list once for all cells.
-fn count_holders(layout: &Layout, slot: Slot, phones_by_role: &BTreeMap<Role, Vec<&PhoneEntry>>, cell_count: usize) -> Vec<Supply> {
-    let mut supplies = vec![Supply { whole_holder_count: 0, holder_counts: vec![0; layout.placed_piece_count as usize] }; cell_count];
+fn count_holders(
+    layout: &Layout,
+    slot: Slot,
+    phones_by_role: &BTreeMap<Role, Vec<&PhoneEntry>>,
+    cell_count: usize,
+) -> Vec<Supply> {
+    let mut supplies =
+        vec![Supply { whole_holder_count: 0, holder_counts: vec![0; layout.placed_piece_count as usize] }; cell_count];
     let mut pieces = Vec::new();
     for (&role, phones) in phones_by_role {
         pieces.clear();
         for phone in phones {
             let supply = &mut supplies[phone.ticket_cell.0 as usize];
-            let (length, retracted) = (phone.get_prefix_length(slot).min(layout.placed_piece_count), phone.get_retracted(slot));
+            let (length, retracted) =
+                (phone.get_prefix_length(slot).min(layout.placed_piece_count), phone.get_retracted(slot));
             if length >= layout.source_piece_count + retracted.len() as u32 {
                 supply.whole_holder_count += 1;
                 continue;

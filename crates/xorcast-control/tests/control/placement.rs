@@ -132,7 +132,9 @@ fn readiness_follows_the_recorded_holders() {
     state.apply(&Command::Publish(vec![create_publication("unplaced", 100, None)]));
     let cells = state.get_readiness(&parameters).cells;
     assert_eq!(cells[0].at_forecast_refusals.missing_clip_ids, ["unplaced"]);
-    assert!(cells[1].at_tolerated_refusals.rebuildable_clip_count < cells[1].at_forecast_refusals.rebuildable_clip_count);
+    assert!(
+        cells[1].at_tolerated_refusals.rebuildable_clip_count < cells[1].at_forecast_refusals.rebuildable_clip_count
+    );
     assert_eq!((cells[2].enrolled_phone_count, cells[2].at_forecast_refusals.rebuildable_clip_count), (200, 0));
     assert_eq!(state.get_placement_progress().complete_phone_count, 260);
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod catalog;
+pub mod dashboard;
 mod error;
 mod exposition;
 mod operations;
@@ -31,7 +32,10 @@ type ContextState = State<Arc<Context>>;
 type JsonResult<T> = Result<axum::Json<T>, HttpError>;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
-    axum::serve(listener, build_router(context)).await?;
+    tokio::select! {
+        result = axum::serve(listener, build_router(context.clone())) => result?,
+        result = dashboard::sample_cluster(&context) => return result,
+    }
     Err(io::Error::other("the HTTP server has stopped"))
 }
 
@@ -41,6 +45,9 @@ fn build_router(context: Arc<Context>) -> Router {
     let routes = [
         ("/metrics", get(exposition::get_metrics), View, Any),
         ("/v1/replica-status", get(status::get_status), View, Any),
+        (dashboard::STATISTICS_PATH, get(dashboard::get_statistics), View, Any),
+        (xorcast_api::DASHBOARD_PATH, get(dashboard::get_page), View, CaughtUp),
+        ("/v1/readiness", get(status::get_cell_readiness), View, Linearizable),
         ("/v1/status", get(status::get_status), View, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
@@ -63,7 +70,11 @@ fn build_router(context: Arc<Context>) -> Router {
         let access_layer = from_fn_with_state((context.clone(), permission, consistency), check_access);
         router = router.route(path, handler.route_layer(access_layer));
     }
-    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).layer(map_response(error::convert_to_json)).with_state(context)
+    router
+        .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response(error::convert_to_json))
+        .with_state(context)
 }
 
 async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {

@@ -52,6 +52,10 @@ pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<
     query_state(context, |_, state| state.get_placement_progress()).await
 }
 
+pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorcast_api::Readiness> {
+    query_state(context, |context, state| state.get_readiness(&context.config.venue)).await
+}
+
 pub async fn get_phone_placement(
     State(context): ContextState,
     Path(phone): Path<PhoneId>,

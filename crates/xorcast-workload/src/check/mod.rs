@@ -73,6 +73,10 @@ pub struct Violation {
 struct Findings(Vec<Verdict>);
 
 impl Findings {
+    fn new() -> Self {
+        Self(Promise::ALL.map(|promise| Verdict { promise, is_checked: true, violations: Vec::new() }).into())
+    }
+
     /// Records a violation of `rule` unless `is_satisfied`.
     fn require(&mut self, is_satisfied: bool, promise: Promise, rule: &str, describe: impl FnOnce() -> String) {
         if is_satisfied {
@@ -86,10 +90,18 @@ impl Findings {
     }
 }
 
+/// Classifies the requests, and discards the findings.
+pub(crate) fn summarize_requests<'a>(
+    workload: &Workload,
+    versions: &[crate::VersionRecord],
+    records: &'a [crate::RequestRecord],
+) -> Vec<RequestSummary<'a>> {
+    requests::check_requests(workload, versions, records, &mut Findings::new())
+}
+
 /// Checks the records in `directory` and computes the figures.
 pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Figures, Vec<Verdict>), WorkloadError> {
-    let verdicts = Promise::ALL.map(|promise| Verdict { promise, is_checked: true, violations: Vec::new() });
-    let mut findings = Findings(verdicts.into());
+    let mut findings = Findings::new();
     let (versions, requests) = (read_records(directory)?, read_records(directory)?);
     let summaries = requests::check_requests(workload, &versions, &requests, &mut findings);
     let mut figures = Figures::compute(workload, &summaries);

@@ -44,7 +44,8 @@ pub async fn accept_basic_authentication(mut request: Request, next: Next) -> Re
 }
 
 fn convert_basic_to_bearer(value: &HeaderValue) -> Option<HeaderValue> {
-    let (_, encoded) = value.to_str().ok()?.split_once(' ').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("basic"))?;
+    let (_, encoded) =
+        value.to_str().ok()?.split_once(' ').filter(|(scheme, _)| scheme.eq_ignore_ascii_case("basic"))?;
     let credentials = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
     format!("Bearer {}", credentials.split_once(':')?.1).try_into().ok()
 }
@@ -91,7 +92,11 @@ async fn get_placement_progress(context: &Arc<Context>) -> Result<PlacementProgr
 
 fn describe_placement(progress: &PlacementProgress, status: &Status) -> Vec<Row> {
     let describe_part = |label, part, total| {
-        Row::new(label, format!("{} of {}", format_share(part, total), format_count(total)), Indicator::Progress { part, total })
+        Row::new(
+            label,
+            format!("{} of {}", format_share(part, total), format_count(total)),
+            Indicator::Progress { part, total },
+        )
     };
     let freshness = if progress.is_allocation_current { "current" } else { "being updated" };
     let allocation = format!("{} clips, revision {}, {freshness}", status.clip_count, progress.allocation_revision);

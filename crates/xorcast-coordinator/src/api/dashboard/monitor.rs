@@ -58,7 +58,10 @@ impl Monitor {
 
 pub fn collect_own_statistics(context: &Context) -> ReplicaStatistics {
     let cells = context.cells.iter().map(|cell| convert_statistics(&cell.statistics.lock())).collect();
-    ReplicaStatistics { status: build_status(context), sample: ReplicaSample { process_start_us: context.monitor.started_at.0, cells } }
+    ReplicaStatistics {
+        status: build_status(context),
+        sample: ReplicaSample { process_start_us: context.monitor.started_at.0, cells },
+    }
 }
 
 fn convert_statistics(CellStatistics { planner, counters, .. }: &CellStatistics) -> CellSample {
@@ -90,7 +93,8 @@ pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
         ticks.tick().await;
         let time_s = start_time.elapsed().as_secs_f64();
         let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
-        let replicas = config.coordinators.iter().map(|node| sample_replica(&replica_client, &node.api_address, &token));
+        let replicas =
+            config.coordinators.iter().map(|node| sample_replica(&replica_client, &node.api_address, &token));
         let origins = config.origins.iter().map(|node| sample_origin(&origin_client, &node.http_address, &token));
         let (replicas, origins) = tokio::join!(join_all(replicas), join_all(origins));
 

@@ -1,0 +1,52 @@
+//! Serves the coordinator's dashboard on a loopback port, for a browser that does not trust the cluster's CA.
+//!
+//! The proxy fails over between replicas and forwards nothing else. Its URL has a random path, which keeps the
+//! machine's other users, and other web pages, from reading the dashboard.
+
+use std::io;
+use std::net::Ipv4Addr;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Html;
+use axum::routing::get;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use xorcast_dashboard::render_message_page;
+use xorcast_net::generate_random_bytes;
+
+use crate::ApiClient;
+
+/// The path of the page on a replica.
+pub const DASHBOARD_PATH: &str = "/dashboard";
+
+/// Dropping it stops the server.
+pub struct DashboardProxy {
+    url: String,
+    _server: JoinSet<io::Result<()>>,
+}
+
+impl DashboardProxy {
+    /// Starts the server on the current runtime. A `port` of 0 chooses a free one.
+    pub async fn start(client: ApiClient, port: u16) -> io::Result<Self> {
+        let describe_error =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on port {port}: {error}"));
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await.map_err(describe_error)?;
+        let path = format!("/{:032x}", u128::from_le_bytes(generate_random_bytes()));
+        let url = format!("http://{}{path}", listener.local_addr()?);
+        let router = Router::new().route(&path, get(forward_page)).with_state(client);
+        Ok(Self { url, _server: JoinSet::from_iter([axum::serve(listener, router).into_future()]) })
+    }
+
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+}
+
+async fn forward_page(State(client): State<ApiClient>) -> (StatusCode, Html<String>) {
+    match client.get_dashboard_page().await {
+        Ok(page) => (StatusCode::OK, Html(page)),
+        Err(error) => (StatusCode::BAD_GATEWAY, Html(render_message_page(&error.to_string()))),
+    }
+}
