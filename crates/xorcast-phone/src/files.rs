@@ -22,10 +22,15 @@ pub(crate) fn open_data_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
-/// Returns the bytes that the file system of `file` has available.
-pub(crate) fn get_free_bytes(file: &File) -> io::Result<u64> {
+/// Fails with [`io::ErrorKind::StorageFull`] if the file system of `file` has less than `required_bytes` available.
+pub(crate) fn require_free_space(file: &File, required_bytes: u64) -> io::Result<()> {
     let statistics = rustix::fs::fstatvfs(file)?;
-    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    if free_bytes < required_bytes {
+        let message = format!("{free_bytes} bytes are free, and {required_bytes} are required");
+        return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+    }
+    Ok(())
 }
 
 /// Runs `operation` on a thread that may block.

@@ -107,10 +107,10 @@ impl Phone {
         self.driver.close_requests();
         let result = self.driver.clone().save_settings().await;
         self.tasks.shutdown().await;
-        let storage = Arc::downgrade(&self.driver.storage);
+        let storage = self.driver.storage.clone();
         drop(self);
         // A disk operation that has started cannot be aborted.
-        while storage.strong_count() > 0 {
+        while Arc::strong_count(&storage) > 1 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         result

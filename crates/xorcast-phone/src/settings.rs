@@ -70,3 +70,10 @@ impl SettingsFile {
         self.file.sync_data()
     }
 }
+
+/// Closing alone keeps the lock while a child process that is being spawned shares the descriptor.
+impl Drop for SettingsFile {
+    fn drop(&mut self) {
+        _ = self.file.unlock();
+    }
+}

@@ -17,6 +17,7 @@ use xorcast_phone_core::{Buffer, MemoryBuffer, PieceRead, Storage};
 use xorcast_proto::{ContentId, PieceIndex, Term};
 
 use crate::cache::PieceCache;
+use crate::files::require_free_space;
 use crate::settings::{Settings, SettingsFile};
 
 /// A larger buffer is an unlinked file, which the operating system frees after a crash too.
@@ -65,6 +66,7 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
         return Ok(Arc::new(MemoryBuffer::default()));
     }
     let file = tempfile::tempfile_in(directory)?;
+    require_free_space(&file, expected_bytes)?;
     allocate_space(&file, expected_bytes)?;
     let allocation = Mutex::new(Allocation { file_bytes: expected_bytes, can_grow: true });
     Ok(Arc::new(FileBuffer { file, allocation, overflow: MemoryBuffer::default() }))

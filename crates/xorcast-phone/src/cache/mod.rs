@@ -2,7 +2,7 @@
 //!
 //! The file `pieces` is a dense array of slots, each one piece followed by its checksum. The file `index` maps
 //! pieces to slots. Stored pieces are durable once [`PieceCache::commit`] has returned. A crash can lose later
-//! pieces and can overwrite evicted ones; it never affects another committed piece.
+//! pieces; it never affects a committed one.
 //!
 //! The checksum covers the piece's identity, so every read detects a damaged, missing or reused slot. It is a CRC
 //! and not the origin's SHA-256, which the caller verifies before storing (journal/phone-cache.md).
@@ -22,7 +22,7 @@ use xorcast_phone_core::PieceRead;
 use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Holding, PieceIndex, Role, Term};
 
 use self::index::{Index, Slot};
-use crate::files::{get_free_bytes, open_data_file};
+use crate::files::{open_data_file, require_free_space};
 
 const PIECES_FILE: &str = "pieces";
 const CHECKSUM_BYTES: usize = 4;
@@ -97,13 +97,7 @@ impl PieceCache {
 
     /// Fails with [`io::ErrorKind::StorageFull`] if the file system has less than `required_bytes` available.
     pub fn require_free_space(&self, required_bytes: u64) -> io::Result<()> {
-        match get_free_bytes(&self.file)? {
-            free_bytes if free_bytes >= required_bytes => Ok(()),
-            free_bytes => Err(io::Error::new(
-                io::ErrorKind::StorageFull,
-                format!("{free_bytes} bytes are free, and the fill requires {required_bytes}"),
-            )),
-        }
+        require_free_space(&self.file, required_bytes)
     }
 
     /// Stores `data`, the verified pieces of `role`'s list for `entry` from `first_position` on.

@@ -44,7 +44,11 @@ impl CacheWriter {
         while let Some(operation) = operations.recv().await {
             let result = match operation {
                 CacheOperation::Download(batch) => Box::pin(self.download_batch(batch)).await,
-                CacheOperation::Evict(prefix_lengths) => self.evict_pieces(prefix_lengths).await,
+                CacheOperation::Evict(prefix_lengths) => {
+                    let result = self.evict_pieces(prefix_lengths).await;
+                    self.driver.finish_eviction();
+                    result
+                }
             };
             self.driver.update_status(|status| status.fill_error = result.err());
             self.client.take_if(|_| operations.is_empty());

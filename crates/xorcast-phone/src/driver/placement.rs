@@ -23,6 +23,7 @@ pub(super) struct PlacementState {
     is_cache_verified: bool,
     /// Bytes of the current download, which the state machine does not count yet.
     uncommitted_bytes: u64,
+    queued_eviction_count: usize,
     cache_operations: mpsc::UnboundedSender<CacheOperation>,
     records: Option<mpsc::UnboundedSender<PlacementRecord>>,
 }
@@ -46,6 +47,7 @@ impl PlacementState {
             machine,
             is_cache_verified: false,
             uncommitted_bytes: 0,
+            queued_eviction_count: 0,
             cache_operations,
             records: options.placement_records.clone(),
         }
@@ -76,7 +78,10 @@ impl Driver {
                     _ = self.delivery.lock().replicas.get(&replica).map(|sender| sender.send(&message));
                 }
                 PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Download(batch)),
-                PlacementOutput::Evict(lengths) => _ = state.cache_operations.send(CacheOperation::Evict(lengths)),
+                PlacementOutput::Evict(lengths) => {
+                    state.queued_eviction_count += 1;
+                    _ = state.cache_operations.send(CacheOperation::Evict(lengths));
+                }
                 PlacementOutput::Recorded { role, sequence, is_full, holdings } => {
                     let record = PlacementRecord { role, sequence, is_full, holdings };
                     _ = state.records.as_ref().map(|records| records.send(record));
@@ -87,6 +92,7 @@ impl Driver {
         self.update_status(|status| {
             status.fill = state.machine.get_progress();
             status.fill.stored_bytes += state.uncommitted_bytes;
+            status.fill.is_complete &= state.queued_eviction_count == 0;
         });
     }
 
@@ -104,6 +110,10 @@ impl Driver {
             state.machine.finish_download(now, stored_piece_count, has_failed);
             self.retract_damaged_pieces(&mut state.machine);
         });
+    }
+
+    pub(super) fn finish_eviction(&self) {
+        self.update_placement_state(|state, _| state.queued_eviction_count -= 1);
     }
 
     fn retract_damaged_pieces(&self, placement: &mut Placement) {

@@ -1,0 +1,321 @@
+//! The placement state machine against a model of its disk, its network and the coordinator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, PlacementOutput};
+use xorcast_placement::{count_cache_bytes, list_pieces};
+use xorcast_proto::{
+    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillGrant, Holding, Layout, PhoneId,
+    PhoneMessage, PieceIndex, ReplicaIndex, Role, Signed, SubsetFamily, Timestamp,
+};
+
+const ROLE: Role = Role(3);
+const PIECE_BYTES: u64 = 1000;
+const AMPLE_QUOTA_BYTES: u64 = 1 << 30;
+
+fn build_entry(content: ContentId, piece_count: u32) -> AssignmentEntry {
+    let family = SubsetFamily::Balanced { role_count: 10 };
+    let layout = Layout { content, source_piece_count: 8000, placed_piece_count: 10_000, family };
+    AssignmentEntry { layout, clip_hash: [0; 32], piece_count }
+}
+
+fn list_prefix(content: ContentId, length: u32) -> Vec<PieceIndex> {
+    let mut pieces = Vec::new();
+    list_pieces(&build_entry(content, length).layout, ROLE, length, &mut pieces);
+    pieces
+}
+
+fn build_lengths(lengths: &[(u32, u32)]) -> BTreeMap<ContentId, u32> {
+    lengths.iter().map(|&(content, length)| (ContentId(content), length)).collect()
+}
+
+struct Model {
+    now: Timestamp,
+    config: PlacementConfig,
+    placement: Placement,
+    stored: BTreeMap<ContentId, u32>,
+    damaged: BTreeSet<(ContentId, PieceIndex)>,
+    download: Option<DownloadBatch>,
+    downloaded_count: u32,
+    requests: Vec<(ReplicaIndex, PhoneMessage)>,
+    responses: Vec<(ReplicaIndex, CoordinatorMessage)>,
+    assigned: BTreeMap<ContentId, u32>,
+    revision: u64,
+    is_live: bool,
+    record: BTreeMap<ContentId, Holding>,
+    recorded_sequence: u64,
+}
+
+impl Model {
+    fn new(assigned: &[(u32, u32)], fill_fraction: f64) -> Self {
+        let (ticket_cell, quota_bytes) = (CellId(0), AMPLE_QUOTA_BYTES);
+        let config = PlacementConfig { ticket_cell, quota_bytes, piece_bytes: PIECE_BYTES, fill_fraction, seed: 1 };
+        let mut model = Self {
+            now: Timestamp(1_000_000),
+            config,
+            placement: Placement::new(config, []),
+            stored: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            download: None,
+            downloaded_count: 0,
+            requests: Vec::new(),
+            responses: Vec::new(),
+            assigned: build_lengths(assigned),
+            revision: 1,
+            is_live: false,
+            record: BTreeMap::new(),
+            recorded_sequence: 0,
+        };
+        model.restart_phone();
+        model
+    }
+
+    fn list_holdings(&self) -> Vec<Holding> {
+        let build_holding = |(&content, &prefix_length)| {
+            let damaged = self.damaged.range((content, 0)..=(content, PieceIndex::MAX));
+            Holding { content, prefix_length, retracted: damaged.map(|&(_, piece)| piece).collect() }
+        };
+        self.stored.iter().map(build_holding).collect()
+    }
+
+    /// Requests of the previous run stay in flight.
+    fn restart_phone(&mut self) {
+        self.placement = Placement::new(self.config, self.list_holdings());
+        (0..3).for_each(|index| self.placement.set_replica_connected(ReplicaIndex(index), true));
+        self.download = None;
+        self.responses.clear();
+    }
+
+    fn change_allocation(&mut self, assigned: &[(u32, u32)]) {
+        (self.assigned, self.revision) = (build_lengths(assigned), self.revision + 1);
+        let message = CoordinatorMessage::AllocationChanged { revision: self.revision };
+        self.placement.handle_message(self.now, ReplicaIndex(0), message);
+    }
+
+    fn damage_piece(&mut self, content: ContentId, position: u32) {
+        let piece = list_prefix(content, position + 1)[position as usize];
+        self.damaged.insert((content, piece));
+        self.placement.retract_pieces(content, &[piece]);
+    }
+
+    fn poll_phone(&mut self) {
+        let mut outputs = Vec::new();
+        self.placement.poll_outputs(self.now, &mut outputs);
+        assert!(self.placement.next_timeout().is_none_or(|timeout| timeout > self.now));
+        for output in outputs {
+            match output {
+                PlacementOutput::Send { replica, message } => self.requests.push((replica, message)),
+                PlacementOutput::Download(batch) => assert_eq!(self.download.replace(batch), None),
+                PlacementOutput::Evict(lengths) => {
+                    lengths.into_iter().for_each(|(content, length)| self.evict_pieces(content, length))
+                }
+                PlacementOutput::Recorded { sequence, .. } => assert!(sequence <= self.recorded_sequence),
+            }
+        }
+    }
+
+    fn evict_pieces(&mut self, content: ContentId, length: u32) {
+        self.stored.entry(content).and_modify(|stored| *stored = length.min(*stored));
+        self.stored.retain(|_, length| *length > 0);
+        let prefix = list_prefix(content, length);
+        self.damaged.retain(|(damaged_content, piece)| *damaged_content != content || prefix.contains(piece));
+    }
+
+    fn finish_download(&mut self, max_piece_count: u32, has_failed: bool) {
+        let Some(batch) = self.download.take() else { return };
+        let mut stored_count = 0;
+        for range in batch.ranges {
+            let content = range.entry.layout.content;
+            let pieces = list_prefix(content, range.list_range.end);
+            for position in range.list_range.take((max_piece_count - stored_count) as usize) {
+                let length = self.stored.entry(content).or_default();
+                assert!(position <= *length, "position {position} leaves a gap after {length} pieces");
+                *length = (*length).max(position + 1);
+                self.damaged.remove(&(content, pieces[position as usize]));
+                stored_count += 1;
+            }
+        }
+        self.downloaded_count += stored_count;
+        self.placement.finish_download(self.now, stored_count, has_failed);
+    }
+
+    fn deliver_request(&mut self, index: usize) {
+        let (replica, request) = self.requests.remove(index);
+        let response = match request {
+            PhoneMessage::ReportPlacement { sequence, .. } if sequence < self.recorded_sequence => {
+                CoordinatorMessage::PlacementRejected { sequence }
+            }
+            PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
+                if std::mem::replace(&mut self.recorded_sequence, sequence) < sequence {
+                    self.record.retain(|_, _| !is_full);
+                    self.record.extend(holdings.into_iter().map(|holding| (holding.content, holding)));
+                    self.record.retain(|_, holding| holding.prefix_length > 0);
+                }
+                CoordinatorMessage::PlacementRecorded { sequence }
+            }
+            _ => CoordinatorMessage::Assignment(Box::new(self.build_assignment())),
+        };
+        self.responses.push((replica, response));
+    }
+
+    fn build_assignment(&self) -> Assignment {
+        let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
+        Assignment {
+            role: ROLE,
+            revision: self.revision,
+            report_sequence: self.recorded_sequence,
+            entries: self.assigned.iter().map(|(&content, &length)| build_entry(content, length)).collect(),
+            fill_grant: self.is_live.then_some(Signed { payload, signature: [[0; 32]; 2] }),
+        }
+    }
+
+    fn deliver_response(&mut self, index: usize) {
+        let (replica, response) = self.responses.remove(index);
+        self.placement.handle_message(self.now, replica, response);
+    }
+
+    /// Performs the next event of a run without faults. Returns `false` if there is none.
+    fn run_step(&mut self) -> bool {
+        self.poll_phone();
+        if !self.requests.is_empty() {
+            self.deliver_request(0);
+        } else if !self.responses.is_empty() {
+            self.deliver_response(0);
+        } else if self.download.is_some() {
+            self.finish_download(u32::MAX, false);
+        } else if let Some(timeout) = self.placement.next_timeout() {
+            self.now = timeout;
+        } else {
+            return false;
+        }
+        self.poll_phone();
+        true
+    }
+
+    fn run_until_idle(&mut self) {
+        assert!((0..10_000).any(|_| !self.run_step()), "the placement does not become idle");
+    }
+
+    fn complete_fill(&mut self) {
+        self.run_until_idle();
+        assert!(self.placement.get_progress().is_complete);
+        let recorded = self.record.values().map(|holding| (holding.content, holding.prefix_length));
+        assert_eq!(recorded.collect::<BTreeMap<_, _>>(), self.stored);
+    }
+
+    fn inject_random_event(&mut self, random: &mut fastrand::Rng) {
+        self.now += Duration::from_millis(random.u64(1..400));
+        match random.u32(..30) {
+            0..8 if !self.requests.is_empty() => self.deliver_request(random.usize(..self.requests.len())),
+            8..16 if !self.responses.is_empty() => self.deliver_response(random.usize(..self.responses.len())),
+            16..22 => self.finish_download(random.u32(..60), random.u32(..4) == 0),
+            22 => drop(self.requests.pop()),
+            23 => drop(self.responses.pop()),
+            24 => self.restart_phone(),
+            25 => self.change_allocation(&[(); 3].map(|()| (random.u32(..5), random.u32(1..30)))),
+            26 => {
+                if let Some((&content, &length)) = random.choice(&self.stored) {
+                    self.damage_piece(content, random.u32(..length));
+                }
+            }
+            _ => {}
+        }
+        self.poll_phone();
+    }
+}
+
+#[test]
+fn record_never_exceeds_the_cache_under_loss_reordering_and_restarts() {
+    for seed in 0..2000 {
+        let (mut model, mut random) = (Model::new(&[(1, 20), (2, 10)], 1.0), fastrand::Rng::with_seed(seed));
+        for _ in 0..300 {
+            model.inject_random_event(&mut random);
+            for (content, holding) in &model.record {
+                assert!(Some(&holding.prefix_length) <= model.stored.get(content), "seed {seed}");
+            }
+        }
+        model.complete_fill();
+        assert_eq!(model.stored, model.assigned, "seed {seed}");
+        assert!(
+            model.damaged.iter().all(|(content, piece)| model.record[content].retracted.contains(piece)),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn restarted_fill_downloads_only_the_missing_pieces() {
+    let mut model = Model::new(&[(1, 8000), (2, 7000)], 1.0);
+    while model.downloaded_count == 0 {
+        model.run_step();
+    }
+    assert!(model.downloaded_count < 15_000);
+    model.restart_phone();
+    model.complete_fill();
+    assert_eq!(model.downloaded_count, 15_000);
+}
+
+#[test]
+fn wiped_phone_with_an_earlier_clock_clears_its_record_without_filling() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    model.complete_fill();
+    (model.stored, model.assigned, model.now) = (BTreeMap::new(), build_lengths(&[(1, 20)]), Timestamp(5));
+    model.restart_phone();
+    model.placement.set_fill_allowed(false);
+    model.run_until_idle();
+    assert!(model.record.is_empty() && model.stored.is_empty());
+    assert!(!model.placement.get_progress().is_complete);
+}
+
+#[test]
+fn fill_fraction_selects_a_prefix_of_the_download_order() {
+    let mut model = Model::new(&[(1, 20), (2, 60), (3, 20)], 0.5);
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(1, 20), (2, 30)]));
+}
+
+#[test]
+fn phone_enforces_a_quota_that_its_assignment_exceeds() {
+    let mut model = Model::new(&[(1, 20), (2, 60)], 1.0);
+    model.complete_fill();
+    let entries = [build_entry(ContentId(1), 20), build_entry(ContentId(2), 7)];
+    model.placement.set_quota(model.now, count_cache_bytes(PIECE_BYTES, &entries));
+    model.complete_fill();
+    assert_eq!(model.stored, build_lengths(&[(1, 20), (2, 7)]));
+}
+
+#[test]
+fn damaged_piece_is_retracted_and_repaired_only_outside_a_match() {
+    let mut model = Model::new(&[(1, 20)], 1.0);
+    model.complete_fill();
+    model.damage_piece(ContentId(1), 7);
+    for (is_live, retracted_count, downloaded_count) in [(true, 1, 20), (false, 0, 21)] {
+        model.is_live = is_live;
+        model.change_allocation(&[(1, 20)]);
+        model.complete_fill();
+        assert_eq!(model.record[&ContentId(1)].retracted.len(), retracted_count);
+        assert_eq!(model.downloaded_count, downloaded_count);
+    }
+}
+
+#[test]
+fn newest_clip_is_downloaded_first_during_a_match() {
+    let mut model = Model::new(&[(1, 20), (2, 20), (3, 20)], 1.0);
+    model.is_live = true;
+    while model.download.is_none() {
+        model.run_step();
+    }
+    model.finish_download(5, false);
+    assert_eq!(model.stored, build_lengths(&[(3, 5)]));
+}
+
+#[test]
+fn unanswered_enrolment_is_repeated_at_each_replica() {
+    let mut model = Model::new(&[], 1.0);
+    for _ in 0..3 {
+        model.poll_phone();
+        model.now = model.placement.next_timeout().unwrap();
+    }
+    assert_eq!(model.requests.iter().map(|(replica, _)| replica.0).collect::<BTreeSet<_>>(), [0, 1, 2].into());
+}

@@ -1,0 +1,65 @@
+//! The library as an app embeds it.
+
+use anyhow::Result;
+use xorcast_harness::LocalCluster;
+use xorcast_net::{Scope, build_loopback_client};
+use xorcast_phone::{CellId, FillError, Phone, PhoneOptions, RadioBackEnd, Status};
+
+use super::*;
+
+fn build_options(cluster: &LocalCluster, quota_bytes: u64) -> PhoneOptions {
+    let (token, directory) =
+        (cluster.setup.issue_token(Scope::Phone(PHONE)), cluster.phone_launcher.get_data_directory(PHONE));
+    PhoneOptions::new(cluster.setup.config.clone(), token, directory, CellId(0), quota_bytes)
+}
+
+async fn wait_for_status(phone: &Phone, predicate: impl FnMut(&Status) -> bool) -> Result<Status> {
+    Ok(tokio::time::timeout(TIMEOUT, phone.watch_status().wait_for(predicate)).await??.clone())
+}
+
+#[tokio::test]
+async fn fill_respects_the_permission_the_free_space_and_the_quota() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let phone = Phone::start(PhoneOptions { min_free_bytes: u64::MAX, ..build_options(&cluster, 7_000_000) }).await?;
+    phone.set_fill_allowed(true);
+    let status = wait_for_status(&phone, |status| status.fill_error.is_some()).await?;
+    assert!(matches!(status.fill_error, Some(FillError::DiskFull(_))), "{status:?}");
+    phone.stop().await?;
+
+    let phone = Phone::start(build_options(&cluster, 7_000_000)).await?;
+    wait_for_status(&phone, |status| status.fill.target_bytes > 0).await?;
+    phone.fetch_clip("0", TIMEOUT).await?;
+    assert_eq!(phone.get_status().fill.stored_bytes, 0);
+    phone.set_fill_allowed(true);
+    for quota_bytes in [7_000_000, 1_000_000, 4_000_000, 5000] {
+        phone.set_quota(quota_bytes);
+        let stored_bytes = wait_for_status(&phone, |status| status.fill.is_complete).await?.fill.stored_bytes;
+        assert!(stored_bytes + 6000 > quota_bytes * 99 / 100, "{stored_bytes} of {quota_bytes}");
+        assert!(count_disk_bytes(&cluster)? <= quota_bytes);
+        assert_eq!(count_recorded_bytes(&cluster).await?, stored_bytes);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let phone = Phone::start(PhoneOptions { radio: RadioBackEnd::None, ..build_options(&cluster, 0) }).await?;
+    cluster.operator.start_match().await?;
+    let clip = phone.fetch_clip("0", TIMEOUT).await?;
+    assert!(clip.source_bytes.origin >= CLIP_BYTES as u64);
+    assert_eq!(phone.request_clip("0").wait_for_clip().await?.source_bytes.origin, 0);
+
+    let (client, current_url) = (build_loopback_client(), format!("{}/clips/0", phone.get_gateway_url()));
+    let get_range = async |url: &str| client.get(url).header("range", "bytes=1000-1999").send().await;
+    let [first, second] = [0, 1].map(|seed| generate_clip("0", seed));
+    for _ in 0..30 {
+        assert_eq!(get_range(&current_url).await?.bytes().await?, first.content[1000..2000]);
+    }
+    cluster.operator.api.publish_clips(&[cluster.operator.upload_clip(second.clone()).await?]).await?;
+    assert_eq!(get_range(&current_url).await?.bytes().await?, second.content[1000..2000]);
+    assert_eq!(get_range(&clip.url).await?.bytes().await?, first.content[1000..2000]);
+    cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
+    assert_eq!(get_range(&current_url).await?.status(), 404);
+    Ok(())
+}
