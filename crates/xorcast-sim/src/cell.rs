@@ -159,6 +159,18 @@ impl<'a> Cell<'a> {
         }
         self.advance_bus(window.end);
         self.measure_idle_time(window, self.runtime.counters.frame_count > frame_count);
+        if window.start.0 / 1_000_000 < window.end.0 / 1_000_000 && tracing::enabled!(tracing::Level::DEBUG) {
+            for (epoch, planner) in
+                self.controllers.iter().flatten().filter_map(|controller| controller.get_statistics().planner)
+            {
+                tracing::debug!(
+                    "{:.0} s: cell {}, replica {}: {planner:.2?}",
+                    to_seconds(window.end),
+                    self.runtime.cell,
+                    epoch.replica
+                );
+            }
+        }
     }
 
     pub fn take_counters(&mut self) -> Counters {

@@ -37,6 +37,8 @@ pub struct SimulationOptions {
     pub is_tracing_frames: bool,
     /// Logs every message that these phones send or receive, except frames.
     pub traced_phones: Vec<PhoneId>,
+    /// Replaces the optimizer's result for the placement before the match.
+    pub allocation: Option<xorcast_placement::Allocation>,
 }
 
 #[derive(Debug, thiserror::Error)]

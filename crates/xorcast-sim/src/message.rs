@@ -35,6 +35,7 @@ pub(crate) enum ProcessInput {
     Origin(u8, OriginResponse),
     FillEnded { piece_count: u32, has_failed: bool },
     JobEnded(Box<JobResult>),
+    ScrubEnded,
 }
 
 pub(crate) enum ReplicaMessage {

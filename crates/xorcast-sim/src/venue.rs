@@ -111,7 +111,11 @@ impl<'a> Venue<'a> {
 
     fn place_clips(&mut self) -> Result<(), SimulationError> {
         let (context, phones) = (self.context, &self.context.workload.phones);
-        self.apply_command(&self.coordinator.view.state.compute_allocation(&context.parameters))?;
+        let mut command = self.coordinator.view.state.compute_allocation(&context.parameters);
+        if let (Command::SetAllocation(update), Some(allocation)) = (&mut command, &context.options.allocation) {
+            update.replace_allocation(allocation.clone());
+        }
+        self.apply_command(&command)?;
         for phone in phones {
             self.apply_command(&Command::Enrol {
                 phone: phone.id,

@@ -28,6 +28,30 @@ struct CacheState {
     /// Built at the first read of a clip version, because a phone reads few of them.
     indexes: FxHashMap<ContentId, Membership>,
     corruptions: Vec<Corruption>,
+    known_damage: FxHashMap<ContentId, PieceSet>,
+}
+
+impl CacheState {
+    fn list_prefix(&self, library: &Library, content: ContentId) -> Vec<PieceIndex> {
+        let mut pieces = Vec::new();
+        if let Some((layout, _)) = library.get_placed_version(content) {
+            list_pieces(layout, self.role, self.prefix_lengths[content.0 as usize].into(), &mut pieces);
+        }
+        pieces
+    }
+
+    /// As on a real disk, a stored piece is `Damaged` once, and `Absent` from then on.
+    fn verify_piece(&mut self, term: Term) -> PieceRead {
+        if !self.corruptions.iter().any(|corruption| corruption.has_damaged(term)) {
+            return PieceRead::Intact;
+        }
+        let damaged = self.known_damage.entry(term.content).or_default();
+        if damaged.contains(term.piece) {
+            return PieceRead::Absent;
+        }
+        damaged.insert(term.piece);
+        PieceRead::Damaged
+    }
 }
 
 enum Membership {
@@ -79,12 +103,28 @@ impl Cache {
         state.corruptions.push(Corruption { seed, share, prefix_lengths: state.prefix_lengths.clone() });
     }
 
+    /// Finds every damaged piece.
+    pub fn scrub_pieces(&self) {
+        let state = &mut *self.lock_state();
+        for content in (0..state.prefix_lengths.len() as u32).map(ContentId) {
+            for piece in state.list_prefix(&self.library, content) {
+                state.verify_piece(Term { content, piece });
+            }
+        }
+    }
+
     pub fn list_holdings(&self) -> Vec<Holding> {
         let state = self.lock_state();
-        let lengths = (0..).map(ContentId).zip(&state.prefix_lengths).filter(|&(_, &length)| length > 0);
-        lengths
-            .map(|(content, &length)| Holding { content, prefix_length: length.into(), retracted: Vec::new() })
-            .collect()
+        let build_holding = |(content, &length): (ContentId, &u16)| {
+            let mut retracted = Vec::new();
+            if let Some(damaged) = state.known_damage.get(&content) {
+                retracted = state.list_prefix(&self.library, content);
+                retracted.retain(|&piece| damaged.contains(piece));
+                retracted.sort_unstable();
+            }
+            Holding { content, prefix_length: length.into(), retracted }
+        };
+        (0..).map(ContentId).zip(&state.prefix_lengths).filter(|&(_, &length)| length > 0).map(build_holding).collect()
     }
 
     fn lock_state(&self) -> MutexGuard<'_, CacheState> {
@@ -94,11 +134,9 @@ impl Cache {
 
 impl Storage for Cache {
     fn list_pieces(&self, content: ContentId, pieces: &mut Vec<PieceIndex>) {
-        if let Some((layout, _)) = self.library.get_placed_version(content) {
-            let (state, mut list) = (self.lock_state(), Vec::new());
-            list_pieces(layout, state.role, state.prefix_lengths[content.0 as usize].into(), &mut list);
-            pieces.append(&mut list);
-        }
+        let state = self.lock_state();
+        let (prefix, damaged) = (state.list_prefix(&self.library, content), state.known_damage.get(&content));
+        pieces.extend(prefix.into_iter().filter(|&piece| damaged.is_none_or(|damaged| !damaged.contains(piece))));
     }
 
     fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
@@ -117,14 +155,11 @@ impl Storage for Cache {
             Membership::List(pieces) => pieces.contains(&term.piece),
             Membership::Bitmap(pieces) => pieces.contains(term.piece),
         };
-        if !is_stored {
-            return PieceRead::Absent;
+        let result = if is_stored { state.verify_piece(term) } else { PieceRead::Absent };
+        if result == PieceRead::Intact {
+            output.copy_from_slice(clip.get_piece(term.piece));
         }
-        if state.corruptions.iter().any(|corruption| corruption.has_damaged(term)) {
-            return PieceRead::Damaged;
-        }
-        output.copy_from_slice(clip.get_piece(term.piece));
-        PieceRead::Intact
+        result
     }
 
     fn create_buffer(&self, _: u64) -> io::Result<Arc<dyn Buffer>> {

@@ -1,6 +1,7 @@
 //! The driver of a phone's placement state machine. Fills during the match pass through the origin's rate limiter.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_control::Command;
 use xorcast_origin_core::{ConnectionId, verify_fill};
@@ -11,7 +12,10 @@ use super::PhoneNode;
 use super::cache::Cache;
 use crate::cell::Runtime;
 use crate::context::Context;
-use crate::message::OriginInput;
+use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
+
+/// The speed at which a phone reads and verifies its whole cache.
+const SCRUB_BYTES_PER_SECOND: f64 = 300e6;
 
 pub(crate) struct PlacementDriver {
     config: PlacementConfig,
@@ -19,6 +23,7 @@ pub(crate) struct PlacementDriver {
     pub(super) cache: Arc<Cache>,
     open_fill: Option<DownloadBatch>,
     fill_origin: u8,
+    is_scrubbing: bool,
     /// Pieces in the acknowledged reports, indexed by content ID.
     recorded_counts: Vec<u16>,
     /// The sequence number of the last acknowledged report.
@@ -46,6 +51,7 @@ impl PlacementDriver {
             cache: Arc::new(Cache::new(context.library.clone())),
             open_fill: None,
             fill_origin: 0,
+            is_scrubbing: false,
             recorded_counts: vec![0; context.library.count_content_ids()],
             recorded_sequence: 0,
         };
@@ -85,7 +91,8 @@ impl PlacementDriver {
 
     /// Discards what a crash loses.
     pub fn reset(&mut self) {
-        (self.machine, self.open_fill) = (Placement::new(self.config, self.cache.list_holdings()), None);
+        self.machine = Placement::new(self.config, self.cache.list_holdings());
+        (self.open_fill, self.is_scrubbing) = (None, false);
     }
 
     pub fn count_recorded_pieces(&self) -> u64 {
@@ -126,6 +133,25 @@ impl PhoneNode {
             }
         }
         self.schedule_timeout(self.placement.machine.next_timeout(), runtime);
+    }
+
+    pub(super) fn start_scrub(&mut self, now: Timestamp, connection: ConnectionId, runtime: &mut Runtime) {
+        if !std::mem::replace(&mut self.placement.is_scrubbing, true) {
+            let end = now + Duration::from_secs_f64(self.placement.config.quota_bytes as f64 / SCRUB_BYTES_PER_SECOND);
+            runtime
+                .mailbox
+                .push(end, Message::Phone(self.id, PhoneInput::Process(connection, ProcessInput::ScrubEnded)));
+        }
+    }
+
+    pub(super) fn finish_scrub(&mut self, now: Timestamp, runtime: &mut Runtime) {
+        let driver = &mut self.placement;
+        driver.is_scrubbing = false;
+        driver.cache.scrub_pieces();
+        for holding in driver.cache.list_holdings().iter().filter(|holding| !holding.retracted.is_empty()) {
+            driver.machine.retract_pieces(holding.content, &holding.retracted);
+        }
+        self.poll_placement(now, runtime);
     }
 
     fn start_fill(&mut self, now: Timestamp, connection: ConnectionId, batch: DownloadBatch, runtime: &mut Runtime) {

@@ -136,6 +136,7 @@ impl PhoneNode {
                 process.phone.handle_origin_response(now, origin.into(), response, outputs)
             }
             ProcessInput::JobEnded(result) => process.phone.handle_job_result(now, *result, outputs),
+            ProcessInput::ScrubEnded => return self.finish_scrub(now, runtime),
             ProcessInput::FillEnded { piece_count, has_failed } => {
                 return self.finish_fill(now, piece_count, has_failed, runtime);
             }
@@ -147,7 +148,7 @@ impl PhoneNode {
         let Some(process) = &self.process else { return };
         let connection = process.connection;
         self.schedule_timeout(process.phone.next_timeout(), runtime);
-        let (mut outputs, mut has_damage) = (std::mem::take(&mut runtime.phone_outputs), false);
+        let mut outputs = std::mem::take(&mut runtime.phone_outputs);
         for output in outputs.drain(..) {
             if self.is_traced {
                 tracing::info!("{:.3} s: phone {} in cell {} -> {output:?}", to_seconds(now), self.id, runtime.cell);
@@ -165,16 +166,10 @@ impl PhoneNode {
                 }
                 Output::RunJob(job) => self.run_job(now, connection, job, runtime),
                 Output::Request { serial, event } => self.client.handle_event(now, serial, event, runtime),
-                Output::PieceDamaged(term) => {
-                    self.placement.machine.retract_pieces(term.content, &[term.piece]);
-                    has_damage = true;
-                }
+                Output::PieceDamaged(_) => self.start_scrub(now, connection, runtime),
             }
         }
         runtime.phone_outputs = outputs;
-        if has_damage {
-            self.poll_placement(now, runtime);
-        }
     }
 
     pub(super) fn send_to_replica(

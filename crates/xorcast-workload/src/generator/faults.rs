@@ -167,9 +167,11 @@ impl Generator<'_> {
                 }
                 return;
             }
-            FaultKind::SenderCrash => return self.crash_sharers(0.1, period, 10.0),
-            FaultKind::MassCrash => return self.crash_sharers(scenario.tolerated_sharer_loss, period, 1.0),
-            FaultKind::TotalCrash => return self.crash_sharers(1.0, period, 1.0),
+            FaultKind::SenderCrash => return self.crash_sharers(0.1, period, 10.0, 0.0),
+            FaultKind::MassCrash => {
+                return self.crash_sharers(scenario.tolerated_sharer_loss, period, 1.0, scenario.deadline_s);
+            }
+            FaultKind::TotalCrash => return self.crash_sharers(1.0, period, 1.0, scenario.deadline_s),
             FaultKind::MassOptOut => return self.force_opt_outs(scenario.tolerated_sharer_loss, &cells, period),
             FaultKind::CellOptOut | FaultKind::TotalOptOut => return self.force_opt_outs(1.0, &cells, period),
             FaultKind::CellOutage | FaultKind::TotalOutage => return self.reduce_bus_rate(0.0, &cells, period),
@@ -192,7 +194,8 @@ impl Generator<'_> {
         round_time(period.start + delay_s)..round_time(period.end + delay_s)
     }
 
-    fn crash_sharers(&mut self, share: f64, period: Range<f64>, spread_s: f64) {
+    /// A phone makes no request in the `idle_s` before its crash. Other phones make those, so the load stays the same.
+    fn crash_sharers(&mut self, share: f64, period: Range<f64>, spread_s: f64, idle_s: f64) {
         for index in 0..self.fans.len() {
             let downtime = self.delay_period(&period, spread_s);
             let fan = &mut self.fans[index];
@@ -200,6 +203,7 @@ impl Generator<'_> {
                 fan.downtimes.iter().any(|other| other.start <= downtime.end && downtime.start <= other.end);
             if self.rng.f64() < share && fan.is_sharing_at(downtime.start) && !has_overlap {
                 let phone = fan.phone;
+                fan.idle_periods.push(downtime.start - idle_s..downtime.start);
                 fan.downtimes.push(downtime.clone());
                 self.add_event(downtime.start, PhoneCrash { phone });
                 self.add_event(downtime.end, PhoneRestart { phone });

@@ -31,11 +31,16 @@ struct Fan {
     is_sharing: Timeline<bool>,
     forced_opt_outs: Vec<Range<f64>>,
     downtimes: Vec<Range<f64>>,
+    idle_periods: Vec<Range<f64>>,
 }
 
 impl Fan {
     fn is_sharing_at(&self, time_s: f64) -> bool {
         self.is_sharing.get_value(time_s) && !self.forced_opt_outs.iter().any(|period| period.contains(&time_s))
+    }
+
+    fn can_request_at(&self, time_s: f64) -> bool {
+        self.is_running_at(time_s) && !self.idle_periods.iter().any(|period| period.contains(&time_s))
     }
 
     fn is_running_at(&self, time_s: f64) -> bool {
@@ -211,6 +216,7 @@ impl Generator<'_> {
                     is_sharing,
                     forced_opt_outs: Vec::new(),
                     downtimes: Vec::new(),
+                    idle_periods: Vec::new(),
                 });
             }
         }
@@ -299,7 +305,7 @@ impl Generator<'_> {
         for time_s in times {
             let previous = requester.filter(|_| self.draw_bool(options.repeat_share));
             requester =
-                previous.into_iter().chain(candidates.by_ref().take(fans.len())).find(|fan| fan.is_running_at(time_s));
+                previous.into_iter().chain(candidates.by_ref().take(fans.len())).find(|fan| fan.can_request_at(time_s));
             let Some(&Fan { phone, .. }) = requester else { continue };
             let (clip, cancel_s) = (self.draw_clip(), time_s + self.draw_uniform(0.01, 10.0));
             self.add_event(time_s, EventKind::Request { phone, clip });

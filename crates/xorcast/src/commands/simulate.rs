@@ -19,6 +19,7 @@ pub fn run(Arguments { replay, traced_phones }: Arguments) -> anyhow::Result<()>
         scheme: replay.scheme,
         is_tracing_frames: replay.trace_frames,
         traced_phones: traced_phones.into_iter().map(PhoneId).collect(),
+        allocation: None,
     };
     print_report(&simulate(&replay.load_workload()?, &options, &replay.output)?)
 }

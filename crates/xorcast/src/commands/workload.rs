@@ -73,6 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 None => GeneratorOptions::from_preset(preset),
             };
             options.update_from_arg_matches(&matches)?;
+            tracing::debug!("{options:?}");
             let workload = generate_workload(&options)?;
             workload.save(&output)?;
             let (phone_count, clip_count) = (workload.phones.len(), workload.clips.len());
