@@ -1,11 +1,19 @@
 //! The rateless systematic Reed-Solomon code: a piece's bytes depend only on the clip and the piece's index.
 
+mod backend;
+mod field;
+mod matrix;
+mod transform;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
 use std::ops::Range;
 
-use reed_solomon_simd::engine::DefaultEngine;
-use reed_solomon_simd::rate::{DecoderWork, EncoderWork, LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
 use xorcast_proto::{Manifest, PieceIndex, PieceSet, StripeIndex};
 
+pub use self::backend::Backend;
+use self::matrix::Matrix;
+use self::transform::Shape;
 use crate::{get_stripe_range, hash_bytes};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,13 +33,15 @@ pub enum DecodeError {
 /// Every method requires a manifest that passes [`crate::validate_manifest`].
 #[derive(Default)]
 pub struct Coder {
-    encoder_work: Option<EncoderWork>,
-    decoder_work: Option<DecoderWork>,
+    backend: Backend,
+    matrices: [Matrix; 2],
 }
 
-const VALID: &str = "the manifest is valid";
-
 impl Coder {
+    pub fn with_backend(backend: Backend) -> Self {
+        Self { backend, matrices: Default::default() }
+    }
+
     /// Calls `emit` with the symbol of each of `pieces`, in ascending order. `stripe_bytes` is the clip's
     /// [`get_stripe_range`].
     ///
@@ -44,27 +54,34 @@ impl Coder {
         pieces: Range<u32>,
         mut emit: impl FnMut(PieceIndex, &[u8]),
     ) {
+        let symbol_bytes = manifest.geometry.symbol_bytes as usize;
+        let mut output = vec![0; pieces.len() * symbol_bytes];
+        self.encode_stripe_into(manifest, stripe_bytes, pieces.clone(), &mut output, symbol_bytes);
+        pieces.zip(output.chunks(symbol_bytes)).for_each(|(piece, symbol)| emit(piece as PieceIndex, symbol));
+    }
+
+    /// Like [`Self::encode_stripe`], but writes the symbols to `output`, `stride` bytes apart, without a copy.
+    pub fn encode_stripe_into(
+        &mut self,
+        manifest: &Manifest,
+        stripe_bytes: &[u8],
+        pieces: Range<u32>,
+        output: &mut [u8],
+        stride: usize,
+    ) {
         assert!(pieces.end <= manifest.code_piece_count, "pieces {pieces:?} exceed the code length");
-        let (source_count, symbol_bytes) = (manifest.source_piece_count, manifest.geometry.symbol_bytes as usize);
-        let mut padded = stripe_bytes.to_vec();
-        padded.resize(source_count as usize * symbol_bytes, 0);
-        for piece in pieces.start..pieces.end.min(source_count) {
-            emit(piece as PieceIndex, &padded[piece as usize * symbol_bytes..][..symbol_bytes]);
+        let (shape, start, end) = (Shape::new(manifest), pieces.start as usize, pieces.end as usize);
+        let whole_symbols = stripe_bytes.chunks_exact(shape.symbol_bytes);
+        let [tail, zeros] = [whole_symbols.remainder(), &[]].map(|bytes| pad_symbol(bytes, shape.symbol_bytes));
+        let source = whole_symbols.chain([&tail[..]]).chain(std::iter::repeat(&zeros[..])).take(shape.source_count);
+        for (symbol, target) in source.clone().take(end).skip(start).zip(output.chunks_mut(stride)) {
+            target[..shape.symbol_bytes].copy_from_slice(symbol);
         }
-        if pieces.end <= source_count {
-            return;
+        let recovery_pieces = start.max(shape.source_count)..end;
+        if !recovery_pieces.is_empty() {
+            let output = &mut output[(recovery_pieces.start - start) * stride..];
+            self.compute_recovery_symbols(shape, source, recovery_pieces, output, stride);
         }
-        let (recovery_count, work) = ((pieces.end - source_count) as usize, self.encoder_work.take());
-        let mut encoder =
-            LowRateEncoder::new(source_count as usize, recovery_count, symbol_bytes, DefaultEngine::new(), work)
-                .expect(VALID);
-        padded.chunks(symbol_bytes).for_each(|symbol| encoder.add_original_shard(symbol).expect(VALID));
-        let result = encoder.encode().expect(VALID);
-        for piece in pieces.start.max(source_count)..pieces.end {
-            emit(piece as PieceIndex, result.recovery((piece - source_count) as usize).expect(VALID));
-        }
-        drop(result);
-        self.encoder_work = Some(encoder.into_parts().1);
     }
 
     /// Returns the bytes of `pieces`, one whole piece after another.
@@ -72,10 +89,9 @@ impl Coder {
         let piece_bytes = manifest.geometry.piece_bytes() as usize;
         let mut output = vec![0; pieces.len() * piece_bytes];
         for stripe in 0..manifest.geometry.stripe_count {
-            self.encode_stripe(manifest, &clip[get_stripe_range(manifest, stripe)], pieces.clone(), |piece, symbol| {
-                let piece_offset = (usize::from(piece) - pieces.start as usize) * piece_bytes;
-                output[piece_offset + usize::from(stripe) * symbol.len()..][..symbol.len()].copy_from_slice(symbol);
-            });
+            let offset = output.len().min(usize::from(stripe) * manifest.geometry.symbol_bytes as usize);
+            let stripe_bytes = &clip[get_stripe_range(manifest, stripe)];
+            self.encode_stripe_into(manifest, stripe_bytes, pieces.clone(), &mut output[offset..], piece_bytes);
         }
         output
     }
@@ -93,39 +109,25 @@ impl Coder {
         output: &mut [u8],
     ) -> Result<(), DecodeError> {
         assert_eq!(output.len(), get_stripe_range(manifest, stripe).len(), "output must fit stripe {stripe}");
-        let (source_count, symbol_bytes) =
-            (manifest.source_piece_count as usize, manifest.geometry.symbol_bytes as usize);
-        let symbols = select_symbols(manifest, stripe, symbols)?;
-        let mut write_symbol = |index: usize, symbol: &[u8]| {
-            if let Some(target) = output.chunks_mut(symbol_bytes).nth(index) {
+        let selected = select_symbols(manifest, stripe, symbols)?;
+        let symbols: Vec<_> = selected.iter().map(|(piece, symbol)| (*piece, symbol.as_ref())).collect();
+        for &(piece, symbol) in &symbols {
+            if let Some(target) = output.chunks_mut(symbol.len()).nth(piece.into()) {
                 target.copy_from_slice(&symbol[..target.len()]);
             }
-        };
-        symbols.iter().for_each(|(piece, symbol)| write_symbol(usize::from(*piece), symbol.as_ref()));
-        let piece_end = symbols.iter().map(|(piece, _)| usize::from(*piece) + 1).max().unwrap_or(0);
-        if piece_end > source_count {
-            let work = self.decoder_work.take();
-            let mut decoder =
-                LowRateDecoder::new(source_count, piece_end - source_count, symbol_bytes, DefaultEngine::new(), work)
-                    .expect(VALID);
-            for (piece, symbol) in &symbols {
-                match usize::from(*piece).checked_sub(source_count) {
-                    Some(index) => decoder.add_recovery_shard(index, symbol).expect(VALID),
-                    None => decoder.add_original_shard(usize::from(*piece), symbol).expect(VALID),
-                }
-            }
-            decoder
-                .decode()
-                .expect(VALID)
-                .restored_original_iter()
-                .for_each(|(index, symbol)| write_symbol(index, symbol));
-            self.decoder_work = Some(decoder.into_parts().1);
         }
+        self.restore_source_symbols(Shape::new(manifest), &symbols, output);
         if manifest.stripe_hashes.get(usize::from(stripe)) != Some(&hash_bytes(output)) {
             return Err(DecodeError::StripeHashMismatch { stripe });
         }
         Ok(())
     }
+}
+
+fn pad_symbol(bytes: &[u8], symbol_bytes: usize) -> Vec<u8> {
+    let mut symbol = bytes.to_vec();
+    symbol.resize(symbol_bytes, 0);
+    symbol
 }
 
 /// Returns the first `k` distinct `symbols`.

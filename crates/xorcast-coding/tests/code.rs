@@ -1,13 +1,16 @@
 //! Properties of the Reed-Solomon code.
 
 use proptest::prelude::*;
-use xorcast_coding::{ClipVerifier, Coder, DecodeError, build_manifest, generate_clip, get_stripe_range};
+use reed_solomon_simd::engine::DefaultEngine;
+use reed_solomon_simd::rate::{LowRateEncoder, RateEncoder};
+use xorcast_coding::{Backend, ClipVerifier, Coder, DecodeError, build_manifest, generate_clip, get_stripe_range};
 use xorcast_proto::{Geometry, MAX_SOURCE_PIECES, Manifest, PieceIndex};
 
 struct EncodedClip {
     clip: Vec<u8>,
     manifest: Manifest,
     code: Vec<u8>,
+    backend: Backend,
 }
 
 impl EncodedClip {
@@ -15,7 +18,7 @@ impl EncodedClip {
         let clip = generate_clip(1, "clip", 1, size_bytes);
         let manifest = build_manifest(&clip, Geometry { symbol_bytes, stripe_count }).unwrap();
         let code = Coder::default().encode_pieces(&manifest, &clip, 0..manifest.code_piece_count);
-        Self { clip, manifest, code }
+        Self { clip, manifest, code, backend: Backend::default() }
     }
 
     fn draw_pieces(&self, piece_end: u32, seed: u64) -> Vec<PieceIndex> {
@@ -28,7 +31,8 @@ impl EncodedClip {
     fn decode_from(&self, pieces: &[PieceIndex]) -> Result<Vec<u8>, DecodeError> {
         let Geometry { symbol_bytes, stripe_count } = self.manifest.geometry;
         let symbols: Vec<_> = self.code.chunks(symbol_bytes as usize).collect();
-        let (mut coder, mut verifier, mut clip) = (Coder::default(), ClipVerifier::default(), vec![7; self.clip.len()]);
+        let (mut coder, mut verifier, mut clip) =
+            (Coder::with_backend(self.backend), ClipVerifier::default(), vec![7; self.clip.len()]);
         for stripe in 0..stripe_count {
             let output = &mut clip[get_stripe_range(&self.manifest, stripe)];
             let get_symbol = |&piece| (piece, symbols[piece as usize * stripe_count as usize + stripe as usize]);
@@ -41,6 +45,26 @@ impl EncodedClip {
 }
 
 proptest! {
+    #[test]
+    fn every_backend_agrees_with_the_reference_library(size_bytes in 1usize..900_000, symbol_bytes in 400u32..=672, seed: u64) {
+        let mut encoded = EncodedClip::new(1 + (size_bytes >> (seed % 8)), 2 * symbol_bytes, 1);
+        let Manifest { source_piece_count, code_piece_count, .. } = encoded.manifest;
+        let [source_count, recovery_count, symbol_bytes] =
+            [source_piece_count, code_piece_count - source_piece_count, 2 * symbol_bytes].map(|count| count as usize);
+        let mut expected = encoded.clip.clone();
+        expected.resize(source_count * symbol_bytes, 0);
+        let mut encoder = LowRateEncoder::new(source_count, recovery_count, symbol_bytes, DefaultEngine::new(), None).unwrap();
+        expected.chunks(symbol_bytes).for_each(|symbol| encoder.add_original_shard(symbol).unwrap());
+        expected.extend(encoder.encode().unwrap().recovery_iter().flatten());
+        for backend in Backend::list_supported() {
+            let code = Coder::with_backend(backend).encode_pieces(&encoded.manifest, &encoded.clip, 0..code_piece_count);
+            prop_assert!(code == expected, "{backend:?} encodes other bytes");
+            encoded.backend = backend;
+            let decoded = encoded.decode_from(&encoded.draw_pieces(code_piece_count, seed));
+            prop_assert!(decoded.as_ref() == Ok(&encoded.clip), "{backend:?} decodes other bytes");
+        }
+    }
+
     #[test]
     fn any_k_pieces_of_any_prefix_decode(
         size_bytes in 1usize..60_000,
@@ -56,7 +80,7 @@ proptest! {
 
     #[test]
     fn piece_bytes_do_not_depend_on_the_encoded_range(size_bytes in 1usize..60_000, bounds: [u32; 2]) {
-        let EncodedClip { clip, manifest, code } = EncodedClip::new(size_bytes, 66, 2);
+        let EncodedClip { clip, manifest, code, .. } = EncodedClip::new(size_bytes, 66, 2);
         let mut bounds = bounds.map(|bound| bound % (manifest.code_piece_count + 1));
         bounds.sort_unstable();
         let pieces = Coder::default().encode_pieces(&manifest, &clip, bounds[0]..bounds[1]);

@@ -1,0 +1,85 @@
+//! A work buffer: a few columns of one coset's symbols, small enough for the L2 cache.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::backend::{Backend, Block, Operation};
+use crate::xor_into;
+
+const BLOCK_BYTES: usize = size_of::<Block>();
+/// The target size of a matrix. See journal/reed-solomon.md.
+const MATRIX_BYTES: usize = 768 << 10;
+
+/// Divides a symbol's bytes into the ranges that matrices of `row_count` rows process in turn.
+pub fn split_columns(symbol_bytes: usize, row_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let slice_bytes = (MATRIX_BYTES / row_count).next_multiple_of(BLOCK_BYTES);
+    (0..symbol_bytes).step_by(slice_bytes).map(move |start| start..symbol_bytes.min(start + slice_bytes))
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct CacheLine(Block);
+
+#[derive(Default)]
+pub struct Matrix {
+    lines: Vec<CacheLine>,
+    /// In blocks.
+    row_width: usize,
+}
+
+impl Matrix {
+    /// Sets the dimensions, and every element to zero.
+    pub fn reset(&mut self, row_count: usize, row_bytes: usize) {
+        self.row_width = row_bytes.div_ceil(BLOCK_BYTES);
+        self.lines.clear();
+        self.lines.resize(row_count * self.row_width, CacheLine::zeroed());
+    }
+
+    pub fn copy_from(&mut self, other: &Self) {
+        self.lines.clone_from(&other.lines);
+        self.row_width = other.row_width;
+    }
+
+    pub fn add_matrix(&mut self, other: &Self) {
+        xor_into(bytemuck::cast_slice_mut(&mut self.lines), bytemuck::cast_slice(&other.lines));
+    }
+
+    /// Adds the formal derivative to the polynomial whose coefficients the rows hold.
+    pub fn add_derivative(&mut self) {
+        let (row_count, row_bytes) = (self.lines.len() / self.row_width, self.row_width * BLOCK_BYTES);
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.lines);
+        for row in 1..row_count {
+            let ((head, tail), byte_count) = (bytes.split_at_mut(row * row_bytes), row_bytes << row.trailing_zeros());
+            xor_into(&mut head[row * row_bytes - byte_count..], &tail[..byte_count]);
+        }
+    }
+
+    pub fn apply(&mut self, backend: Backend, operation: Operation) {
+        backend.run_operation(operation, bytemuck::cast_slice_mut(&mut self.lines), self.row_width);
+    }
+
+    /// The first half of a partial block at the end of `bytes` holds low bytes, and the second half high bytes.
+    #[inline]
+    pub fn load_row(&mut self, row: usize, bytes: &[u8]) {
+        let (lines, (blocks, tail)) = (&mut self.lines[row * self.row_width..], bytes.as_chunks());
+        lines.iter_mut().zip(blocks).for_each(|(line, block)| line.0 = *block);
+        if !tail.is_empty() {
+            for (target, half) in lines[blocks.len()].0.chunks_mut(BLOCK_BYTES / 2).zip(tail.chunks(tail.len() / 2)) {
+                target[..half.len()].copy_from_slice(half);
+            }
+        }
+    }
+
+    /// Inverse of [`Self::load_row`].
+    #[inline]
+    pub fn store_row(&self, row: usize, bytes: &mut [u8]) {
+        let (lines, (blocks, tail)) = (&self.lines[row * self.row_width..], bytes.as_chunks_mut());
+        lines.iter().zip(&mut *blocks).for_each(|(line, block)| *block = line.0);
+        if !tail.is_empty() {
+            for (source, half) in lines[blocks.len()].0.chunks(BLOCK_BYTES / 2).zip(tail.chunks_mut(tail.len() / 2)) {
+                half.copy_from_slice(&source[..half.len()]);
+            }
+        }
+    }
+}
