@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::Instant;
 use xorcast_api::{ApiClient, Clip, Phase, Publication};
-use xorcast_net::{ClusterSetup, Scope, ServerRole, build_https_client};
+use xorcast_net::{ClusterSetup, Scope};
 use xorcast_origin_client::Publisher;
 use xorcast_proto::ReplicaIndex;
 
@@ -53,8 +53,7 @@ pub struct Operator {
 impl Operator {
     pub fn new(setup: &ClusterSetup) -> Result<Self> {
         let (config, token) = (&setup.config, setup.issue_token(Scope::Operator));
-        let base_urls = config.coordinators.iter().map(|node| node.api_address.format_url("")).collect();
-        let api = ApiClient::new(build_https_client(config, ServerRole::Coordinator, None)?, base_urls, token.as_str());
+        let api = ApiClient::for_cluster(config, &token)?;
         Ok(Self { api, publisher: Publisher::new(config, &token)?, replica_count: config.coordinators.len() })
     }
 

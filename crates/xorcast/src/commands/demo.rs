@@ -36,6 +36,8 @@ pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments)
     let options = RunOptions { scheme, trace_frames: true, ..harness.build_options(output)? };
     run_with_progress(options.progress.subscribe(), async {
         let mut run = Run::start(workload, options).await?;
+        let dashboard = xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), 0).await?;
+        println!("Dashboard: {}\n", dashboard.get_url());
         let report = run.execute().await?.context("a run on one host returns a report")?;
         println!();
         print_report(&report)?;
