@@ -45,6 +45,12 @@ pub(crate) struct Permission {
     pub expires_at: Timestamp,
 }
 
+impl Permission {
+    pub fn is_acceptance(&self) -> bool {
+        matches!(self.key.id, AllowanceId::Acceptance(_))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct AuthorizedFetch {
     pub permission: Permission,

@@ -20,8 +20,8 @@ pub struct ConnectionId(pub u64);
 
 pub(crate) type FetchKey = (ConnectionId, FetchId);
 
-/// Priority, deadline, then arrival sequence.
-type Rank = (Priority, Timestamp, u64);
+/// Priority, deadline, [`Transfer::get_tiebreaker`], then arrival sequence.
+type Rank = (Priority, Timestamp, u64, u64);
 
 pub(crate) enum Entry<C> {
     /// The source has not returned the clip yet.
@@ -79,8 +79,8 @@ impl<C: ClipPieces> TransferQueue<C> {
         self.entry_count += 1;
         let rank = match &entry {
             Entry::Loading(_) => None,
-            Entry::Ready(Transfer { permission, .. }) => {
-                Some((permission.priority, permission.deadline, self.sequence))
+            Entry::Ready(transfer @ Transfer { permission, .. }) => {
+                Some((permission.priority, permission.deadline, transfer.get_tiebreaker(), self.sequence))
             }
         };
         match rank {

@@ -81,6 +81,12 @@ impl<C: ClipPieces> Transfer<C> {
         })
     }
 
+    /// At equal deadlines, a phone's own fetches go before its grants, the smallest first: a repair can finish the
+    /// request and make the grants unnecessary.
+    pub fn get_tiebreaker(&self) -> u64 {
+        if self.permission.is_acceptance() { self.unit_bytes * self.unsent_units.end } else { u64::MAX }
+    }
+
     pub fn is_fill(&self) -> bool {
         self.selection.is_none()
     }

@@ -94,6 +94,26 @@ impl Driver {
     }
 }
 
+/// For phone 1.
+fn sign_acceptance() -> FetchAuthorization {
+    FetchAuthorization::Acceptance(COORDINATOR_KEY.sign(Acceptance {
+        request: RequestId { phone: PhoneId(1), serial: RequestSerial(1) },
+        content: ContentId(1),
+        version: 1,
+        clip_hash: CLIP.manifest().clip_hash,
+        deadline: START,
+    }))
+}
+
+#[test]
+fn repair_goes_before_a_grant_with_the_same_deadline() {
+    let mut driver = Driver::new();
+    driver.fetch_pieces(2, 1000, Priority::Rescue, 0);
+    driver.send_fetch(1, sign_acceptance(), query_pieces(0..5));
+    driver.run_until(get_time(100));
+    assert_eq!(driver.collect_symbols(1).len(), 40);
+}
+
 #[test]
 fn transfers_are_served_by_priority_then_deadline() {
     let mut driver = Driver::new();
@@ -163,13 +183,7 @@ fn queries_outside_the_clip_are_rejected() {
 #[test]
 fn acceptance_covers_one_copy_and_one_retry_and_unsent_pieces_are_refunded() {
     let mut driver = Driver::new();
-    let acceptance = FetchAuthorization::Acceptance(COORDINATOR_KEY.sign(Acceptance {
-        request: RequestId { phone: PhoneId(1), serial: RequestSerial(1) },
-        content: ContentId(1),
-        version: 1,
-        clip_hash: CLIP.manifest().clip_hash,
-        deadline: START,
-    }));
+    let acceptance = sign_acceptance();
     let (whole_clip, exceeded) = (query_pieces(0..SOURCE_PIECE_COUNT), Some(FetchRejection::AllowanceExceeded));
     assert_eq!(driver.try_fetch(&acceptance, query_pieces(0..SOURCE_PIECE_COUNT + 1)), exceeded);
     driver.send_fetch(1, acceptance.clone(), whole_clip.clone());
