@@ -5,11 +5,12 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use xorcast_control::{CellInput, CellStatistics, ControlConfig, Heartbeat, Output, ReplicaInput};
+use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
 use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, TokenError};
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
 
+use crate::leadership::PeerLink;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::order_log::OrderLog;
@@ -25,14 +26,6 @@ pub struct ReplicaView {
     pub is_ready: bool,
     pub reachable_peers: Vec<ReplicaIndex>,
     pub planned_cells: Vec<CellId>,
-}
-
-#[derive(Default)]
-pub struct PeerLink {
-    /// The newest heartbeat for the peer.
-    pub heartbeat: watch::Sender<Option<Heartbeat>>,
-    /// When the peer last confirmed a heartbeat, and how many peers it then reached.
-    pub last_receipt: Mutex<Option<(Instant, usize)>>,
 }
 
 pub struct CellHandle {

@@ -22,6 +22,7 @@ use xorcast_proto::{CellId, ReplicaIndex};
 use crate::api::serve_api;
 use crate::cell_driver::drive_cell;
 use crate::context::{CellHandle, Context};
+use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
 use crate::order_log::OrderLog;
 use crate::peer_server::serve_peers;
@@ -75,6 +76,7 @@ impl Coordinator {
         let addresses = config.coordinators.get(usize::from(replica.0));
         let addresses = addresses.ok_or(CoordinatorError::UnknownReplica { replica, replica_count })?;
 
+        warn_about_file_limit(&config);
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
         let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
         let phone_runtime = RuntimeThread::spawn("phone", worker_count)?;
@@ -170,8 +172,7 @@ impl Coordinator {
         if tokio::time::timeout(HANDOVER_TIMEOUT, handover).await.is_err() {
             tracing::warn!("no replica took over the cells within {HANDOVER_TIMEOUT:?}");
         }
-        let successor = views.borrow().reachable_peers.first().copied();
-        if let Some(successor) = successor {
+        if let Some(successor) = find_successor(&self.context, self.context.peers.count_replicas() / 2) {
             self.context.raft.transfer_leadership(successor).await;
         }
         Ok(())
@@ -186,6 +187,14 @@ pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_direct
 fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
     let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
     ClusterIdentity { key_hash, replica_count: config.coordinators.len() }
+}
+
+fn warn_about_file_limit(config: &ClusterConfig) {
+    let file_limit = xorcast_net::raise_file_limit();
+    let phone_count = u64::from(config.venue.cell_count) * u64::from(config.venue.phones_per_cell);
+    if file_limit <= phone_count {
+        tracing::warn!(file_limit, phone_count, "the limit on open files is too low for one connection to each phone");
+    }
 }
 
 fn open_listener(runtime: &RuntimeThread, address: &Address) -> io::Result<TcpListener> {

@@ -4,27 +4,56 @@
 //! although it may still reach a majority and plan its cells.
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use xorcast_proto::ReplicaIndex;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use xorcast_control::Heartbeat;
+use xorcast_net::get_timestamp;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
+use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use crate::context::Context;
 
+/// The heartbeat connections to and from one peer.
+#[derive(Default)]
+pub struct PeerLink {
+    /// The newest heartbeat for the peer.
+    pub heartbeat: watch::Sender<Option<Heartbeat>>,
+    pub activity: Mutex<LinkActivity>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct LinkActivity {
+    /// The last message on the peer's connection.
+    pub received_at: Timestamp,
+    /// The last receipt on this replica's connection.
+    pub confirmed_at: Timestamp,
+    /// The peer's working links according to that receipt; 0 if the peer is not ready.
+    pub peer_link_count: usize,
+}
+
+pub fn count_working_links(context: &Context) -> usize {
+    let (now, activities) = (get_timestamp(), context.links.iter().map(|link| *link.activity.lock()));
+    activities.filter(|activity| now - activity.received_at.min(activity.confirmed_at) < REPLICA_TIMEOUT).count()
+}
+
 pub async fn rebalance_leadership(context: Arc<Context>) {
-    let mut last_balanced_time = Instant::now();
+    let mut balanced_at = get_timestamp();
     loop {
         tokio::time::sleep(REPLICA_HEARTBEAT_INTERVAL).await;
-        let own_count = context.replica_view.borrow().reachable_peers.len();
-        let has_more_links = |peer: &ReplicaIndex| {
-            let receipt = *context.links[usize::from(peer.0)].last_receipt.lock();
-            receipt.is_some_and(|(time, peer_count)| peer_count > own_count && time.elapsed() < REPLICA_TIMEOUT)
-        };
-        match context.peers.list_others().find(has_more_links) {
-            Some(_) if last_balanced_time.elapsed() < REPLICA_TIMEOUT => continue,
+        match find_successor(&context, count_working_links(&context) + 1) {
+            Some(_) if get_timestamp() - balanced_at < REPLICA_TIMEOUT => continue,
             Some(successor) => context.raft.transfer_leadership(successor).await,
             None => {}
         }
-        last_balanced_time = Instant::now();
+        balanced_at = get_timestamp();
     }
+}
+
+/// Returns a ready peer that this replica can connect to, and that has at least `min_link_count` working links.
+pub fn find_successor(context: &Context, min_link_count: usize) -> Option<ReplicaIndex> {
+    context.peers.list_others().find(|peer| {
+        let activity = *context.links[usize::from(peer.0)].activity.lock();
+        activity.peer_link_count >= min_link_count && get_timestamp() - activity.confirmed_at < REPLICA_TIMEOUT
+    })
 }

@@ -3,18 +3,19 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use xorcast_control::Heartbeat;
-use xorcast_net::{ReplicaAcceptor, accept_connection};
+use xorcast_net::{ReplicaAcceptor, accept_connection, get_timestamp};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 
 use crate::context::Context;
+use crate::leadership::count_working_links;
 use crate::peers::{Channel, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
 
 /// A connection that does not confirm a heartbeat within this time is replaced. After a partition, TCP's
@@ -32,7 +33,6 @@ pub async fn serve_peers(
     for replica in context.peers.list_others() {
         let context = context.clone();
         tokio::spawn(async move {
-            context.wait_until_ready().await;
             loop {
                 let Err(error) = send_heartbeats(&context, replica).await;
                 tracing::trace!(%replica, %error, "the heartbeat connection failed");
@@ -72,27 +72,34 @@ impl PeerServer {
                 let context = self.context.clone();
                 self.raft_runtime.spawn(async move { context.raft.serve_connection(reader, writer).await }).await?
             }
-            Channel::Heartbeat => loop {
-                // The queue is full only while this replica is not ready.
-                drop(self.heartbeats.try_send(receive_from_peer(&mut reader).await?));
-                let peer_count = self.context.replica_view.borrow().reachable_peers.len();
-                writer.send(&peer_count).await?;
+            Channel::Heartbeat { source } => loop {
+                let link = self.context.links.get(usize::from(source.0)).ok_or(io::ErrorKind::InvalidData)?;
+                if let Some(heartbeat) = receive_from_peer(&mut reader).await? {
+                    // The queue is full only while this replica is not ready.
+                    drop(self.heartbeats.try_send(heartbeat));
+                }
+                link.activity.lock().received_at = get_timestamp();
+                let is_ready = self.context.replica_view.borrow().is_ready;
+                writer.send(&if is_ready { count_working_links(&self.context) } else { 0 }).await?;
             },
         }
     }
 }
 
+/// Sends `None` while this replica is not ready, so that the state of the link is known.
 async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result<Infallible> {
     let link = &context.links[usize::from(replica.0)];
     let mut heartbeats = link.heartbeat.subscribe();
-    let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
+    let channel = Channel::Heartbeat { source: context.peers.own_index };
+    let (mut reader, mut writer) = context.peers.connect(replica, channel).await?;
     loop {
-        let heartbeat = heartbeats.borrow_and_update().clone();
-        if let Some(heartbeat) = heartbeat {
-            writer.send(&heartbeat).await?;
-            let peer_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
-            *link.last_receipt.lock() = Some((Instant::now(), peer_count));
+        writer.enqueue(&*heartbeats.borrow_and_update());
+        writer.flush().await?;
+        let peer_link_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
+        {
+            let mut activity = link.activity.lock();
+            (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), peer_link_count);
         }
-        heartbeats.changed().await.map_err(io::Error::other)?;
+        drop(timeout(2 * REPLICA_HEARTBEAT_INTERVAL, heartbeats.changed()).await);
     }
 }

@@ -19,7 +19,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Channel {
     Raft,
-    Heartbeat,
+    Heartbeat { source: ReplicaIndex },
 }
 
 #[derive(Clone)]

@@ -22,6 +22,7 @@ mod commands {
     pub mod phase;
     pub mod phone;
     pub mod radio;
+    pub mod readiness;
     pub mod restore;
     pub mod run;
     pub mod seats;
@@ -88,6 +89,8 @@ define_subcommands! {
     Check => check,
     /// Show the phase, the counts and the state of each replica.
     Status => status,
+    /// Show the placement's progress, and which clips each cell could rebuild.
+    Readiness => readiness,
     /// Serve the live dashboard to a browser on this machine.
     Dashboard => dashboard,
     /// Move the match to a phase.

@@ -38,6 +38,7 @@ pub async fn check_access(
     next: Next,
 ) -> Result<Response, HttpError> {
     let claims = authenticate_request(request.headers(), &context.config)?;
+    context.check_revocation(&claims)?;
     match permission {
         Permission::View if matches!(claims.scope, Scope::Phone(_)) => Err(TokenError::WrongScope),
         Permission::View => Ok(()),
@@ -55,8 +56,9 @@ pub async fn check_access(
     }
     if consistency == Consistency::Linearizable {
         wait_for_commit(context.proposer.commit_barrier()).await?;
+        // The barrier can have applied a revocation.
+        context.check_revocation(&claims)?;
     }
-    context.check_revocation(&claims)?;
 
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;

@@ -125,7 +125,7 @@ impl MetricWriter<'_> {
         ];
         self.write_family("granted_pieces", "Pieces in origin grants", "priority", priorities)?;
 
-        let get_bound = |index| if index + 1 < WAIT_BUCKET_COUNT { (index + 1) as f64 } else { f64::MAX };
+        let get_bound = |index| if index + 1 < WAIT_BUCKET_COUNT { (index + 1) as f64 } else { f64::INFINITY };
         let buckets: [_; WAIT_BUCKET_COUNT] =
             std::array::from_fn(|index| (get_bound(index), sum_cells(&|cell| cell.counters.wait_histogram[index])));
         let wait_sum_s = cells.iter().map(|cell| cell.counters.wait_sum_s).sum();

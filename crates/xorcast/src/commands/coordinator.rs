@@ -1,6 +1,6 @@
 //! `xorcast coordinator`
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use xorcast_coordinator::{Coordinator, CoordinatorOptions};
 use xorcast_net::{CONFIG_FILE, ClusterConfig, CoordinatorSecrets, SecretFile, wait_for_shutdown_signal};
@@ -16,7 +16,7 @@ pub struct Arguments {
     /// This replica's index in `coordinators`, from 0.
     #[arg(long)]
     index: u8,
-    /// Holds the replicated state [default: data/coordinator-INDEX beside the configuration].
+    /// Holds the replicated state [default: coordinator-INDEX beside the configuration].
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
     /// The coordinators' keys [default: secrets/coordinator.toml beside the configuration].
@@ -36,15 +36,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         replica: ReplicaIndex(arguments.index),
         data_directory: arguments
             .data_directory
-            .unwrap_or_else(|| get_default_directory(&arguments.config, arguments.index)),
+            .unwrap_or_else(|| arguments.config.with_file_name(format!("coordinator-{}", arguments.index))),
         order_log_path: arguments.order_log,
     };
     block_on(async {
         let shutdown = wait_for_shutdown_signal();
         Ok(Coordinator::start(options)?.run_until(shutdown).await?)
     })?
-}
-
-fn get_default_directory(config_path: &Path, index: u8) -> PathBuf {
-    config_path.with_file_name("data").join(format!("coordinator-{index}"))
 }

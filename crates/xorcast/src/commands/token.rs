@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use xorcast_api::{IssuedToken, TokenRequest, TokenScope};
-use xorcast_net::Token;
+use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, Scope, SecretFile, Token};
 use xorcast_proto::PhoneId;
 
 use crate::api_command::ApiArguments;
@@ -34,6 +34,12 @@ enum Action {
         #[arg(long, requires = "phone_id")]
         seat: Option<String>,
     },
+    /// Print an operator token for one hour, signed with the coordinators' key. Use it when no operator token is valid.
+    Recover {
+        /// The coordinators' keys [default: secrets/coordinator.toml beside the configuration].
+        #[arg(long, value_name = "FILE")]
+        secrets: Option<PathBuf>,
+    },
     /// Revoke a token, and close the connections that use it.
     Revoke {
         /// The ID that `token issue` printed.
@@ -53,6 +59,12 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
                 eprintln!("{}", describe_token(issued));
                 issued.token.clone()
             })
+        }
+        Action::Recover { secrets } => {
+            let path = secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&api.config));
+            let secrets = CoordinatorSecrets::load(&path, &ClusterConfig::load(&api.config)?)?;
+            let token = Token::issue(Claims::new(Scope::Operator, Duration::from_hours(1)), &secrets.token_key);
+            api.print_result(&serde_json::json!({ "token": token }), |_| token.as_str().to_owned())
         }
         Action::Revoke { token_id, file } => {
             let token_id = match file {

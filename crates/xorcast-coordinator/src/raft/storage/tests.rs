@@ -1,1 +1,176 @@
+use std::fs;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EmptyNode, EntryPayload, Membership, RaftSnapshotBuilder, StorageError};
+use parking_lot::Mutex;
+use redb::{ReadableDatabase, ReadableTable};
+use tempfile::{TempDir, tempdir};
+use xorcast_coding::hash_bytes;
+
+use super::database::{DATABASE_FILE, ENTRY_TABLE, FORMAT_VERSION_KEY, METADATA_TABLE};
+use super::*;
+use crate::raft::types::{Application, Batch, Entry, LogId, StateEncoder, TypeConfig, Vote};
+
+const IDENTITY: ClusterIdentity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
+
+/// The state is the list of applied commands.
+#[derive(Default)]
+struct CommandList(Mutex<Vec<u8>>);
+
+impl Application for CommandList {
+    type Command = u8;
+    type Response = ();
+
+    fn apply_commands(&self, commands: &[u8]) -> Vec<()> {
+        commands.iter().map(|&command| self.0.lock().push(command)).collect()
+    }
+
+    fn capture_state(&self) -> StateEncoder {
+        let commands = self.0.lock().clone();
+        Box::new(move || commands.clone())
+    }
+
+    fn restore_state(&self, bytes: &[u8]) -> io::Result<()> {
+        *self.0.lock() = bytes.to_vec();
+        Ok(())
+    }
+}
+
+struct TemporaryStore;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine<CommandList>, TempDir> for TemporaryStore {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine<CommandList>), StorageError<TypeConfig>> {
+        let directory = tempdir().unwrap();
+        let (log_store, (machine, _)) = (open_log(&directory), open_machine(&directory).await);
+        Ok((directory, log_store, machine))
+    }
+}
+
+fn open_log(directory: &TempDir) -> LogStore {
+    LogStore::open(directory.path(), IDENTITY).unwrap()
+}
+
+async fn open_machine(directory: &TempDir) -> (StateMachine<CommandList>, Arc<CommandList>) {
+    let application = Arc::new(CommandList::default());
+    (StateMachine::open(directory.path(), application.clone()).await.unwrap(), application)
+}
+
+fn create_entry(index: u64, serial: u64, command: u8) -> Entry {
+    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])] };
+    Entry { log_id: LogId::new(Vote::new(5, 2).leader_id, index), payload: EntryPayload::Normal(batch) }
+}
+
+async fn apply_entries(machine: &mut StateMachine<CommandList>, entries: &[Entry]) {
+    let items: Vec<_> = entries.iter().map(|entry| Ok((entry.clone(), None))).collect();
+    machine.apply(futures_util::stream::iter(items)).await.unwrap();
+}
+
+#[track_caller]
+fn assert_error<T>(result: io::Result<T>, expected: &str) {
+    let message = result.err().expect("the operation fails").to_string();
+    assert!(message.contains(expected), "{message}");
+}
+
+#[tokio::test]
+async fn storage_passes_the_openraft_suite() {
+    Suite::test_all(TemporaryStore).await.unwrap();
+}
+
+#[tokio::test]
+async fn repeated_batch_is_applied_once_across_a_restart() {
+    let directory = tempdir().unwrap();
+    let (mut machine, _) = open_machine(&directory).await;
+    apply_entries(&mut machine, &[create_entry(0, 1, 10), create_entry(1, 1, 10), create_entry(2, 2, 20)]).await;
+    machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+
+    let (mut machine, application) = open_machine(&directory).await;
+    apply_entries(&mut machine, &[create_entry(3, 2, 20), create_entry(4, 3, 30), create_entry(5, 1, 10)]).await;
+    assert_eq!(*application.0.lock(), [10, 20, 30]);
+}
+
+#[tokio::test]
+async fn stored_bytes_match_format_version_1() {
+    let directory = tempdir().unwrap();
+    let members: Membership<_, _> = std::collections::BTreeMap::from([(0, EmptyNode {}), (2, EmptyNode {})]).into();
+    let entries =
+        [Entry { payload: EntryPayload::Membership(members), ..create_entry(0, 0, 0) }, create_entry(1, 4, 42)];
+    let mut log_store = open_log(&directory);
+    log_store.blocking_append(entries.clone()).await.unwrap();
+    log_store.save_vote(&Vote::new_committed(5, 2)).await.unwrap();
+    drop(log_store);
+
+    let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
+    let transaction = database.begin_read().unwrap();
+    let read_metadata =
+        |key| transaction.open_table(METADATA_TABLE).unwrap().get(key).unwrap().unwrap().value().to_vec();
+    let read_entry = |index| transaction.open_table(ENTRY_TABLE).unwrap().get(index).unwrap().unwrap().value().to_vec();
+    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![1], vec![5, 2, 1], vec![0, 2]]);
+    assert_eq!(read_metadata("cluster_identity"), [[7; 32].as_slice(), &[3]].concat());
+    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42]]);
+
+    let (mut machine, _) = open_machine(&directory).await;
+    apply_entries(&mut machine, &entries).await;
+    machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let bytes = fs::read(directory.path().join("snapshot")).unwrap();
+    let (header, payload) = bytes.split_at(44);
+    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 5, 1, 9, 4, 1, 42]);
+    assert_eq!(header, [b"XCSNAPSH\x01\0\0\0".as_slice(), &hash_bytes(payload)].concat());
+}
+
+#[tokio::test]
+async fn damaged_or_newer_snapshot_is_refused() {
+    let directory = tempdir().unwrap();
+    let snapshot = open_machine(&directory).await.0.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    for (offset, expected) in [(0, "not an xorcast snapshot"), (8, "format version is 2; expected 1"), (45, "checksum")]
+    {
+        let mut bytes = encode_snapshot(&snapshot);
+        bytes[offset] += 1;
+        fs::write(directory.path().join("snapshot"), bytes).unwrap();
+        assert_error(StateMachine::open(directory.path(), Arc::new(CommandList::default())).await, expected);
+    }
+}
+
+#[test]
+fn database_in_use_or_of_another_cluster_or_version_is_refused() {
+    let directory = tempdir().unwrap();
+    let open_as = |identity| LogStore::open(directory.path(), identity);
+    let log_store = open_log(&directory);
+    assert_error(open_as(IDENTITY), "already open");
+    drop(log_store);
+    assert_error(open_as(ClusterIdentity { key_hash: [8; 32], ..IDENTITY }), "another coordinator key");
+    assert_error(open_as(ClusterIdentity { replica_count: 5, ..IDENTITY }), "3 replicas; the configuration has 5");
+
+    let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [2].as_slice()).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    assert_error(open_as(IDENTITY), "format version is 2; expected 1");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn earlier_copy_of_the_directory_is_not_current() {
+    for restored_files in [&[][..], &[DATABASE_FILE], &[DATABASE_FILE, "commit-count", "start-marker"]] {
+        let directory = tempdir().unwrap();
+        let mut log_store = open_log(&directory);
+        assert!(!log_store.was_current);
+        log_store.mark_current().await.unwrap();
+        let paths = restored_files.iter().map(|name| directory.path().join(name));
+        let copies: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+        log_store.save_vote(&Vote::new(5, 2)).await.unwrap();
+        drop(log_store);
+
+        // Inode times can have the resolution of a timer tick.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        for _ in 0..3 {
+            let mut log_store = open_log(&directory);
+            assert_eq!(log_store.was_current, restored_files.is_empty(), "{restored_files:?}");
+            log_store.save_vote(&Vote::new(6, 2)).await.unwrap();
+        }
+    }
+}

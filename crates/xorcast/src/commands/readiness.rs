@@ -1,0 +1,73 @@
+//! `xorcast readiness`
+
+use anyhow::Context;
+use serde::Serialize;
+use xorcast_api::{CellReadiness, Coverage, PlacementProgress, Readiness};
+
+use crate::api_command::{ApiArguments, format_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Show only this cell, and list the clips that it could not rebuild.
+    #[arg(long)]
+    cell: Option<usize>,
+    #[command(flatten)]
+    api: ApiArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    placement: PlacementProgress,
+    #[serde(flatten)]
+    readiness: Readiness,
+}
+
+pub fn run(Arguments { cell, api }: Arguments) -> anyhow::Result<()> {
+    let (placement, mut readiness) =
+        api.call_api(async |client| tokio::try_join!(client.get_placement_progress(), client.get_readiness()))?;
+    let mut details = String::new();
+    if let Some(index) = cell {
+        let cell_count = readiness.cells.len();
+        let describe_error =
+            || format!("cell {index} does not exist; the venue has {cell_count} cells, numbered from 0");
+        readiness.cells = vec![readiness.cells.get(index).with_context(describe_error)?.clone()];
+        details = format!("\n\n{}", format_missing_clips(&readiness.cells[0]));
+    }
+    api.print_result(&Report { placement, readiness }, |report| {
+        format!("{}\n\n{}{details}", format_placement(&report.placement), format_cells(&report.readiness))
+    })
+}
+
+fn format_placement(progress: &PlacementProgress) -> String {
+    let PlacementProgress { enrolled_phone_count, complete_phone_count, .. } = progress;
+    let percentage = 100 * progress.recorded_piece_count / progress.assigned_piece_count.max(1);
+    let notice = if progress.is_allocation_current { "" } else { " The allocation is being recomputed." };
+    format!(
+        "Placement: {complete_phone_count} of {enrolled_phone_count} phones complete, {percentage}% of pieces recorded.{notice}"
+    )
+}
+
+fn format_cells(readiness: &Readiness) -> String {
+    let [forecast_header, tolerated_header] = [readiness.forecast_refusal_share, readiness.tolerated_refusal_share]
+        .map(|share| format!("REBUILDABLE AT {:.0}% REFUSING", 100.0 * share));
+    let format_coverage = |coverage: &Coverage| {
+        let percentage = 100.0 * coverage.rebuildable_request_share;
+        format!("{} of {} clips, {percentage:.0}% of requests", coverage.rebuildable_clip_count, readiness.clip_count)
+    };
+    let format_row = |cell: &CellReadiness| {
+        let [forecast, tolerated] = [&cell.at_forecast_refusals, &cell.at_tolerated_refusals].map(format_coverage);
+        [cell.cell.to_string(), cell.enrolled_phone_count.to_string(), forecast, tolerated]
+    };
+    format_table(["CELL", "PHONES", &forecast_header, &tolerated_header], readiness.cells.iter().map(format_row))
+}
+
+fn format_missing_clips(cell: &CellReadiness) -> String {
+    let format_row = |clip_id: &String| {
+        let is_always_missing = cell.at_forecast_refusals.missing_clip_ids.contains(clip_id);
+        [clip_id.clone(), if is_always_missing { "the forecast refusals" } else { "the tolerated refusals" }.to_owned()]
+    };
+    match cell.at_tolerated_refusals.missing_clip_ids.as_slice() {
+        [] => "The cell could rebuild every clip.".to_owned(),
+        clip_ids => format_table(["CLIP", "NEEDS THE ORIGIN AT"], clip_ids.iter().map(format_row)),
+    }
+}

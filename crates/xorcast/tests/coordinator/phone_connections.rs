@@ -1,0 +1,73 @@
+//! Authentication and limits of phone connections.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::timeout;
+use xorcast_net::{Claims, ClusterSetup, ConnectError, Rejection, Scope, Token, TokenError};
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
+
+use crate::scripted_phone::ScriptedPhone;
+use crate::{TIMEOUT, start_cluster};
+
+const PHONE: PhoneId = PhoneId(1);
+
+async fn wait_until_closed(mut phone: ScriptedPhone) -> Result<()> {
+    Ok(timeout(TIMEOUT, async { while phone.reader.receive::<CoordinatorMessage>().await.is_ok() {} }).await?)
+}
+
+async fn get_rejection(setup: &ClusterSetup, token: Token) -> Option<TokenError> {
+    match ScriptedPhone::connect_with_token(setup, 1, token).await.err()?.downcast() {
+        Ok(ConnectError::Rejected(Rejection::Token(error))) => Some(error),
+        _ => None,
+    }
+}
+
+#[tokio::test]
+async fn invalid_token_is_refused_and_its_open_connection_is_closed() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let setup = &cluster.setup;
+    let claims = Claims::new(Scope::Phone(PHONE), Duration::from_secs(4));
+    assert_eq!(get_rejection(setup, setup.issue_token(Scope::Operator)).await, Some(TokenError::WrongScope));
+    let foreign_token = Token::issue(claims, &setup.origin.signing_key);
+    assert_eq!(get_rejection(setup, foreign_token).await, Some(TokenError::InvalidSignature));
+
+    let expiring_token = Token::issue(claims, &setup.coordinator.token_key);
+    let revoked_token = setup.issue_token(Scope::Phone(PhoneId(2)));
+    let expiring_phone = ScriptedPhone::connect_with_token(setup, 1, expiring_token.clone()).await?;
+    let revoked_phone = ScriptedPhone::connect_with_token(setup, 1, revoked_token.clone()).await?;
+    let mut valid_phone = ScriptedPhone::connect(setup, 1, PhoneId(3)).await?;
+    cluster.operator.api.revoke_token(revoked_token.read_unverified_claims()?.id).await?;
+    tokio::try_join!(wait_until_closed(expiring_phone), wait_until_closed(revoked_phone))?;
+    assert_eq!(get_rejection(setup, expiring_token).await, Some(TokenError::Expired));
+    assert_eq!(get_rejection(setup, revoked_token).await, Some(TokenError::Revoked));
+    valid_phone.request_assignment(CellId(0)).await.map(drop)
+}
+
+#[tokio::test]
+async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let connect_phone = |phone| ScriptedPhone::connect(&cluster.setup, 0, phone);
+    let mut other_phone = connect_phone(PhoneId(2)).await?;
+
+    let replaced_phone = connect_phone(PHONE).await?;
+    let mut phone = connect_phone(PHONE).await?;
+    wait_until_closed(replaced_phone).await?;
+
+    phone.writer.send(&PhoneMessage::Enrol { ticket_cell: CellId(3), quota_bytes: 0 }).await?;
+    wait_until_closed(phone).await?;
+
+    for malformed_message in [vec![0xff_u8; 100], vec![0; 2 << 20]] {
+        let mut phone = connect_phone(PHONE).await?;
+        drop(phone.writer.send(&malformed_message).await);
+        wait_until_closed(phone).await?;
+    }
+
+    // This phone never reads the assignments that it requests.
+    let mut phone = connect_phone(PHONE).await?;
+    let enrolment = PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 30_000_000 };
+    timeout(TIMEOUT, async { while phone.writer.send(&enrolment).await.is_ok() {} }).await?;
+
+    assert!(!other_phone.request_assignment(CellId(0)).await?.entries.is_empty());
+    Ok(())
+}

@@ -1,0 +1,82 @@
+//! A phone that speaks the control protocol but stores nothing, and a catalog without content.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use xorcast_api::Publication;
+use xorcast_harness::LocalCluster;
+use xorcast_net::{ClusterConfig, ClusterSetup, Connector, MessageReader, MessageWriter, Scope, ServerRole, Token};
+use xorcast_proto::{
+    Assignment, CellId, CoordinatorMessage, Holding, Manifest, PhoneId, PhoneMessage, count_code_pieces,
+};
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+const CLIP_BYTES: u64 = 3_000_000;
+
+pub fn create_publication(setup: &ClusterSetup, index: usize) -> Publication {
+    let geometry = setup.config.venue.geometry;
+    let source_piece_count = geometry.count_source_pieces(CLIP_BYTES).unwrap();
+    let manifest = Manifest {
+        clip_hash: xorcast_net::generate_random_bytes(),
+        size_bytes: CLIP_BYTES,
+        geometry,
+        source_piece_count,
+        code_piece_count: count_code_pieces(source_piece_count),
+        stripe_hashes: vec![[0; 32]; geometry.stripe_count.into()],
+    };
+    let forecast_weight = Some(((index + 1) as f64).powf(-0.8));
+    Publication { clip_id: index.to_string(), manifest: setup.origin.signing_key.sign(manifest), forecast_weight }
+}
+
+pub async fn publish_catalog(cluster: &LocalCluster, clip_count: usize) -> Result<()> {
+    let publications: Vec<_> = (0..clip_count).map(|index| create_publication(&cluster.setup, index)).collect();
+    cluster.operator.api.publish_clips(&publications).await?;
+    cluster.operator.wait_for_allocation().await
+}
+
+/// Returns the holdings of a phone that has stored all of `assignment`.
+pub fn list_holdings(assignment: &Assignment) -> Vec<Holding> {
+    let entries = assignment.entries.iter();
+    entries
+        .map(|entry| Holding { content: entry.layout.content, prefix_length: entry.piece_count, retracted: Vec::new() })
+        .collect()
+}
+
+pub struct ScriptedPhone {
+    pub reader: MessageReader,
+    pub writer: MessageWriter,
+    quota_bytes: u64,
+}
+
+impl ScriptedPhone {
+    pub async fn connect(setup: &ClusterSetup, replica: usize, phone: PhoneId) -> Result<Self> {
+        Self::connect_with_token(setup, replica, setup.issue_token(Scope::Phone(phone))).await
+    }
+
+    pub async fn connect_with_token(setup: &ClusterSetup, replica: usize, token: Token) -> Result<Self> {
+        let config = ClusterConfig { emulate_control_rtt: false, ..setup.config.clone() };
+        let connector = Connector::for_phone(&config, ServerRole::Coordinator, token)?;
+        let (reader, writer) = connector.connect(&config.coordinators[replica].phone_address, 1 << 20).await?;
+        Ok(Self { reader, writer, quota_bytes: config.venue.typical_quota_bytes })
+    }
+
+    pub async fn request_assignment(&mut self, ticket_cell: CellId) -> Result<Assignment> {
+        self.writer.send(&PhoneMessage::Enrol { ticket_cell, quota_bytes: self.quota_bytes }).await?;
+        loop {
+            if let CoordinatorMessage::Assignment(assignment) = self.receive_message().await? {
+                return Ok(*assignment);
+            }
+        }
+    }
+
+    /// Returns when the report is acknowledged.
+    pub async fn report_placement(&mut self, sequence: u64, holdings: Vec<Holding>) -> Result<()> {
+        self.writer.send(&PhoneMessage::ReportPlacement { sequence, is_full: false, holdings }).await?;
+        while self.receive_message().await? != (CoordinatorMessage::PlacementRecorded { sequence }) {}
+        Ok(())
+    }
+
+    pub async fn receive_message(&mut self) -> Result<CoordinatorMessage> {
+        Ok(tokio::time::timeout(REPLY_TIMEOUT, self.reader.receive()).await??)
+    }
+}
