@@ -1,8 +1,9 @@
-//! The fault envelope as four capacity limits on one cell.
+//! The fault envelope as three capacity limits on one cell.
 //!
-//! The origin cap is divided by the venue's parameters alone, so planners need no coordination, and no sequence of
-//! takeovers can spend a share twice. One pooled reserve replaces the radios of `tolerated_cell_outages` cells; every
-//! cell has an equal part of the remainder. A sharer loss is not combined with an outage, so it may use the whole cap.
+//! The origin cap has two parts. A reserve replaces the radios of `tolerated_cell_outages` cells, and the remainder is
+//! the [`crate::OriginPool`]. A sharer loss is not combined with an outage, so it may use the whole cap, in equal shares.
+
+use std::time::Duration;
 
 use xorcast_proto::{VenueParameters, to_bytes_per_second};
 
@@ -14,14 +15,14 @@ const ORIGIN_EFFICIENCY: f64 = 0.95;
 /// The outage reserve of one cell as a multiple of its bus rate: the origin sends each requester its own copy.
 const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
 /// Limit on the outage reserve's share of the origin cap.
-const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.64;
+const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.66;
 
 /// One cell's rights to the origin, in pieces per second.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Envelope {
     /// The cap divided by the cell count.
     pub origin_share_rate: f64,
-    firm_rate: f64,
+    pool_rate: f64,
     outage_rate: Option<f64>,
     /// Share of phones that still transmit after the tolerated sharer loss.
     surviving_share: f64,
@@ -32,20 +33,18 @@ pub struct Envelope {
 pub struct Occupancy {
     /// Plain multicast on the bus.
     pub bus: f64,
-    /// Pieces that only the origin can supply now.
-    pub firm_origin: f64,
     /// Pieces that only the origin could supply after the tolerated sharer loss.
     pub sharer_loss: f64,
     /// One copy per requester from the outage reserve.
     pub outage: f64,
-    /// One copy per requester from the cell's own origin share. At 1 or less, the cell needs no radio at all.
-    pub origin_only: f64,
+    /// Not a share: the number of pieces that the origin has to send even without a fault.
+    pub origin_piece_count: f64,
 }
 
 impl Occupancy {
     /// Returns the occupancy of the binding limit.
     pub fn get_maximum(&self) -> f64 {
-        self.bus.max(self.firm_origin).max(self.sharer_loss).max(self.outage).min(self.origin_only)
+        self.bus.max(self.sharer_loss).max(self.outage)
     }
 }
 
@@ -59,11 +58,11 @@ impl Envelope {
         let outage_count = if is_peering { f64::from(parameters.tolerated_cell_outages).min(cell_count) } else { 0.0 };
         let reserve_rate = (outage_count * OUTAGE_RATE_PER_BUS_RATE * to_piece_rate(parameters.bus_mbit_s))
             .min(MAX_OUTAGE_RESERVE_SHARE * origin_rate);
-        let firm_rate = (origin_rate - reserve_rate) / cell_count;
+
         Self {
             origin_share_rate,
-            firm_rate,
-            outage_rate: (outage_count > 0.0).then(|| firm_rate + reserve_rate / outage_count),
+            pool_rate: origin_rate - reserve_rate,
+            outage_rate: (outage_count > 0.0).then(|| reserve_rate / outage_count),
             surviving_share: (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss),
         }
     }
@@ -71,6 +70,13 @@ impl Envelope {
     /// Returns the probability that a current sharer still transmits after the tolerated sharer loss.
     pub fn get_survival_probability(&self, phone_count: usize, sharer_count: usize) -> f64 {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
+    }
+
+    /// Returns how long `piece_count` pieces occupy the pool, or `None` if they need no booking.
+    /// Without an outage reserve they need none, because the sharer loss limit keeps every cell within its share.
+    pub fn get_pool_time(&self, piece_count: f64) -> Option<Duration> {
+        let is_needed = piece_count >= 1.0 && self.outage_rate.is_some();
+        is_needed.then(|| Duration::try_from_secs_f64(piece_count / self.pool_rate).unwrap_or(Duration::MAX))
     }
 
     /// Measures `demands` against the time that the last of them has left. `bus_rate` is in transmissions per second.
@@ -81,6 +87,8 @@ impl Envelope {
         for demand in demands {
             bus.append(demand.flow, demand.count_transmissions());
             unicast_count += demand.piece_count;
+            direct_count += demand.booked_count;
+            direct_count_after_loss += demand.booked_count;
             if demand.is_reachable {
                 relayed.append(demand.flow, demand.shortfall);
             } else {
@@ -96,13 +104,13 @@ impl Envelope {
         let divide = |count: f64, capacity: f64| if count > 0.0 { count / capacity.max(0.0) } else { 0.0 };
         Occupancy {
             bus: divide(bus.total_count(), bus_rate * time_s),
-            firm_origin: divide(relayed.total_count() + direct_count, self.firm_rate * time_s),
+
             sharer_loss: divide(
                 relayed_after_loss.total_count() + direct_count_after_loss,
                 self.origin_share_rate * time_s,
             ),
             outage: self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S))),
-            origin_only: divide(unicast_count, self.firm_rate * (time_s - OUTAGE_DETECTION_S)),
+            origin_piece_count: relayed.total_count() + direct_count,
         }
     }
 }
@@ -135,13 +143,12 @@ mod tests {
     }
 
     #[test]
-    fn shares_and_reserve_never_exceed_the_origin_cap() {
+    fn pool_and_reserve_never_exceed_the_origin_cap() {
         for outage_count in [0, 1, 2, 10, 40, 100] {
             let parameters = VenueParameters { tolerated_cell_outages: outage_count, ..VenueParameters::reference(50) };
             let envelope = Envelope::new(&parameters, true);
             let outage_count = f64::from(outage_count.min(40));
-            let total_rate =
-                (40.0 - outage_count) * envelope.firm_rate + outage_count * envelope.outage_rate.unwrap_or(0.0);
+            let total_rate = envelope.pool_rate + outage_count * envelope.outage_rate.unwrap_or(0.0);
             assert!(total_rate <= 40.0 * envelope.origin_share_rate + 1e-6, "{outage_count} outages: {total_rate}");
         }
     }
@@ -160,7 +167,7 @@ mod tests {
     #[test]
     fn unplaced_clip_is_charged_once_per_cell() {
         let create = |flow| Demand { shortfall: CLIP_PIECES, shortfall_after_loss: CLIP_PIECES, ..create_demand(flow) };
-        assert_eq!(count_admissible(&VenueParameters::reference(50), create), 1);
+        assert_eq!(count_admissible(&VenueParameters::reference(50), create), 3);
         assert!(count_admissible(&VenueParameters::reference(50), |_| create(0)) >= 30);
     }
 

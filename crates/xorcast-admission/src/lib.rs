@@ -2,13 +2,14 @@
 //!
 //! The invariant: a deadline-ordered schedule of plain multicast, at the measured goodput, finishes every accepted
 //! request in time under each fault of the envelope. It counts neither on future arrivals nor on spare origin capacity.
-//! Everything here is a pure function of a cell's [`Demand`]s.
 
 mod envelope;
+mod origin_pool;
 mod pricing;
 mod schedule;
 pub mod time_budget;
 
 pub use envelope::{Envelope, Occupancy};
+pub use origin_pool::{OriginBooking, OriginPool};
 pub use pricing::AirtimePricing;
 pub use schedule::{Demand, PlainSchedule};

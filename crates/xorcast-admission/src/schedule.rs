@@ -10,6 +10,8 @@ pub struct Demand {
     pub piece_count: f64,
     /// The part of `piece_count` that the bus has to carry.
     pub bus_piece_count: f64,
+    /// The part of `piece_count` that admission has assigned to the origin for lack of airtime.
+    pub booked_count: f64,
     /// Share of transmissions that reach the receiver.
     pub delivery_ratio: f64,
     /// Pieces that the cell's sharers cannot supply now.

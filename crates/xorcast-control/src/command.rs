@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xorcast_admission::OriginBooking;
 use xorcast_api::{Forecast, Phase, Publication};
 use xorcast_proto::{
     CellId, ContentId, Holding, MAX_CLIP_ID_BYTES, Manifest, PhoneId, RefusalReason, RequestId, Role, Signed, Timestamp,
@@ -53,6 +54,8 @@ pub enum Command {
         clip_id: String,
         content: Option<ContentId>,
         deadline: Timestamp,
+        /// The request's claim on the origin pool. The admission is refused if the pool cannot meet it.
+        booking: Option<OriginBooking>,
     },
     CloseRequests(Vec<RequestId>),
     /// Closes the requests that no planner has closed, such as those of crashed phones.

@@ -150,6 +150,14 @@ impl Cell {
         }
     }
 
+    /// Returns how many more pieces `slot` needs than any requester with which it shares plain transmissions.
+    pub fn count_unshared_pieces(&self, slot: RequestSlot) -> f64 {
+        let requesters = &self.clips[self.requests[slot].clip].requesters;
+        let others = requesters.iter().filter(|&&other| other != slot && self.is_multicast());
+        let shared_count = others.map(|&other| self.requests[other].estimate_remaining()).fold(0.0, f64::max);
+        (self.requests[slot].estimate_remaining() - shared_count).max(0.0)
+    }
+
     /// Returns whether transmissions may be ordered for `request`.
     pub fn is_on_bus(&self, request: &Request) -> bool {
         self.is_peering && self.phones[request.phone].has_radio && request.airtime_allowance > 0
@@ -173,6 +181,7 @@ impl Cell {
             time_left_s: request.delivery_deadline.seconds_since(start),
             piece_count,
             bus_piece_count: 0.0,
+            booked_count: 0.0,
             delivery_ratio: request.delivery_ratio,
             shortfall: piece_count,
             shortfall_after_loss: piece_count,
@@ -180,10 +189,13 @@ impl Cell {
         };
         let supply = f64::from(bits::count_common(&request.unsent, &clip.available));
         if is_reachable {
-            demand.shortfall = (request.count_distinct_remaining() - supply).max(0.0);
-            demand.shortfall_after_loss = (piece_count - supply * clip.surviving_share).max(0.0);
+            demand.booked_count =
+                piece_count.min(request.booked_count.saturating_sub(request.open_fetch_piece_count).into());
+            let peer_count = piece_count - demand.booked_count;
+            demand.shortfall = (request.count_distinct_remaining() - demand.booked_count - supply).max(0.0);
+            demand.shortfall_after_loss = (peer_count - supply * clip.surviving_share).max(0.0);
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
-            demand.bus_piece_count = piece_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
+            demand.bus_piece_count = peer_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
         }
         self.requests[slot].is_piece_set_needed = is_reachable && supply * demand.delivery_ratio < piece_count * 1.02;
         demand

@@ -113,13 +113,16 @@ impl GrantLedger {
         for (position, demand) in demands.iter().enumerate() {
             let slot = cell.queue[position];
             let capacity = demand.time_left_s * bus_rate;
-            let overflow =
-                schedule.append_within(demand.flow, demand.count_transmissions(), capacity) * demand.delivery_ratio;
-            if !cell.requests[slot].is_active() || overflow + demand.shortfall <= 0.0 {
+            let overflow = schedule.append_within(demand.flow, demand.count_transmissions(), capacity)
+                * demand.delivery_ratio
+                + demand.booked_count;
+            if !cell.requests[slot].is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }
-            let is_relayed =
-                demand.is_reachable && overflow < demand.shortfall && demand.time_left_s > MIN_RELAY_TIME_S;
+            let is_relayed = demand.is_reachable
+                && overflow < demand.shortfall
+                && demand.booked_count == 0.0
+                && demand.time_left_s > MIN_RELAY_TIME_S;
             let origin_count = (overflow + demand.shortfall).min(demand.piece_count);
             let window =
                 RESCUE_WINDOW_PIECES.max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
@@ -175,13 +178,11 @@ impl GrantLedger {
         let evaluate = |(&slot, demand): (&RequestSlot, &Demand)| {
             let request = &cell.requests[slot];
             let clip = &cell.clips[request.clip];
-            let rivals = clip.requesters.iter().filter(|&&other| other != slot && cell.is_multicast());
-            let rival_count = rivals.map(|&other| cell.requests[other].estimate_remaining()).fold(0.0, f64::max);
-            let count = demand.piece_count - rival_count - self.count_open_pieces(cell, slot, |_| true);
+            let count = cell.count_unshared_pieces(slot) - self.count_open_pieces(cell, slot, |_| true);
             let pace = count / f64::from(clip.source_piece_count) / demand.time_left_s;
             let value = estimate_price(cell, clip) / demand.delivery_ratio / (1.0 + clip.expected_overlap)
                 * pace.powf(tune!("SPACE", 0.05));
-            let is_eligible = request.is_active() && request.grant_allowance > 0 && demand.shortfall == 0.0;
+            let is_eligible = request.is_reporting(now) && request.grant_allowance > 0 && demand.shortfall == 0.0;
             (is_eligible && count >= 8.0 && demand.time_left_s > 2.0).then_some((value, slot, count))
         };
         let best = cell.queue.iter().zip(demands).filter_map(evaluate).max_by(|left, right| left.0.total_cmp(&right.0));

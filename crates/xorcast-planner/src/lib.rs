@@ -3,6 +3,7 @@
 //! There is no batch plan to go stale: [`Planner`] plans one round of 50 ms at a time, just ahead of the bus.
 //! It performs no I/O and reads no clock.
 
+mod admission;
 mod bits;
 mod bus_clock;
 mod cell;

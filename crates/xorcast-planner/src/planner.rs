@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use xorcast_admission::{AirtimePricing, Demand};
+use xorcast_admission::{Demand, OriginBooking};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
     Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
 };
 
+use crate::admission::{Admission, Overloaded, is_still_feasible};
 use crate::bus_clock::{BusClock, ROUND_DURATION, SAMPLES_PER_ROUND};
 use crate::cell::Cell;
 use crate::clip::Clip;
@@ -17,13 +18,12 @@ use crate::groups::GroupPool;
 use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
-use crate::weights::{Weights, estimate_price};
+use crate::weights::Weights;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, bits, tune};
 
 /// A cell refuses new requests above this many open ones.
 const MAX_OPEN_REQUESTS: usize = 2048;
-/// A request whose phone has not reported for this long gets no airtime; after `ABANDON_TIMEOUT` it is forgotten.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
 /// This many sampled senders that are silent within `SILENCE_WINDOW` make the planner probe every sharer.
 const PROBE_SILENT_COUNT: usize = 3;
@@ -31,8 +31,6 @@ const SILENCE_WINDOW: Duration = Duration::from_millis(600);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A probed sharer has this long, beyond the round trip, to keep its lease.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
-/// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
-const ACTIVATION_LIMIT: f64 = 1.03;
 
 /// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
 #[derive(Debug)]
@@ -44,7 +42,7 @@ pub struct Planner {
     pool: GroupPool,
     matcher: Matcher,
     ledger: GrantLedger,
-    pricing: AirtimePricing,
+    admission: Admission,
     search_effort: f64,
     next_round_at: Timestamp,
     /// When the bus and loss estimates last got samples or recovered.
@@ -68,7 +66,7 @@ impl Planner {
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
             ledger: GrantLedger::new(random.u64(..1 << 55)),
-            pricing: AirtimePricing::default(),
+            admission: Admission::new(now),
             search_effort: 1.0,
             next_round_at: now,
             estimated_at: now,
@@ -88,6 +86,8 @@ impl Planner {
     /// Forgets a phone that has left the cell or disconnected, and its requests. It resumes them when it returns.
     pub fn remove_phone(&mut self, phone: PhoneId) {
         let Some(slot) = self.cell.phones.find_slot(phone) else { return };
+        let requests = self.cell.requests.iter().filter(|(_, request)| request.phone == slot);
+        self.admission.record_outflow(requests.map(|(_, request)| request.estimate_remaining()).sum());
         self.remove_requests(|request| request.phone == slot);
         self.ledger.remove_phone(slot);
         self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
@@ -112,10 +112,14 @@ impl Planner {
     }
 
     /// Reserves capacity for a request of a known phone while its admission commits.
-    pub fn admit(&mut self, now: Timestamp, view: &dyn PlacementView, spec: RequestSpec) -> Result<(), Refusal> {
-        if self.cell.find_request(spec.id).is_some() {
-            return Ok(());
-        }
+    /// The commit must also enter the returned booking, if any, in the origin pool.
+    pub fn admit(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        spec: RequestSpec,
+    ) -> Result<Option<OriginBooking>, Refusal> {
+        self.close(spec.id);
         let phone = self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
         if self.cell.requests.iter().filter(|(_, request)| request.phone == phone).count()
             >= MAX_OPEN_REQUESTS_PER_PHONE
@@ -127,29 +131,17 @@ impl Planner {
         }
         self.recover_estimates(now);
         let slot = self.cell.insert_request(now, view, phone, &spec);
-        let (position, mut demands) = self.list_demands(now, slot);
-        if demands[position].piece_count == 0.0 {
-            return Ok(());
-        }
-        let is_feasible = self.measure_occupancy_from(&demands, position) <= 1.0;
-        let limit = self.pricing.get_occupancy_limit(self.estimate_cost(slot), tune!("RES", 0.3), tune!("FREEQ", 0.5));
-        // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
-        demands[position] =
-            Demand { time_left_s: demands[position].time_left_s, delivery_ratio: 1.0, ..Demand::default() };
-        if is_feasible && self.measure_congestion(&demands) <= limit {
-            return Ok(());
-        }
-        self.remove_request(slot);
-        Err(self.refuse(RefusalReason::Overloaded))
+        self.admission.admit_request(now, &mut self.cell, &self.clock, slot).map_err(|Overloaded| {
+            self.remove_request(slot);
+            self.refuse(RefusalReason::Overloaded)
+        })
     }
 
     /// Starts to deliver an admitted request, or refuses and forgets it if the capacity has vanished since.
     pub fn activate(&mut self, now: Timestamp, request: RequestId) -> Result<Activation, Refusal> {
         let slot = self.cell.find_request(request).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
-        let (position, demands) = self.list_demands(now, slot);
         if !self.cell.requests[slot].is_active() {
-            if demands[position].piece_count > 0.0 && self.measure_occupancy_from(&demands, position) > ACTIVATION_LIMIT
-            {
+            if !is_still_feasible(now, &mut self.cell, &self.clock, slot) {
                 self.remove_request(slot);
                 return Err(self.refuse(RefusalReason::Overloaded));
             }
@@ -165,11 +157,15 @@ impl Planner {
     /// Takes over a request of a known phone that some planner has accepted. Idempotent.
     pub fn resume(&mut self, now: Timestamp, view: &dyn PlacementView, spec: RequestSpec, progress: &Progress) {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return };
-        let slot = self.cell.find_request(spec.id).unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
+        let known_slot = self.cell.find_request(spec.id);
+        let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         self.handle_progress(now, slot, progress);
+        if known_slot.is_none() {
+            self.admission.record_inflow(now, self.cell.requests[slot].estimate_remaining());
+        }
     }
 
     /// Forgets a request, whether admitted or active. Idempotent.
@@ -283,42 +279,11 @@ impl Planner {
         }
     }
 
-    /// Returns the cell's demands and the position of `slot` among them.
-    fn list_demands(&mut self, now: Timestamp, slot: RequestSlot) -> (usize, Vec<Demand>) {
-        self.cell.refresh(now);
-        let position = self.cell.queue.iter().position(|&other| other == slot).expect("every request is in the queue");
-        (position, self.cell.list_demands(self.clock.get_start_time(now)))
-    }
-
-    /// Returns the highest occupancy among the prefixes of `demands` that include `position`.
-    fn measure_occupancy_from(&self, demands: &[Demand], position: usize) -> f64 {
-        let bus_rate = self.clock.get_transmission_rate() * tune!("CREDIT", 1.0);
-        let measure = |last| self.cell.envelope.measure_occupancy(&demands[..=last], bus_rate).get_maximum();
-        (position..demands.len()).map(measure).fold(0.0, f64::max)
-    }
-
-    /// Returns the occupancy of the limits that all requests compete for.
-    fn measure_congestion(&self, demands: &[Demand]) -> f64 {
-        let occupancy =
-            self.cell.envelope.measure_occupancy(demands, self.clock.get_transmission_rate() * tune!("CREDIT", 1.0));
-        occupancy.bus.max(occupancy.outage)
-    }
-
     /// Returns the airtime of the plain schedule as a share of the venue's deadline.
     fn measure_backlog_share(&self, demands: &[Demand]) -> f64 {
         let mut schedule = xorcast_admission::PlainSchedule::default();
         demands.iter().for_each(|demand| _ = schedule.append(demand.flow, demand.count_transmissions()));
         schedule.total_count() / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
-    }
-
-    /// Returns the airtime that accepting `slot` is expected to add, in transmissions.
-    fn estimate_cost(&self, slot: RequestSlot) -> f64 {
-        let request = &self.cell.requests[slot];
-        let clip = &self.cell.clips[request.clip];
-        let rivals = clip.requesters.iter().filter(|&&other| other != slot && self.cell.is_multicast());
-        let rival_count = rivals.map(|&other| self.cell.requests[other].estimate_remaining()).fold(0.0, f64::max);
-        let marginal_count = (request.estimate_remaining() - rival_count).max(0.0);
-        marginal_count * estimate_price(&self.cell, clip) / (1.0 + clip.expected_overlap)
     }
 
     /// Lets the estimates of an idle bus double each second. The next accepted request then measures them again.
@@ -403,7 +368,7 @@ impl Planner {
     fn list_unplanned_counts(&self, now: Timestamp, demands: &[Demand]) -> Vec<f64> {
         let count_unplanned = |(&slot, demand): (&RequestSlot, &Demand)| {
             let request = &self.cell.requests[slot];
-            if !request.is_active() || !self.cell.is_on_bus(request) || now - request.reported_at > REPORT_TIMEOUT {
+            if !request.is_reporting(now) || !self.cell.is_on_bus(request) {
                 return 0.0;
             }
             // Close to the deadline a few extra pieces are cheaper than another round trip.

@@ -4,6 +4,7 @@
 //! reflect yet. Nothing is acknowledged per frame.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use xorcast_proto::{PieceIndex, PieceSet, Progress, RequestId, Timestamp, count_code_pieces};
 
@@ -12,6 +13,8 @@ use crate::bus_clock::{BusClock, RoundIndex};
 use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
 
+/// A request whose phone has not reported for this long gets neither airtime nor grants.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
 /// Weight that reception samples keep from one report to the next.
@@ -68,6 +71,8 @@ pub struct Request {
     pub reported_at: Timestamp,
     /// Pieces that have arrived for open grants.
     pub open_fetch_piece_count: u32,
+    /// Pieces that admission has assigned to the origin and that have not been fetched yet.
+    pub booked_count: u32,
     /// Whether unsent pieces may run out, so that the planner needs to know which ones were lost.
     pub is_piece_set_needed: bool,
     /// Transmissions and granted pieces that the request may still cost.
@@ -108,6 +113,7 @@ impl Request {
             samples: ReceptionSamples::default(),
             reported_at: now,
             open_fetch_piece_count: 0,
+            booked_count: 0,
             is_piece_set_needed: false,
             airtime_allowance: get_allowance(AIRTIME_ALLOWANCE),
             grant_allowance: get_allowance(GRANT_ALLOWANCE),
@@ -122,6 +128,11 @@ impl Request {
 
     pub fn is_active(&self) -> bool {
         self.stage != Stage::Admitted
+    }
+
+    /// Returns whether the phone listens. If not, the planner may be partitioned, and its orders would arrive stale.
+    pub fn is_reporting(&self, now: Timestamp) -> bool {
+        self.is_active() && now - self.reported_at <= REPORT_TIMEOUT
     }
 
     /// Returns the pieces that the phone is expected to lack after the transmissions in flight.
@@ -162,6 +173,7 @@ impl Request {
     pub fn record_fetch(&mut self, fetched_count: u32) {
         let reflected_count = fetched_count.min(self.open_fetch_piece_count);
         self.open_fetch_piece_count -= reflected_count;
+        self.booked_count = self.booked_count.saturating_sub(fetched_count);
         self.reported_deficit = self.reported_deficit.saturating_sub(fetched_count - reflected_count);
     }
 

@@ -89,14 +89,13 @@ impl Tenure {
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
         let request = self.pending_requests.get_mut(&id).expect("the caller passes a pending request");
         let deadline = request.requested_at + context.shared.config.parameters.deadline();
-        if let Some(version) = &version
-            && let Err(refusal) =
-                self.planner.admit(context.now, context.state, build_request_spec(id, version, deadline))
-        {
-            return self.refuse_request(context, id, refusal);
-        }
+        let spec = version.as_ref().map(|version| build_request_spec(id, version, deadline));
+        let booking = match spec.map_or(Ok(None), |spec| self.planner.admit(context.now, context.state, spec)) {
+            Ok(booking) => booking,
+            Err(refusal) => return self.refuse_request(context, id, refusal),
+        };
         let content = version.as_ref().map(|version| version.content);
-        let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline };
+        let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking };
         let serial = context.allocate_proposal_serial();
         context.propose_command(serial, command.clone());
         request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });

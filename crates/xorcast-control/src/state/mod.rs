@@ -16,6 +16,7 @@ pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
+use xorcast_admission::{OriginBooking, OriginPool};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
@@ -28,6 +29,7 @@ const CHANGED_PHONES_CAPACITY: usize = 4096;
 struct OpenRequest {
     content: ContentId,
     deadline: Timestamp,
+    booking: Option<OriginBooking>,
 }
 
 /// The replicated state. A clone takes milliseconds, so a driver clones it and serializes the clone without a lock.
@@ -41,6 +43,7 @@ pub struct VenueState {
     allocation: CommittedAllocation,
     phones: PhoneTable,
     open_requests: BTreeMap<RequestId, OpenRequest>,
+    origin_pool: OriginPool,
     /// Counts the recorded placement reports.
     placement_revision: u64,
     /// The phones of the latest reports, newest first.
@@ -58,6 +61,7 @@ impl Default for VenueState {
             allocation: CommittedAllocation::default(),
             phones: PhoneTable::default(),
             open_requests: BTreeMap::new(),
+            origin_pool: OriginPool::default(),
             placement_revision: 0,
             changed_phones: VecDeque::new(),
         }
@@ -97,8 +101,8 @@ impl VenueState {
                 self.changed_phones.truncate(CHANGED_PHONES_CAPACITY - 1);
                 self.changed_phones.push_front(phone);
             }
-            Command::Admit { request, ref clip_id, content, deadline } => {
-                return Ok(self.admit_request(request, clip_id, content, deadline));
+            Command::Admit { request, ref clip_id, content, deadline, booking } => {
+                return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
             Command::ExpireRequests { deadline_before } => {
@@ -114,13 +118,20 @@ impl VenueState {
         clip_id: &str,
         content: Option<ContentId>,
         deadline: Timestamp,
+        booking: Option<OriginBooking>,
     ) -> Response {
         match self.get_current_version(clip_id) {
             None => Response::Refused(RefusalReason::UnknownClip),
             Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
             Some(current) if content != Some(current.content) => Response::VersionChanged(current.clone()),
             Some(current) => {
-                self.open_requests.insert(id, OpenRequest { content: current.content, deadline });
+                let request = OpenRequest { content: current.content, deadline, booking };
+                // A repeated proposal books nothing further.
+                let is_repeated = self.open_requests.get(&id) == Some(&request);
+                if !is_repeated && booking.is_some_and(|booking| !self.origin_pool.try_book(booking)) {
+                    return Response::Refused(RefusalReason::Overloaded);
+                }
+                self.open_requests.insert(id, request);
                 Response::Admitted
             }
         }

@@ -205,7 +205,7 @@ impl MockCell {
         let result = self
             .planner
             .admit(self.now, &self.placement, spec.clone())
-            .and_then(|()| self.planner.activate(self.now, id));
+            .and_then(|_| self.planner.activate(self.now, id));
         self.planner_time += started_at.elapsed();
         if result.is_ok() {
             let held = self.placement.list_held(phone, content);

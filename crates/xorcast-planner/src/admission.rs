@@ -1,0 +1,135 @@
+//! Applies the admission invariant and the airtime price to a cell's measured state.
+
+use std::time::Duration;
+
+use xorcast_admission::time_budget::get_usable_time_s;
+use xorcast_admission::{AirtimePricing, Demand, Occupancy, OriginBooking};
+use xorcast_proto::Timestamp;
+
+use crate::bus_clock::BusClock;
+use crate::cell::Cell;
+use crate::request::RequestSlot;
+use crate::tune;
+use crate::weights::estimate_price;
+
+/// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
+const ACTIVATION_LIMIT: f64 = 1.03;
+/// Requests that resume this soon after a takeover were in the cell before, so they are no inflow.
+const TAKEOVER_TIME: Duration = Duration::from_secs(1);
+/// Time constant of the inflow estimate.
+const INFLOW_MEMORY_S: f64 = 6.0;
+
+/// The request would break the invariant, or costs too much for the cell's load.
+pub struct Overloaded;
+
+#[derive(Debug)]
+pub struct Admission {
+    pricing: AirtimePricing,
+    started_at: Timestamp,
+    /// Decayed sum of the pieces that arriving phones still need, less those that departing phones need.
+    inflow_count: f64,
+    inflow_decayed_at: Timestamp,
+}
+
+impl Admission {
+    pub fn new(now: Timestamp) -> Self {
+        Self { pricing: AirtimePricing::default(), started_at: now, inflow_count: 0.0, inflow_decayed_at: now }
+    }
+
+    /// Records a handover, which the cell cannot refuse. Admission reserves airtime for more at the same rate.
+    pub fn record_inflow(&mut self, now: Timestamp, piece_count: f64) {
+        if now - self.started_at > TAKEOVER_TIME {
+            self.decay_inflow(now);
+            self.inflow_count += piece_count;
+        }
+    }
+
+    pub fn record_outflow(&mut self, piece_count: f64) {
+        self.inflow_count = (self.inflow_count - piece_count).max(0.0);
+    }
+
+    fn decay_inflow(&mut self, now: Timestamp) {
+        self.inflow_count *= (-(now - self.inflow_decayed_at).as_secs_f64() / INFLOW_MEMORY_S).exp();
+        self.inflow_decayed_at = now;
+    }
+
+    /// Decides on `slot`, which the caller has inserted in `cell` and removes again if it is refused.
+    pub fn admit_request(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        clock: &BusClock,
+        slot: RequestSlot,
+    ) -> Result<Option<OriginBooking>, Overloaded> {
+        let (position, mut demands) = list_demands(now, cell, clock, slot);
+        let demand = demands[position];
+        if demand.piece_count == 0.0 {
+            return Ok(None);
+        }
+        self.decay_inflow(now);
+        let bus_rate = (clock.get_transmission_rate() - tune!("INFLOW", 1.0) * self.inflow_count / INFLOW_MEMORY_S)
+            .max(0.0)
+            * tune!("CREDIT", 1.0);
+
+        // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
+        let limit = self.pricing.get_occupancy_limit(estimate_cost(cell, slot), tune!("RES", 0.3), tune!("FREEQ", 0.5));
+        demands[position] = Demand { time_left_s: demand.time_left_s, delivery_ratio: 1.0, ..Demand::default() };
+        let before = measure_from(cell, &demands, position, bus_rate);
+        if before.bus.max(before.outage) > limit {
+            return Err(Overloaded);
+        }
+        demands[position] = demand;
+        let mut after = measure_from(cell, &demands, position, bus_rate);
+        let usable_time_s = get_usable_time_s(demand.time_left_s).max(0.0);
+        if after.bus > 1.0 && tune!("BOOK", 1.0) > 0.0 {
+            let excess = if bus_rate > 0.0 { (after.bus - 1.0) * bus_rate * usable_time_s } else { f64::INFINITY };
+            cell.requests[slot].booked_count =
+                (excess * demand.delivery_ratio + 1.0).min(demand.piece_count).ceil() as u32;
+            demands = cell.list_demands(clock.get_start_time(now));
+            after = measure_from(cell, &demands, position, bus_rate);
+        }
+        if after.get_maximum() > 1.0 {
+            return Err(Overloaded);
+        }
+        // The price also keeps the end of the pool for clips that many will request.
+        let horizon = Duration::from_secs_f64(usable_time_s);
+        let duration = cell.envelope.get_pool_time(after.origin_piece_count - before.origin_piece_count);
+        Ok(duration.map(|duration| OriginBooking {
+            earliest_start: now,
+            duration,
+            latest_end: now + horizon.mul_f64(limit).saturating_add(duration).min(horizon),
+        }))
+    }
+}
+
+/// Returns whether the invariant still holds for an admitted request, after the time that its commit took.
+pub fn is_still_feasible(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
+    let (position, demands) = list_demands(now, cell, clock, slot);
+    demands[position].piece_count == 0.0
+        || measure_from(cell, &demands, position, clock.get_transmission_rate() * tune!("CREDIT", 1.0)).get_maximum()
+            <= ACTIVATION_LIMIT
+}
+
+/// Returns the position of `slot` among the cell's demands, and those demands.
+fn list_demands(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> (usize, Vec<Demand>) {
+    cell.refresh(now);
+    let position = cell.queue.iter().position(|&other| other == slot).expect("every request is in the queue");
+    (position, cell.list_demands(clock.get_start_time(now)))
+}
+
+/// Returns each limit's highest occupancy among the prefixes of `demands` that include `position`.
+fn measure_from(cell: &Cell, demands: &[Demand], position: usize, bus_rate: f64) -> Occupancy {
+    let measure = |last| cell.envelope.measure_occupancy(&demands[..=last], bus_rate);
+    (position..demands.len()).map(measure).fold(Occupancy::default(), |highest, next| Occupancy {
+        bus: highest.bus.max(next.bus),
+        sharer_loss: highest.sharer_loss.max(next.sharer_loss),
+        outage: highest.outage.max(next.outage),
+        origin_piece_count: next.origin_piece_count,
+    })
+}
+
+/// Returns the airtime that accepting `slot` is expected to add, in transmissions.
+fn estimate_cost(cell: &Cell, slot: RequestSlot) -> f64 {
+    let clip = &cell.clips[cell.requests[slot].clip];
+    cell.count_unshared_pieces(slot) * estimate_price(cell, clip) / (1.0 + clip.expected_overlap)
+}
