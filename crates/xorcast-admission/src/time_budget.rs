@@ -1,12 +1,8 @@
 //! How a request's time is divided between delivery and reserves.
 
-use std::time::Duration;
-
 use xorcast_proto::Timestamp;
-use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
 
-/// The slowest decoding and verification that the budget allows for.
-const DECODE_BYTES_PER_S: f64 = 300e6;
 /// Airtime that a cell loses to one fault: a takeover, or the detection of vanished senders.
 pub const FAULT_GAP_S: f64 = 0.6;
 /// Replicas fail in turn at least this far apart.
@@ -16,7 +12,7 @@ pub const OUTAGE_DETECTION_S: f64 = 1.0;
 
 /// Returns when the last symbol must have arrived. The remainder covers one decoding, a repair and a second decoding.
 pub fn get_delivery_deadline(deadline: Timestamp, clip_bytes: u64) -> Timestamp {
-    let decode_time = Duration::from_secs_f64(clip_bytes as f64 / DECODE_BYTES_PER_S);
+    let decode_time = estimate_decode_time(clip_bytes);
     deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time.mul_f64(1.5))
 }
 

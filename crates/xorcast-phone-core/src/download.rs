@@ -9,32 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ContentId, FetchQuery, Manifest, PhoneId, PieceIndex, PieceSet, Signed, SourceBytes, StripeIndex, SymbolHash,
-    SymbolHashKey, count_primary_pieces,
+    ContentId, FetchQuery, Manifest, PieceIndex, PieceSet, Signed, SourceBytes, StripeIndex, count_primary_pieces,
 };
 
+use crate::audit::Auditor;
 use crate::job::{DownloadId, Task};
-use crate::symbol_store::{Entry, Selection, Source, SymbolStore, Validity};
+use crate::symbol_check::SymbolCheck;
+use crate::symbol_store::{Entry, Source, SymbolStore, find_span};
 use crate::{Buffer, Storage};
-
-/// The origin's hashes and the phone's own are computed concurrently.
-pub(crate) struct Repair {
-    key: SymbolHashKey,
-    suspects: Arc<[Selection]>,
-    /// The suspects' pieces, in ascending order.
-    pieces: Vec<PieceIndex>,
-    stripes: Range<StripeIndex>,
-    pub origin_hashes: Vec<SymbolHash>,
-    pub local_hashes: Option<Vec<SymbolHash>>,
-}
-
-impl Repair {
-    /// Returns the query for the hashes that have not arrived.
-    pub fn build_query(&self) -> Option<FetchQuery> {
-        let pieces = self.pieces[self.origin_hashes.len() / self.stripes.len()..].to_vec();
-        (!pieces.is_empty()).then(|| FetchQuery::SymbolHashes { pieces, stripes: self.stripes.clone(), key: self.key })
-    }
-}
 
 pub(crate) struct Download {
     pub id: DownloadId,
@@ -47,10 +29,13 @@ pub(crate) struct Download {
     /// The cached pieces, until their job starts.
     unloaded_pieces: Vec<PieceIndex>,
     undecoded_stripes: Vec<StripeIndex>,
-    pub repair: Option<Box<Repair>>,
+    pub check: Option<Box<SymbolCheck>>,
+    pub auditor: Auditor,
+    /// Each periodic progress report permits one audit.
+    pub is_audit_permitted: bool,
     pub is_job_running: bool,
     pub is_verified: bool,
-    /// The origin is replacing discarded symbols. Frames are ignored, since they could cause another repair.
+    /// A repair has ended so close to the deadline that the final fetch starts early.
     pub is_replacing_symbols: bool,
     /// A fetch with the acceptance has failed. The next one waits for the next progress report.
     pub is_fetch_delayed: bool,
@@ -93,7 +78,9 @@ impl Download {
             source_bytes,
             unloaded_pieces: pieces,
             undecoded_stripes,
-            repair: None,
+            check: None,
+            auditor: Auditor::default(),
+            is_audit_permitted: false,
             is_job_running: false,
             is_verified: false,
             is_replacing_symbols: false,
@@ -107,14 +94,9 @@ impl Download {
         if self.undecoded_stripes.is_empty() { 0 } else { self.store.get_deficit() }
     }
 
-    /// Returns the deficit that the planner must serve.
-    pub fn get_reported_deficit(&self) -> u32 {
-        if self.is_replacing_symbols { 0 } else { self.get_deficit() }
-    }
-
     /// Returns whether a frame's symbol would be useful. The indexes can be out of range.
     pub fn accepts_symbol(&self, stripe: StripeIndex, piece: PieceIndex) -> bool {
-        !self.is_replacing_symbols && !self.undecoded_stripes.is_empty() && self.store.needs_symbol(stripe, piece)
+        !self.undecoded_stripes.is_empty() && self.store.needs_symbol(stripe, piece)
     }
 
     /// Adds the symbols in `stripes` of a piece from an origin.
@@ -137,9 +119,8 @@ impl Download {
         let (log, clip) = (self.store.clone_log(), self.clip.clone());
         let task = if !self.unloaded_pieces.is_empty() {
             Some(Task::LoadCache { log, pieces: std::mem::take(&mut self.unloaded_pieces) })
-        } else if let Some(repair) = &self.repair {
-            let selections = repair.suspects.clone();
-            repair.local_hashes.is_none().then_some(Task::HashSymbols { log, selections, key: repair.key })
+        } else if self.check.as_ref().is_some_and(|check| check.is_repair) {
+            None
         } else if self.undecoded_stripes.is_empty() {
             Some(Task::VerifyClip { clip })
         } else {
@@ -148,6 +129,7 @@ impl Download {
                 stripes.map(|&stripe| self.store.select_for_decoding(stripe)).collect::<io::Result<_>>()?;
             (!selections.is_empty()).then_some(Task::Decode { log, selections, clip })
         };
+        let task = task.or_else(|| self.check.as_ref()?.build_task(&self.store));
         self.is_job_running = task.is_some();
         Ok(task)
     }
@@ -162,41 +144,17 @@ impl Download {
         self.is_verified = self.undecoded_stripes.is_empty() && stripe_hashes[..] == [*clip_hash];
     }
 
-    /// Starts a repair, unless symbols from the origin have already replaced every unverified one.
-    pub fn start_repair(&mut self, key: SymbolHashKey) -> io::Result<()> {
-        let select_suspects = |&stripe: &StripeIndex| self.store.select_entries(stripe, Entry::needs_verification);
-        let mut suspects: Vec<_> = self.undecoded_stripes.iter().map(select_suspects).collect::<io::Result<_>>()?;
-        suspects.retain(|selection| !selection.entries.is_empty());
-        let Some(stripes) = find_span(suspects.iter().map(|selection| selection.stripe)) else { return Ok(()) };
-        let entries = suspects.iter().flat_map(|selection| &selection.entries);
-        let mut pieces: Vec<_> = entries.map(|(_, entry)| entry.piece).collect();
-        pieces.sort_unstable();
-        pieces.dedup();
-        let (suspects, origin_hashes) = (suspects.into(), Vec::new());
-        self.repair = Some(Box::new(Repair { key, suspects, pieces, stripes, origin_hashes, local_hashes: None }));
-        Ok(())
+    /// Returns `None` if symbols from the origin have already replaced every unverified one.
+    pub fn plan_repair(&self) -> io::Result<Option<SymbolCheck>> {
+        SymbolCheck::new(&self.store, &self.undecoded_stripes, true, |_| true)
     }
 
-    /// Once both sets of hashes are present, discards the wrong symbols and returns the senders that are to blame.
-    pub fn finish_repair(&mut self) -> Option<Vec<PhoneId>> {
-        let repair = self.repair.take_if(|repair| {
-            repair.local_hashes.is_some() && repair.origin_hashes.len() == repair.pieces.len() * repair.stripes.len()
-        })?;
-        let (mut local_hashes, mut senders) = (repair.local_hashes.iter().flatten(), Vec::new());
-        for Selection { stripe, entries } in repair.suspects.iter() {
-            for (&(position, entry), local_hash) in entries.iter().zip(&mut local_hashes) {
-                let row = repair.pieces.partition_point(|&piece| piece < entry.piece);
-                let hash_index = row * repair.stripes.len() + usize::from(stripe - repair.stripes.start);
-                let is_correct = repair.origin_hashes[hash_index] == *local_hash;
-                self.store.record_verification(*stripe, position, is_correct);
-                if !is_correct && entry.validity == Validity::Unverified {
-                    senders.push(entry.sender);
-                }
-            }
+    pub fn plan_audit(&mut self) -> io::Result<Option<SymbolCheck>> {
+        if self.check.is_some() || !std::mem::take(&mut self.is_audit_permitted) {
+            return Ok(None);
         }
-        senders.sort_unstable();
-        senders.dedup();
-        Some(senders)
+        let Some(predicate) = self.auditor.take_due_check(&self.store) else { return Ok(None) };
+        SymbolCheck::new(&self.store, &self.undecoded_stripes, false, predicate)
     }
 
     /// Returns a query for up to `piece_count` missing pieces that are not `pending`.
@@ -218,10 +176,4 @@ impl Download {
         pieces.sort_unstable();
         (!pieces.is_empty()).then_some(FetchQuery::Symbols { pieces, stripes })
     }
-}
-
-/// Returns the shortest range that contains the ascending `stripes`.
-fn find_span(mut stripes: impl Iterator<Item = StripeIndex>) -> Option<Range<StripeIndex>> {
-    let first = stripes.next()?;
-    Some(first..stripes.last().unwrap_or(first) + 1)
 }

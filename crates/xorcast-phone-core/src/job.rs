@@ -216,16 +216,16 @@ impl JobWorkspace {
         clip: &dyn Buffer,
         piece_count: u32,
     ) -> io::Result<TaskOutcome> {
-        let pieces = manifest.source_piece_count..piece_count;
+        let (pieces, symbol_bytes) =
+            (manifest.source_piece_count..piece_count, manifest.geometry.symbol_bytes as usize);
         let buffer = storage.create_buffer(pieces.len() as u64 * manifest.geometry.piece_bytes())?;
         for stripe in 0..manifest.geometry.stripe_count {
             let range = get_stripe_range(manifest, stripe);
             let input = get_scratch(&mut self.input, range.len());
             clip.read_at(range.start as u64, input)?;
-            self.output.clear();
-            self.coder
-                .encode_stripe(manifest, input, pieces.clone(), |_, symbol| self.output.extend_from_slice(symbol));
-            buffer.write_at(u64::from(stripe) * self.output.len() as u64, &self.output)?;
+            let output = get_scratch(&mut self.output, pieces.len() * symbol_bytes);
+            self.coder.encode_stripe_into(manifest, input, pieces.clone(), output, symbol_bytes);
+            buffer.write_at(u64::from(stripe) * output.len() as u64, output)?;
         }
         Ok(TaskOutcome::SeedEncoded(RecoveryPieces { buffer, piece_count: pieces.len() as u32 }))
     }

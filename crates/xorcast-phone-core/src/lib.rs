@@ -3,6 +3,7 @@
 //! [`Phone`] handles delivery. Its driver passes each input with the current time, performs the [`Output`]s in order,
 //! and calls [`Phone::handle_timeout`] at [`Phone::next_timeout`], which any input can change.
 
+mod audit;
 mod download;
 mod interface;
 mod job;
@@ -10,6 +11,7 @@ mod phone;
 pub mod placement;
 mod seed;
 mod storage;
+mod symbol_check;
 mod symbol_store;
 
 pub use interface::*;

@@ -99,21 +99,18 @@ impl SymbolLog {
         scratch: &'a mut Vec<u8>,
     ) -> io::Result<impl Iterator<Item = (PieceIndex, &'a [u8])> + use<'a>> {
         let symbol_bytes = self.symbol_bytes;
-        let end = selection.entries.iter().map(|&(position, _)| position as usize + 1).max().unwrap_or(0);
-        scratch.reserve_exact((end * symbol_bytes).saturating_sub(scratch.len()));
-        scratch.resize(end * symbol_bytes, 0);
-        let mut position = 0;
-        while position < end {
-            let (offset, run_length) = self.locate_symbol(selection.stripe, position);
-            let run_end = end.min(position + run_length);
-            self.buffer.read_at(offset, &mut scratch[position * symbol_bytes..run_end * symbol_bytes])?;
-            position = run_end;
+        let byte_count = selection.entries.len() * symbol_bytes;
+        scratch.reserve_exact(byte_count.saturating_sub(scratch.len()));
+        scratch.resize(byte_count, 0);
+        let mut index = 0;
+        while let Some(&(first_position, _)) = selection.entries.get(index) {
+            let (offset, max_length) = self.locate_symbol(selection.stripe, first_position as usize);
+            let run = selection.entries[index..].iter().zip(first_position..).take(max_length);
+            let run_length = run.take_while(|((position, _), expected)| position == expected).count();
+            self.buffer.read_at(offset, &mut scratch[index * symbol_bytes..][..run_length * symbol_bytes])?;
+            index += run_length;
         }
-        let symbols: &[u8] = scratch;
-        Ok(selection
-            .entries
-            .iter()
-            .map(move |&(position, entry)| (entry.piece, &symbols[position as usize * symbol_bytes..][..symbol_bytes])))
+        Ok(selection.entries.iter().map(|(_, entry)| entry.piece).zip(scratch.chunks(symbol_bytes)))
     }
 }
 
@@ -161,6 +158,10 @@ impl SymbolStore {
 
     pub fn list_stripes(&self) -> Range<StripeIndex> {
         0..self.stripes.len() as StripeIndex
+    }
+
+    pub fn list_entries(&self, stripe: StripeIndex) -> &[Entry] {
+        &self.stripes[usize::from(stripe)].entries
     }
 
     pub fn get_stripe_deficit(&self, stripe: StripeIndex) -> u32 {
@@ -255,13 +256,14 @@ impl SymbolStore {
         Ok(selection)
     }
 
-    /// Writes the stripe's last block to the buffer, and selects the entries that satisfy `predicate`.
+    /// Selects the entries that satisfy `predicate`, and writes the stripe's last block if it holds one of them.
     pub fn select_entries(&self, stripe: StripeIndex, predicate: impl Fn(&Entry) -> bool) -> io::Result<Selection> {
         let Stripe { entries, tail, .. } = &self.stripes[usize::from(stripe)];
-        if !tail.is_empty() {
-            self.log.write_symbols(stripe, entries.len() - tail.len() / self.log.symbol_bytes, tail)?;
+        let tail_position = entries.len() - tail.len() / self.log.symbol_bytes;
+        let entries: Vec<_> = (0..).zip(entries.iter().copied()).filter(|(_, entry)| predicate(entry)).collect();
+        if entries.last().is_some_and(|&(position, _)| position as usize >= tail_position) {
+            self.log.write_symbols(stripe, tail_position, tail)?;
         }
-        let entries = (0..).zip(entries.iter().copied()).filter(|(_, entry)| predicate(entry)).collect();
         Ok(Selection { stripe, entries })
     }
 }
@@ -287,4 +289,10 @@ impl Stripe {
         self.positions[usize::from(entry.piece)] = ABSENT;
         self.symbol_count -= 1;
     }
+}
+
+/// Returns the shortest range that contains the ascending `stripes`.
+pub(crate) fn find_span(mut stripes: impl Iterator<Item = StripeIndex>) -> Option<Range<StripeIndex>> {
+    let first = stripes.next()?;
+    Some(first..stripes.last().unwrap_or(first) + 1)
 }

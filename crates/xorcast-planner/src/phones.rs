@@ -149,20 +149,23 @@ impl PhoneTable {
     }
 
     /// Records that `reporter` received a wrong symbol from `sender`.
-    pub fn report_sender(&mut self, reporter: PhoneId, sender: PhoneId) {
-        let Some(slot) = self.find_slot(sender) else { return };
+    /// Returns whether the report counts.
+    pub fn report_sender(&mut self, reporter: PhoneId, sender: PhoneId) -> bool {
+        let Some(slot) = self.find_slot(sender) else { return false };
         let report_count = self.report_counts.entry(reporter).or_default();
         if *report_count == MAX_REPORTS_PER_RECEIVER {
-            return;
+            return false;
         }
         let reporters = self.reporters_by_sender.entry(sender).or_default();
-        if reporters.len() < QUARANTINE_REPORT_COUNT && !reporters.contains(&reporter) {
+        let is_counted = reporters.len() < QUARANTINE_REPORT_COUNT && !reporters.contains(&reporter);
+        if is_counted {
             *report_count += 1;
             reporters.push(reporter);
         }
         if self.is_quarantined(sender) {
             self.set_sharer(slot, false);
         }
+        is_counted
     }
 
     /// Returns the candidate that has been ordered the fewest transmissions.

@@ -202,7 +202,7 @@ impl Planner {
             PhoneMessage::ReportSenders { serial, ref senders }
                 if self.cell.find_request(RequestId { phone, serial }).is_some() =>
             {
-                senders.iter().for_each(|&sender| self.cell.phones.report_sender(phone, sender));
+                self.handle_sender_report(phone, senders.clone(), outputs);
             }
             _ => {}
         }
@@ -264,6 +264,16 @@ impl Planner {
     fn remove_requests(&mut self, is_removed: impl Fn(&crate::request::Request) -> bool) {
         while let Some((slot, _)) = self.cell.requests.iter().find(|(_, request)| is_removed(request)) {
             self.remove_request(slot);
+        }
+    }
+
+    /// Tells the other requesters of each sender against which the report counts.
+    fn handle_sender_report(&mut self, reporter: PhoneId, mut senders: Vec<PhoneId>, outputs: &mut Vec<PlannerOutput>) {
+        senders.retain(|&sender| self.cell.phones.report_sender(reporter, sender));
+        let requesters = self.cell.requests.iter().map(|(_, request)| request.id.phone);
+        for phone in requesters.filter(|&phone| phone != reporter && !senders.is_empty()) {
+            let message = CoordinatorMessage::SuspectSenders { senders: senders.clone() };
+            outputs.push(PlannerOutput::Send { phone, message });
         }
     }
 

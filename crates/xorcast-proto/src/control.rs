@@ -100,6 +100,11 @@ pub enum CoordinatorMessage {
         grant: Box<Signed<Grant>>,
         pieces: Vec<PieceIndex>,
     },
+    /// Another receiver has reported these senders. The phone checks their symbols against the origin's hashes
+    /// now, while the bus has time to replace the wrong ones.
+    SuspectSenders {
+        senders: Vec<PhoneId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A phone that has waited this long for any reply of any planner fetches from the origin with its acceptance.
 pub const FALLBACK_TIMEOUT: Duration = Duration::from_millis(2500);
-/// This long before the deadline, a phone fetches what it still lacks from the origin with its acceptance.
+/// This long before decoding must start, a phone fetches what it still lacks from the origin with its acceptance.
 pub const FINAL_FETCH_MARGIN: Duration = Duration::from_millis(1000);
 /// The coordinator refuses a request whose admission has not committed within this time of the request.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_millis(2400);
@@ -28,3 +28,8 @@ pub const FRAME_LIFETIME: Duration = Duration::from_millis(500);
 pub const ORIGIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A phone moves its fetches to another origin after this long without a message.
 pub const ORIGIN_TIMEOUT: Duration = Duration::from_millis(450);
+
+/// Returns the time that the slowest supported phone, at 300 MB/s, needs to decode and verify `byte_count` bytes.
+pub fn estimate_decode_time(byte_count: u64) -> Duration {
+    Duration::from_micros(byte_count / 300)
+}

@@ -138,6 +138,7 @@ impl Phone {
             CoordinatorMessage::Fetch { grant, pieces } => {
                 return self.start_granted_fetch(now, replica, *grant, pieces, outputs);
             }
+            CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::Announce { cell, epoch } => {
                 if !self.adopt_epoch(now, replica, cell, epoch, outputs) {
@@ -179,6 +180,10 @@ impl Phone {
         if let Some(highest) = self.link.epoch.filter(|&highest| highest > epoch) {
             self.link.send_to_replica(replica, PhoneMessage::Superseded { cell, epoch: highest }, outputs);
             return false;
+        }
+        if self.link.epoch != Some(epoch) {
+            // The new planner knows nothing of these grants, and would grant the same pieces again.
+            self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
         }
         self.link.epoch = Some(epoch);
         self.send_status(replica, outputs);

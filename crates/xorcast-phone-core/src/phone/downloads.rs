@@ -3,22 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_proto::{Accepted, ContentId, Manifest, PhoneMessage, Signed, SourceBytes, Term, Timestamp};
+use xorcast_proto::{Accepted, ContentId, Manifest, PhoneId, PhoneMessage, Signed, SourceBytes, Term, Timestamp};
 use xorcast_radio::RadioCommand;
 
 use super::Phone;
 use crate::download::Download;
 use crate::job::{DownloadId, JobDescription, Task, TaskOutcome};
+use crate::symbol_check::SymbolCheck;
 use crate::{CompletedClip, DownloadError, Job, JobResult, Output, PieceRead, RequestEvent};
 
 /// A download fails after starting again this many times.
 const MAX_RESTARTS: u32 = 2;
 /// Without a planner, a phone has at most this many pieces on order, so little is wasted when a planner returns.
 const FALLBACK_WINDOW_PIECES: u32 = 256;
-/// The origin replaces discarded symbols if they are at most this share of a stripe or the deadline is nearer than
-/// [`PEER_REPLACEMENT_MARGIN`]. Otherwise the planner does.
-const MAX_ORIGIN_REPLACEMENT_SHARE: f64 = 0.125;
-const PEER_REPLACEMENT_MARGIN: Duration = Duration::from_secs(4);
+/// The planner needs about this long to replace discarded symbols over the radio.
+const PEER_REPLACEMENT_TIME: Duration = Duration::from_millis(500);
 
 impl Phone {
     pub(super) fn find_download(&self, content: ContentId) -> Option<usize> {
@@ -55,7 +54,7 @@ impl Phone {
                 continue;
             }
             let download = self.downloads.remove(index);
-            self.cancel_fetches(now, |fetch_content| fetch_content == content, outputs);
+            self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
             self.update_subscriptions(outputs);
             if download.has_granted_pieces {
                 self.retained.retain_store(content, download.store, now + self.config.deadline);
@@ -86,7 +85,10 @@ impl Phone {
             self.complete_download(now, index, outputs);
             return Ok(());
         }
-        self.finish_repair(now, index, outputs);
+        self.finish_check(now, index, outputs);
+        if let Some(audit) = self.downloads[index].plan_audit()? {
+            self.set_check(now, index, Some(audit), outputs);
+        }
         if let Some(task) = self.downloads[index].take_next_task()? {
             let Download { content, id, manifest, .. } = &self.downloads[index];
             outputs.push(self.build_job(*content, Some(*id), manifest.clone(), task));
@@ -109,23 +111,44 @@ impl Phone {
     /// Returns the index of the request for `content` that has the earliest deadline.
     fn find_earliest_request(&self, content: ContentId) -> usize {
         let requests = self.accepted_requests.iter().enumerate().filter(|(_, request)| request.content == content);
-        requests.min_by_key(|(_, request)| request.deadline).expect("a download has an accepted request").0
+        requests.min_by_key(|(_, request)| request.final_fetch_at).expect("a download has an accepted request").0
     }
 
-    fn finish_repair(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let Some(senders) = self.downloads[index].finish_repair() else { return };
+    /// Replaces the open check, if any.
+    fn set_check(&mut self, now: Timestamp, index: usize, check: Option<SymbolCheck>, outputs: &mut Vec<Output>) {
+        let content = self.downloads[index].content;
+        self.cancel_fetches(now, |fetch| fetch.content == content && fetch.is_for_hashes(), outputs);
+        self.downloads[index].check = check.map(|mut check| {
+            check.key = self.draw_random_bytes();
+            Box::new(check)
+        });
+        self.downloads[index].is_fetch_delayed = false;
+    }
+
+    fn finish_check(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let Some(check) = self.downloads[index].check.take_if(|check| check.has_all_hashes()) else { return };
         let content = self.downloads[index].content;
         let request = &self.accepted_requests[self.find_earliest_request(content)];
+        let download = &mut self.downloads[index];
+        let previous_deficit = download.get_deficit();
+        let mut senders = check.apply_hashes(&mut download.store);
+        senders.retain(|&sender| download.auditor.exclude_sender(sender));
         if !senders.is_empty() {
+            download.is_audit_permitted = true;
             self.link.send_to_planner(PhoneMessage::ReportSenders { serial: request.serial, senders }, outputs);
         }
-        let download = &mut self.downloads[index];
-        let missing_share = f64::from(download.get_deficit()) / f64::from(download.manifest.payload.source_piece_count);
-        download.is_replacing_symbols =
-            missing_share <= MAX_ORIGIN_REPLACEMENT_SHARE || request.deadline - now < PEER_REPLACEMENT_MARGIN;
-        if !download.is_replacing_symbols {
+        download.is_replacing_symbols |= check.is_repair && request.final_fetch_at - now < PEER_REPLACEMENT_TIME;
+        if download.get_deficit() > previous_deficit {
             self.report_progress(now, content, outputs);
         }
+    }
+
+    pub(super) fn suspect_senders(&mut self, now: Timestamp, senders: &[PhoneId], outputs: &mut Vec<Output>) {
+        for download in &mut self.downloads {
+            senders.iter().for_each(|&sender| download.auditor.suspect_sender(sender));
+            download.is_audit_permitted = true;
+        }
+        self.advance_downloads(now, outputs);
     }
 
     fn fetch_with_acceptance(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
@@ -149,8 +172,8 @@ impl Phone {
             let is_due = target_count == download.get_deficit() || 2 * missing_count >= target_count;
             download.build_symbol_query(if is_due { missing_count as usize } else { 0 }, &pending)
         });
-        let repair = download.repair.as_ref().filter(|_| !self.is_fetching_hashes(download.content));
-        for query in [repair.and_then(|repair| repair.build_query()), symbol_query.flatten()].into_iter().flatten() {
+        let check = download.check.as_ref().filter(|_| !self.is_fetching_hashes(download.content));
+        for query in [check.and_then(|check| check.build_query()), symbol_query.flatten()].into_iter().flatten() {
             let acceptance = (*self.accepted_requests[request_index].acceptance).clone();
             self.start_own_fetch(now, acceptance, query, outputs);
         }
@@ -198,11 +221,11 @@ impl Phone {
                 if !selection.entries.iter().any(|(_, entry)| entry.needs_verification()) {
                     return self.restart_download(now, index, outputs);
                 }
-                let key = self.draw_random_bytes();
-                self.downloads[index].start_repair(key)?;
+                let repair = download.plan_repair()?;
+                self.set_check(now, index, repair, outputs);
             }
             TaskOutcome::SymbolsHashed(hashes) => {
-                download.repair.as_mut().expect("a repair waits for its job").local_hashes = Some(hashes);
+                download.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }
             TaskOutcome::ClipVerified { is_correct: true } => download.is_verified = true,
             TaskOutcome::ClipVerified { is_correct: false } => self.restart_download(now, index, outputs)?,
@@ -227,6 +250,7 @@ impl Phone {
         let mut download = Download::new(self.allocate_id(), content, manifest, None, &*self.storage)?;
         (download.restart_count, download.seed_piece_count) = (restart_count + 1, seed_piece_count);
         self.downloads[index] = download;
+        self.set_check(now, index, None, outputs);
         self.report_progress(now, content, outputs);
         Ok(())
     }

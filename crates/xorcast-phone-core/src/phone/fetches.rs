@@ -25,7 +25,7 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) struct Fetch {
     id: FetchId,
     origin: OriginIndex,
-    content: ContentId,
+    pub content: ContentId,
     authorization: Box<FetchAuthorization>,
     /// The sender of the grant.
     issuer: Option<ReplicaIndex>,
@@ -62,6 +62,10 @@ impl Fetch {
         self.timeout_at
     }
 
+    pub fn is_for_hashes(&self) -> bool {
+        matches!(self.query, FetchQuery::SymbolHashes { .. })
+    }
+
     fn is_open_at(&self, origin: OriginIndex) -> bool {
         self.origin == origin && !self.is_delayed
     }
@@ -71,7 +75,7 @@ impl Fetch {
         self.failures = None;
     }
 
-    fn get_grant(&self) -> Option<&Grant> {
+    pub fn get_grant(&self) -> Option<&Grant> {
         match &*self.authorization {
             FetchAuthorization::Grant(grant) => Some(&grant.payload),
             FetchAuthorization::Acceptance(_) => None,
@@ -159,7 +163,10 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         let (content, index) = (grant.payload.content, self.fetches.len());
-        let is_needed = !pieces.is_empty() && (self.is_sharing() || self.find_download(content).is_some());
+        // A former planner's grants arrive when a partition heals. They would only load the origin.
+        let is_needed = self.link.get_planner() == Some(issuer)
+            && !pieces.is_empty()
+            && (self.is_sharing() || self.find_download(content).is_some());
         let query = FetchQuery::Symbols { pieces, stripes: 0..self.config.geometry.stripe_count };
         let fetch = Fetch::new(content, FetchAuthorization::Grant(grant), query);
         self.fetches.push(Fetch { issuer: Some(issuer), ..fetch });
@@ -211,10 +218,10 @@ impl Phone {
     pub(super) fn cancel_fetches(
         &mut self,
         now: Timestamp,
-        is_cancelled: impl Fn(ContentId) -> bool,
+        is_cancelled: impl Fn(&Fetch) -> bool,
         outputs: &mut Vec<Output>,
     ) {
-        while let Some(index) = self.fetches.iter().position(|fetch| is_cancelled(fetch.content)) {
+        while let Some(index) = self.fetches.iter().position(&is_cancelled) {
             outputs.extend(Some(&self.fetches[index]).filter(|fetch| !fetch.is_delayed).map(build_cancel));
             self.end_fetch(now, index, outputs);
         }
@@ -224,13 +231,12 @@ impl Phone {
         let fetch = self.fetches.remove(index);
         if let Some((grant, issuer)) = fetch.get_grant().zip(fetch.issuer) {
             let message = PhoneMessage::FetchResult { grant: grant.serial, fetched_count: fetch.received_count as u32 };
-            self.link.send_to_replica(self.link.get_planner().unwrap_or(issuer), message, outputs);
+            self.link.send_to_replica(issuer, message, outputs);
             self.report_progress(now, fetch.content, outputs);
         } else if !fetch.list_remaining_pieces().is_empty()
             && let Some(index) = self.find_download(fetch.content)
         {
             self.downloads[index].is_fetch_delayed = true;
-            self.downloads[index].is_replacing_symbols = false;
         }
     }
 
@@ -251,7 +257,7 @@ impl Phone {
         let mut chunk = pieces.iter().zip(data.chunks(piece_bytes));
         let mut is_deficit_cleared = false;
         if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
-            let previous_deficit = download.get_reported_deficit();
+            let previous_deficit = download.get_deficit();
             download.has_granted_pieces |= is_granted;
             let result =
                 chunk.try_for_each(|(&piece, data)| download.append_origin_piece(piece, stripes.clone(), data));
@@ -281,8 +287,8 @@ impl Phone {
         let Some(pieces) = fetch.list_chunk_pieces(offset, hashes.len(), stripes.len()) else { return false };
         fetch.record_chunk(pieces.len());
         let download = self.downloads.iter_mut().find(|download| download.content == fetch.content);
-        let repair = download.and_then(|download| download.repair.as_mut()).expect("a repair waits for its fetch");
-        repair.origin_hashes.extend(hashes);
+        let check = download.and_then(|download| download.check.as_mut()).expect("a check waits for its fetch");
+        check.origin_hashes.extend(hashes);
         if fetch.list_remaining_pieces().is_empty() {
             self.fetches.remove(index);
         }
@@ -294,7 +300,7 @@ impl Phone {
     }
 
     pub(super) fn is_fetching_hashes(&self, content: ContentId) -> bool {
-        self.list_fetches(content).any(|fetch| matches!(fetch.query, FetchQuery::SymbolHashes { .. }))
+        self.list_fetches(content).any(Fetch::is_for_hashes)
     }
 
     /// Returns the value of [`xorcast_proto::Progress::open_fetch_piece_count`].

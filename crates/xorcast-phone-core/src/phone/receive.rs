@@ -25,7 +25,10 @@ struct KnownPiece {
 impl Phone {
     pub(super) fn receive_frame(&mut self, now: Timestamp, sender: PhoneId, frame: &[u8], outputs: &mut Vec<Output>) {
         let Ok((header, payload)) = FrameHeader::parse(frame) else { return };
-        if payload.len() != self.config.geometry.symbol_bytes as usize {
+        // An excluded sender's frames count as lost, so the planner allows for them until it quarantines the sender.
+        if payload.len() != self.config.geometry.symbol_bytes as usize
+            || self.downloads.iter().any(|download| download.auditor.is_excluded(sender))
+        {
             return;
         }
         for request in &mut self.accepted_requests {
@@ -51,6 +54,7 @@ impl Phone {
         let is_coded = header.terms.iter().any(|term| term.content != target.content);
         let source = if is_coded { Source::Xor } else { Source::Plain };
         let entry = Entry { piece: target.piece, source, validity, sender };
+        self.downloads[index].auditor.record_symbol(sender);
         let store = &mut self.downloads[index].store;
         if let Err(error) = store.append_symbol(header.stripe, entry, symbol) {
             self.fail_requests(now, target.content, error.into(), outputs);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_coding::verify_manifest;
-use xorcast_proto::timing::{DECISION_TIMEOUT, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{DECISION_TIMEOUT, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
 use xorcast_proto::{
     Acceptance, Accepted, CloseOutcome, ContentId, Epoch, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage,
     Progress, RefusalReason, ReplicaIndex, RequestSerial, RoundTag, Signed, Timestamp,
@@ -59,8 +59,7 @@ pub(super) struct AcceptedRequest {
     pub serial: RequestSerial,
     pub content: ContentId,
     pub acceptance: Box<Signed<Acceptance>>,
-    /// On the phone's clock.
-    pub deadline: Timestamp,
+    pub final_fetch_at: Timestamp,
     pub frames: FrameCounter,
     pub is_final_fetch_due: bool,
     next_report_at: Timestamp,
@@ -72,7 +71,7 @@ impl AcceptedRequest {
     pub fn get_timeout(&self) -> Timestamp {
         match self.is_final_fetch_due {
             true => self.next_report_at,
-            false => self.next_report_at.min(self.deadline - FINAL_FETCH_MARGIN),
+            false => self.next_report_at.min(self.final_fetch_at),
         }
     }
 
@@ -176,18 +175,20 @@ impl Phone {
             }
             return;
         };
+        let (deadline, size_bytes) =
+            (undecided.requested_at + self.config.deadline, accepted.manifest.payload.size_bytes);
         let request = AcceptedRequest {
             serial,
             content,
             acceptance: Box::new(accepted.acceptance.clone()),
-            deadline: undecided.requested_at + self.config.deadline,
+            final_fetch_at: deadline - FINAL_FETCH_MARGIN - estimate_decode_time(size_bytes),
             frames: FrameCounter::default(),
             is_final_fetch_due: false,
             next_report_at: now + PROGRESS_INTERVAL,
             unacknowledged_report_count: 0,
             is_piece_set_requested: false,
         };
-        let event = RequestEvent::Accepted(request.describe_clip(accepted.manifest.payload.size_bytes));
+        let event = RequestEvent::Accepted(request.describe_clip(size_bytes));
         let index = self.accepted_requests.len();
         self.accepted_requests.push(request);
         if self.find_download(content).is_none()
@@ -242,11 +243,13 @@ impl Phone {
     pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         for index in 0..self.accepted_requests.len() {
             let request = &mut self.accepted_requests[index];
-            request.is_final_fetch_due = now >= request.deadline - FINAL_FETCH_MARGIN;
+            request.is_final_fetch_due = now >= request.final_fetch_at;
             if request.next_report_at > now {
                 continue;
             }
-            self.downloads.iter_mut().for_each(|download| download.is_fetch_delayed = false);
+            for download in self.downloads.iter_mut().filter(|download| download.content == request.content) {
+                (download.is_fetch_delayed, download.is_audit_permitted) = (false, true);
+            }
             request.unacknowledged_report_count += 1;
             if request.unacknowledged_report_count > MAX_UNACKNOWLEDGED_REPORTS {
                 self.send_resume(now, index, outputs);
@@ -290,7 +293,7 @@ impl Phone {
         request.next_report_at = now + PROGRESS_INTERVAL;
         Progress {
             serial: request.serial,
-            deficit: download.get_reported_deficit(),
+            deficit: download.get_deficit(),
             open_fetch_piece_count,
             frame_count: request.frames.frame_count,
             latest_round: request.frames.latest_round,

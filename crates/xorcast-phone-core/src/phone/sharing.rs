@@ -103,7 +103,7 @@ impl Phone {
             self.sharing.next_renewal_at = None;
             self.broadcast_status(outputs);
             let requested: Vec<_> = self.downloads.iter().map(|download| download.content).collect();
-            self.cancel_fetches(now, |content| !requested.contains(&content), outputs);
+            self.cancel_fetches(now, |fetch| !requested.contains(&fetch.content), outputs);
         } else {
             // The jitter spreads the renewals of phones that start together.
             self.sharing.next_renewal_at = Some(now + self.draw_jitter(LEASE_RENEWAL_INTERVAL));

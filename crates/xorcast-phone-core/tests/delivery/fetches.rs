@@ -43,6 +43,19 @@ fn phone_without_a_radio_is_served_by_grants_and_does_not_relay() {
 }
 
 #[test]
+fn grants_of_a_former_planner_are_cancelled_and_refused() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![1]));
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    fixture.send_message(0, clip.build_fetch(2, Priority::Rescue, vec![2]));
+    assert!(fixture.log.fetches.is_empty());
+    for grant in [1, 2].map(GrantSerial) {
+        assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant, fetched_count: 0 }));
+    }
+}
+
+#[test]
 fn expired_grant_ends_without_a_retry() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     fixture.send_message(0, clip.build_fetch(5, Priority::Spare, vec![1]));
@@ -57,7 +70,7 @@ fn final_fetch_covers_what_rescue_grants_do_not() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(PEER, &clip, [0, 1, 2, 3, 24]);
-    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN - MICROSECOND);
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN - estimate_decode_time(clip.bytes.len() as u64) - MICROSECOND);
     fixture.send_message(0, clip.build_fetch(1, Priority::Spare, vec![10, 11]));
     fixture.take_fetch();
     fixture.send_message(0, clip.build_fetch(2, Priority::Rescue, vec![3, 12, 13]));

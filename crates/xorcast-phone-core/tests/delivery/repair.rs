@@ -30,15 +30,15 @@ fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip)
 }
 
 #[test]
-fn repair_takes_two_round_trips_although_the_liar_keeps_sending() {
-    let (mut fixture, clip) = check_download(2, Duration::ZERO);
+fn repair_near_the_deadline_takes_two_round_trips_although_the_liar_keeps_sending() {
+    let (mut fixture, clip) = check_download(2, Duration::from_millis(18_800));
     fixture.deliver_pieces(LIAR, &clip, 50..60);
     assert_eq!(fixture.serve_fetch(&clip), build_symbol_query([102, 103]));
     assert_eq!(fixture.verify_completion(1, &clip), [10.0, 2.0, 0.0, 28.0]);
 }
 
 #[test]
-fn many_wrong_symbols_are_replaced_by_peers_if_time_permits() {
+fn wrong_symbols_are_replaced_by_peers_if_time_permits() {
     let (mut fixture, clip) = check_download(20, Duration::ZERO);
     assert_eq!((fixture.get_last_progress().deficit, fixture.log.fetches.len()), (20, 0));
     fixture.deliver_pieces(PEER, &clip, 0..20);
@@ -46,10 +46,41 @@ fn many_wrong_symbols_are_replaced_by_peers_if_time_permits() {
 }
 
 #[test]
-fn many_wrong_symbols_are_replaced_by_the_origin_near_the_deadline() {
-    let (mut fixture, clip) = check_download(20, Duration::from_secs(18));
+fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(LIAR, &clip, 0..3);
+    fixture.deliver_pieces(PEER, &clip, 3..5);
+    fixture.deliver_pieces(PhoneId(1), &clip, 5..7);
+    fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![LIAR, PEER] });
+    assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces == [0, 1, 2, 3, 4]));
+    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (6, vec![LIAR]));
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.deliver_pieces(LIAR, &clip, 7..13);
+    fixture.deliver_pieces(PEER, &clip, 7..13);
+    assert_eq!((fixture.verify_completion(1, &clip), fixture.log.fetches.len()), ([0.0, 0.0, 0.0, 10.0], 0));
+}
+
+#[test]
+fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(LIAR, &clip, 0..40);
+    fixture.advance_time(timing::PROGRESS_INTERVAL);
+    assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces.len() == 1));
     fixture.serve_fetch(&clip);
-    assert_eq!(fixture.verify_completion(1, &clip), [10.0, 20.0, 0.0, 10.0]);
+    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (100, vec![LIAR]));
+}
+
+#[test]
+fn unanswered_audit_does_not_delay_completion() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 50));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(PEER, &clip, 0..40);
+    fixture.advance_time(timing::PROGRESS_INTERVAL);
+    assert_eq!(fixture.log.fetches.len(), 1);
+    fixture.deliver_pieces(PEER, &clip, 40..50);
+    assert_eq!((fixture.verify_completion(1, &clip), fixture.log.fetches.len()), ([0.0, 0.0, 0.0, 50.0], 0));
 }
 
 #[test]
@@ -61,8 +92,8 @@ fn sender_is_not_blamed_for_wrong_side_information() {
     fixture.deliver_frames(PEER, &build_frames(1, &[(&clip, 0), (&other, 0)]));
     fixture.deliver_pieces(PEER, &clip, 1..16);
     fixture.serve_fetch(&clip);
-    fixture.serve_fetch(&clip);
-    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 1.0, 0.0, 15.0]);
+    fixture.deliver_pieces(PEER, &clip, [0]);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 16.0]);
     assert_eq!(list_reported_senders(&fixture), []);
 }
 

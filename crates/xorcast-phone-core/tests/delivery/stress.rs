@@ -37,6 +37,7 @@ impl<'a> Scenario<'a> {
     fn apply_random_input(&mut self, step: u64) {
         let operands = self.draw_operands();
         let (fixture, rng, (clip, piece)) = (&mut self.fixture, &mut self.rng, operands[0]);
+        let planner = fixture.phone.get_epoch().unwrap_or(EPOCH).replica.0;
         match rng.u32(..40) {
             0 => {
                 fixture.start_download(self.requests.len() as u64, clip);
@@ -53,7 +54,8 @@ impl<'a> Scenario<'a> {
             4 => fixture.announce_epoch(CELL, Epoch { counter: step, replica: ReplicaIndex(rng.u8(..3)) }),
             5 => fixture.is_planner_responsive = rng.bool(),
             6 => fixture.storage.damage_piece(clip, piece),
-            7 => fixture.send_message(0, clip.build_fetch(step, Priority::Rescue, (piece..piece + 5).collect())),
+            23 => fixture.send_message(planner, CoordinatorMessage::SuspectSenders { senders: vec![LIAR, PEER] }),
+            7 => fixture.send_message(planner, clip.build_fetch(step, Priority::Rescue, (piece..piece + 5).collect())),
             8 => fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, 0, outputs)),
             9..=11 => fixture.run_jobs(),
             12..=14 => fixture.advance_time(Duration::from_millis(rng.u64(..800))),

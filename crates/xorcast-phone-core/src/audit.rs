@@ -1,0 +1,70 @@
+//! Decides which symbols to check against the origin's hashes while a download is still incomplete.
+//!
+//! A wrong symbol that is found early is replaced over the radio. One that only decoding reveals must often be
+//! replaced by the origin, just before the deadline. journal/lying-senders.md has the measurements.
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::{PhoneId, PieceIndex};
+
+use crate::symbol_store::{Entry, SymbolStore};
+
+/// One in this many pieces of each sender is checked, which affects only seeds, relays and cells with few sharers.
+const SAMPLING_INTERVAL_PIECES: u32 = 32;
+/// Further suspects of one download are ignored.
+const MAX_SUSPECTS: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SenderStatus {
+    /// Another receiver has reported the sender, so all of its symbols are checked.
+    Suspected,
+    /// The sender has given this download a wrong symbol, so its frames are also ignored.
+    Excluded,
+}
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    suspects: FxHashMap<PhoneId, SenderStatus>,
+    has_unchecked_suspects: bool,
+    piece_counts: FxHashMap<PhoneId, u32>,
+    /// The number of entries of the first stripe that `piece_counts` includes.
+    counted_entry_count: usize,
+}
+
+impl Auditor {
+    pub fn suspect_sender(&mut self, sender: PhoneId) {
+        if self.suspects.len() < MAX_SUSPECTS && !self.suspects.contains_key(&sender) {
+            self.suspects.insert(sender, SenderStatus::Suspected);
+            self.has_unchecked_suspects = true;
+        }
+    }
+
+    /// Returns whether the sender was not excluded before.
+    pub fn exclude_sender(&mut self, sender: PhoneId) -> bool {
+        self.has_unchecked_suspects = true;
+        self.suspects.insert(sender, SenderStatus::Excluded) != Some(SenderStatus::Excluded)
+    }
+
+    pub fn is_excluded(&self, sender: PhoneId) -> bool {
+        self.suspects.get(&sender) == Some(&SenderStatus::Excluded)
+    }
+
+    pub fn record_symbol(&mut self, sender: PhoneId) {
+        self.has_unchecked_suspects |= self.suspects.contains_key(&sender);
+    }
+
+    /// Returns a predicate for the entries to check now, unless nothing has called for a check since the last call.
+    pub fn take_due_check(&mut self, store: &SymbolStore) -> Option<impl Fn(&Entry) -> bool> {
+        let mut samples: Vec<PieceIndex> = Vec::new();
+        for entry in &store.list_entries(0)[self.counted_entry_count..] {
+            self.counted_entry_count += 1;
+            if entry.needs_verification() {
+                let piece_count = self.piece_counts.entry(entry.sender).or_default();
+                *piece_count += 1;
+                samples.extend(piece_count.is_multiple_of(SAMPLING_INTERVAL_PIECES).then_some(entry.piece));
+            }
+        }
+        let (is_due, suspects) = (std::mem::take(&mut self.has_unchecked_suspects), &self.suspects);
+        (is_due || !samples.is_empty())
+            .then_some(move |entry: &Entry| suspects.contains_key(&entry.sender) || samples.contains(&entry.piece))
+    }
+}

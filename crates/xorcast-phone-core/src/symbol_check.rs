@@ -1,0 +1,82 @@
+//! One comparison of unverified symbols with the origin's hashes. A job hashes them while the origin does.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use xorcast_proto::{FetchQuery, PhoneId, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey};
+
+use crate::job::Task;
+use crate::symbol_store::{Entry, Selection, SymbolStore, Validity, find_span};
+
+pub(crate) struct SymbolCheck {
+    /// A stripe did not match its hash, so decoding waits for this check. Otherwise the check is an audit.
+    pub is_repair: bool,
+    pub key: SymbolHashKey,
+    selections: Arc<[Selection]>,
+    /// The pieces of `selections`, in ascending order.
+    pieces: Vec<PieceIndex>,
+    stripes: Range<StripeIndex>,
+    pub origin_hashes: Vec<SymbolHash>,
+    pub local_hashes: Option<Vec<SymbolHash>>,
+}
+
+impl SymbolCheck {
+    /// Returns a check of the unverified symbols that satisfy `predicate`, if any. The caller sets its `key`.
+    pub fn new(
+        store: &SymbolStore,
+        stripes: &[StripeIndex],
+        is_repair: bool,
+        predicate: impl Fn(&Entry) -> bool,
+    ) -> io::Result<Option<Self>> {
+        let select_entries =
+            |&stripe| store.select_entries(stripe, |entry| entry.needs_verification() && predicate(entry));
+        let mut selections: Vec<_> = stripes.iter().map(select_entries).collect::<io::Result<_>>()?;
+        selections.retain(|selection| !selection.entries.is_empty());
+        let entries = selections.iter().flat_map(|selection| &selection.entries);
+        let mut pieces: Vec<_> = entries.map(|(_, entry)| entry.piece).collect();
+        pieces.sort_unstable();
+        pieces.dedup();
+        Ok(find_span(selections.iter().map(|selection| selection.stripe)).map(|stripes| Self {
+            is_repair,
+            key: SymbolHashKey::default(),
+            selections: selections.into(),
+            pieces,
+            stripes,
+            origin_hashes: Vec::new(),
+            local_hashes: None,
+        }))
+    }
+
+    /// Returns the query for the hashes that have not arrived.
+    pub fn build_query(&self) -> Option<FetchQuery> {
+        let pieces = self.pieces[self.origin_hashes.len() / self.stripes.len()..].to_vec();
+        (!pieces.is_empty()).then(|| FetchQuery::SymbolHashes { pieces, stripes: self.stripes.clone(), key: self.key })
+    }
+
+    pub fn build_task(&self, store: &SymbolStore) -> Option<Task> {
+        let (log, selections) = (store.clone_log(), self.selections.clone());
+        self.local_hashes.is_none().then_some(Task::HashSymbols { log, selections, key: self.key })
+    }
+
+    pub fn has_all_hashes(&self) -> bool {
+        self.local_hashes.is_some() && self.origin_hashes.len() == self.pieces.len() * self.stripes.len()
+    }
+
+    /// Marks the correct symbols as verified, discards the others, and returns the sender of each attributable one.
+    pub fn apply_hashes(&self, store: &mut SymbolStore) -> Vec<PhoneId> {
+        let (mut local_hashes, mut senders) = (self.local_hashes.iter().flatten(), Vec::new());
+        for Selection { stripe, entries } in self.selections.iter() {
+            for (&(position, entry), local_hash) in entries.iter().zip(&mut local_hashes) {
+                let row = self.pieces.partition_point(|&piece| piece < entry.piece);
+                let hash_index = row * self.stripes.len() + usize::from(stripe - self.stripes.start);
+                let is_correct = self.origin_hashes[hash_index] == *local_hash;
+                store.record_verification(*stripe, position, is_correct);
+                if !is_correct && entry.validity == Validity::Unverified {
+                    senders.push(entry.sender);
+                }
+            }
+        }
+        senders
+    }
+}
