@@ -1,0 +1,163 @@
+//! `xorcast init`, `run` and `merge` as a user calls them.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Output, Stdio};
+use std::time::{Duration, SystemTime};
+
+use tempfile::TempDir;
+use tokio::process::Command;
+use xorcast_harness::wait_until;
+use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
+use xorcast_proto::VenueParameters;
+use xorcast_workload::{GeneratorOptions, Preset, check_results, generate_workload};
+
+const RUN_ARGUMENTS: &str = "run workload --work-directory work --trace-frames";
+
+fn create_command(directory: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_xorcast"));
+    command.current_dir(directory).args(arguments.split_whitespace()).stderr(Stdio::piped()).kill_on_drop(true);
+    command
+}
+
+async fn run_command(directory: &TempDir, arguments: &str) -> Output {
+    create_command(directory, arguments).output().await.unwrap()
+}
+
+#[track_caller]
+fn assert_success(output: &Output) {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()));
+}
+
+#[track_caller]
+fn assert_error(output: &Output, expected: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && message.contains(expected), "{}: {message}", output.status);
+}
+
+/// Returns a directory with a workload of 24 phones in two cells.
+fn create_workload(adjust: impl FnOnce(&mut GeneratorOptions)) -> TempDir {
+    let mut options = GeneratorOptions {
+        cell_count: 2,
+        cell_size: 12,
+        clip_count: 6,
+        min_clip_mb: 10.0,
+        max_clip_mb: 10.0,
+        storage_mb: 30.0,
+        burst_s: 2.0,
+        demand: 2.0,
+        origin_mbit_s: Some(400.0),
+        unplaced_share: 0.2,
+        moving_share: 0.5,
+        absent_share: 0.1,
+        partial_fill_share: 0.2,
+        ..GeneratorOptions::from_preset(Preset::Demo)
+    };
+    adjust(&mut options);
+    let directory = tempfile::tempdir().unwrap();
+    generate_workload(&options).unwrap().save(&directory.path().join("workload")).unwrap();
+    directory
+}
+
+#[tokio::test]
+async fn init_writes_private_secrets_and_never_overwrites() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_success(&run_command(&directory, "init venue --coordinators a,b,c --radios a,[::1] --cells 5").await);
+    let config_path = directory.path().join("venue/cluster.toml");
+    let config = ClusterSetup::load(&config_path).unwrap().config;
+    assert_eq!(config.coordinators[1].api_address.to_string(), "b:7400");
+    assert_eq!(config.radios[1], RadioConfig { address: "[::1]:7400".parse().unwrap(), cells: 2..5 });
+    assert!(!config.to_toml().contains("PRIVATE"));
+    for entry in directory.path().join("venue/secrets").read_dir().unwrap() {
+        assert_eq!(entry.unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+
+    assert_error(&run_command(&directory, "init venue").await, "exists");
+    assert_eq!(ClusterSetup::load(&config_path).unwrap().config, config);
+    assert_error(&run_command(&directory, "init other --cells 0").await, "`venue.cell_count` is 0");
+
+    let text = config.to_toml();
+    let edited_text = format!("\u{feff}{}", text.replace("deadline_s = 20.0", "deadline_s = 20").replace('\n', "\r\n"));
+    assert_eq!(ClusterConfig::parse(&edited_text).unwrap().venue, config.venue);
+    for (old, new, expected) in [
+        ("bus_loss = 0.05", "bus_loss = 5", "`venue.bus_loss` is 5"),
+        ("bus_loss = 0.05", "bus_loss = nan", "`venue.bus_loss` is NaN"),
+        ("bus_loss", "bus_los", "unknown field `bus_los`"),
+        ("b:7400", "b", "expected HOST:PORT"),
+        ("b:7400", "a:7400", "a:7400 twice"),
+    ] {
+        let message = ClusterConfig::parse(&text.replace(old, new)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn insufficient_disk_and_file_limit_are_reported_before_starting() {
+    let directory = create_workload(|options| {
+        (options.clip_count, options.min_clip_mb, options.max_clip_mb) = (50_000, 20_000.0, 20_000.0);
+    });
+    assert_error(&run_command(&directory, &format!("{RUN_ARGUMENTS} --output results --scale 1")).await, "GB is free");
+
+    let directory = create_workload(|_| {});
+    let script = format!(r#"ulimit -n 100; exec "$0" {RUN_ARGUMENTS} --output results"#);
+    let output =
+        Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_xorcast")]).current_dir(&directory).output();
+    assert_error(&output.await.unwrap(), "the hard limit is 100");
+    assert!(!directory.path().join("results").exists());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn interrupted_or_killed_run_leaves_no_process_or_file() {
+    /// Every process of the run inherits its working directory.
+    fn count_processes(directory: &Path) -> usize {
+        let links =
+            std::fs::read_dir("/proc").unwrap().flatten().flat_map(|entry| entry.path().join("cwd").read_link());
+        links.filter(|link| link == directory).count()
+    }
+
+    for signal in ["INT", "KILL"] {
+        let directory = create_workload(|options| options.burst_s = 600.0);
+        let path = directory.path().canonicalize().unwrap();
+        let child = create_command(&directory, &format!("{RUN_ARGUMENTS} --output results")).spawn().unwrap();
+        let timeout = Duration::from_secs(60);
+        wait_until("the phones", timeout, || async { Ok(count_processes(&path) > 20) }).await.unwrap();
+        let script = format!("kill -s {signal} {}", child.id().unwrap());
+        assert_success(&Command::new("sh").args(["-c", &script]).output().await.unwrap());
+        let output = child.wait_with_output().await.unwrap();
+        let is_clean = || async { Ok(count_processes(&path) == 0 && path.join("work").read_dir()?.count() == 0) };
+        if signal == "INT" {
+            assert_error(&output, "interrupted");
+        }
+        wait_until("the cleanup", if signal == "INT" { Duration::ZERO } else { timeout }, is_clean).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn results_of_two_hosts_merge_and_pass_the_check() {
+    let directory = create_workload(|_| {});
+    let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
+    topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
+    // Two names of the loopback address stand for two hosts.
+    for address in [
+        &mut topology.coordinators[2].api_address,
+        &mut topology.origins[1].http_address,
+        &mut topology.radios[1].address,
+    ] {
+        address.host = "localhost".to_owned();
+    }
+    ClusterSetup::generate(VenueParameters::reference(1), topology).unwrap().write_directory(directory.path()).unwrap();
+
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20;
+    let run_host = async |host: &str| {
+        let host_arguments = format!("--config cluster.toml --start-time {start_time} --host {host} --output {host}");
+        assert_success(&run_command(&directory, &format!("{RUN_ARGUMENTS} {host_arguments}")).await);
+    };
+    tokio::join!(run_host("127.0.0.1"), run_host("localhost"));
+
+    assert_error(&run_command(&directory, "merge workload localhost --output results").await, "missing");
+    assert_success(&run_command(&directory, "merge workload localhost 127.0.0.1 --output results").await);
+    let report = check_results(&directory.path().join("workload"), &directory.path().join("results"), &[]).unwrap();
+    assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{report}");
+    assert!(report.figures.served_share > 0.9, "{report}");
+}
