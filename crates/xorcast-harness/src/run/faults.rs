@@ -9,6 +9,8 @@ use xorcast_workload::{EventKind, ReplicaTarget, Workload};
 use super::clock::MatchClock;
 use crate::{LocalCluster, NodeId, ProcessKind};
 
+const MAX_FAULT_DELAY_S: f64 = 2.0;
+
 /// Gives this host's radios the events of all phones, since any phone can move into their cells.
 pub async fn replay_radio_events(
     mut radios: RadioControlClient,
@@ -31,7 +33,9 @@ pub async fn replay_radio_events(
 }
 
 pub async fn replay_server_events(cluster: &mut LocalCluster, workload: &Workload, clock: MatchClock) -> Result<()> {
-    for event in workload.events.iter().filter(|event| event.kind.get_phone().is_none()) {
+    // A host that rejoins after a power loss must not repeat earlier faults.
+    let earliest_s = clock.get_time_s() - MAX_FAULT_DELAY_S;
+    for event in workload.events.iter().filter(|event| event.kind.get_phone().is_none() && event.time_s >= earliest_s) {
         cluster
             .supervise(async {
                 clock.sleep_until(event.time_s).await;
