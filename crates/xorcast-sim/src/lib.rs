@@ -59,11 +59,14 @@ pub fn simulate(
 ) -> Result<Report, SimulationError> {
     prepare_output_directory(output_directory)?;
     let context = Context::new(workload, options);
-    let mut venue = Venue::new(&context, output_directory)?;
-    while !venue.is_finished() {
-        venue.run_window()?;
-    }
-    Ok(venue.write_results(output_directory)?)
+    // On a thread of the pool, a window starts without a context switch.
+    rayon::scope(|_| {
+        let mut venue = Venue::new(&context, output_directory)?;
+        while !venue.is_finished() {
+            venue.run_window()?;
+        }
+        Ok(venue.write_results(output_directory)?)
+    })
 }
 
 /// Like [`simulate`], but keeps no result files.

@@ -139,6 +139,10 @@ impl Mailbox {
         }
     }
 
+    pub fn count_messages(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn get_next_time(&self) -> Option<Timestamp> {
         self.queue.front().map(|&(time, _)| time)
     }

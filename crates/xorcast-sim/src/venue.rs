@@ -31,6 +31,8 @@ const WARM_UP_S: f64 = 10.0;
 const DRAIN_TIMEOUT_S: f64 = 900.0;
 /// Bounds the memory of placement reports that have not been applied yet.
 const FILL_BATCH_PHONES: usize = 2048;
+/// A window that starts with fewer queued messages is too short to pay for waking other threads.
+const MIN_PARALLEL_MESSAGES: usize = 100;
 
 pub(crate) struct Venue<'a> {
     context: &'a Context<'a>,
@@ -159,14 +161,14 @@ impl<'a> Venue<'a> {
 
         let cluster = &self.coordinator.view;
         let mut run_origins = || self.origins.run_window(&window, &cluster.statuses);
-        match &mut self.cells[..] {
-            // One cell leaves too little parallel work to pay for waking a thread.
-            [cell] => (cell.run_window(&window, cluster), run_origins()),
-            cells => rayon::join(
-                || cells.par_iter_mut().with_max_len(1).for_each(|cell| cell.run_window(&window, cluster)),
-                run_origins,
-            ),
-        };
+        let run_cell = |cell: &mut Cell| cell.run_window(&window, cluster);
+        let message_count: usize = self.cells.iter().map(|cell| cell.runtime.mailbox.count_messages()).sum();
+        if self.cells.len() > 1 && message_count >= MIN_PARALLEL_MESSAGES {
+            rayon::join(|| self.cells.par_iter_mut().with_max_len(1).for_each(run_cell), run_origins);
+        } else {
+            self.cells.iter_mut().for_each(run_cell);
+            run_origins();
+        }
 
         self.route_outbox(|venue| &mut venue.origins.outbox);
         for index in 0..self.cells.len() {
