@@ -9,12 +9,15 @@ use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, PhoneOptions, P
 use xorcast_phone::console::{ClientEvent, Event};
 use xorcast_proto::{ContentId, Geometry, Holding, PhoneId, VenueParameters};
 
+use crate::{XORCAST, acquire_cluster_permit};
+
 const ROUND_COUNT: u64 = 3;
 const PHONES_PER_ROUND: u64 = 20;
 const QUOTA_BYTES: u64 = 2_000_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn acknowledged_placement_survives_crash_of_all_replicas() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let venue = VenueParameters {
         cell_count: 1,
         phones_per_cell: (ROUND_COUNT * PHONES_PER_ROUND) as u32,
@@ -23,7 +26,7 @@ async fn acknowledged_placement_survives_crash_of_all_replicas() -> Result<()> {
         geometry: Geometry::for_clip_size(300_000),
         ..VenueParameters::reference(50)
     };
-    let mut cluster = LocalCluster::start(ClusterOptions::new(env!("CARGO_BIN_EXE_xorcast"), venue)).await?;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
     let create_clip = |index: u8| ClipContent {
         clip_id: index.to_string(),
         content: vec![index; 300_000].into(),

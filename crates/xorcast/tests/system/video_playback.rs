@@ -9,7 +9,8 @@ use xorcast_harness::{ClusterOptions, LocalCluster, PhoneOptions};
 use xorcast_phone::console::ClientEvent;
 use xorcast_proto::{Geometry, PhoneId, VenueParameters};
 
-const XORCAST: &str = env!("CARGO_BIN_EXE_xorcast");
+use crate::{XORCAST, acquire_cluster_permit};
+
 const CLIP_COUNT: usize = 8;
 const CLIP_BYTES: u64 = 300_000;
 const PHONE_COUNT: u32 = 30;
@@ -34,6 +35,7 @@ async fn decode_video(directory: &Path, input: &str) -> Result<Vec<String>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn video_received_by_xor_matches_and_decodes() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let venue = VenueParameters {
         cell_count: 1,
         phones_per_cell: PHONE_COUNT,

@@ -1,7 +1,8 @@
 //! Faults under peak load, on real processes.
 //!
 //! The `compact` tests combine several faults in a small venue. The `full` tests take one fault each in a venue of
-//! 600 phones: `cargo test --release -p xorcast --test faults -- --ignored --test-threads 4 --nocapture`.
+//! 600 phones:
+//! `cargo test --release -p xorcast --test system faults::full -- --ignored --test-threads 4 --nocapture`.
 
 use std::path::Path;
 
@@ -10,6 +11,8 @@ use xorcast_workload::{
     EventKind, Fault, GeneratorOptions, Outcome, Preset, Promise, Report, RequestRecord, Workload, generate_workload,
     read_records,
 };
+
+use crate::{XORCAST, acquire_cluster_permit};
 
 const SCALE: u64 = 50;
 
@@ -54,9 +57,12 @@ fn run_workload(workload: Workload) -> Results {
     }
     workload.save(&directory.join("workload")).unwrap();
     let workload = workload.apply_scale(SCALE).unwrap();
-    let defaults = RunOptions::new(env!("CARGO_BIN_EXE_xorcast"));
+    let defaults = RunOptions::new(XORCAST);
     let options = RunOptions { output_directory: Some(directory.clone()), trace_frames: true, ..defaults };
-    let execute = async { Run::start(workload.clone(), options).await?.execute().await };
+    let execute = async {
+        let _permit = acquire_cluster_permit().await;
+        Run::start(workload.clone(), options).await?.execute().await
+    };
     let report = tokio::runtime::Runtime::new().unwrap().block_on(execute).unwrap().unwrap();
     println!("{name}\n{report}\n");
     let requests = workload.list_requests().map(|(time_s, ..)| time_s).zip(read_records(&directory).unwrap()).collect();

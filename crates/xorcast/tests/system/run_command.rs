@@ -12,10 +12,12 @@ use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_lo
 use xorcast_proto::VenueParameters;
 use xorcast_workload::{GeneratorOptions, Preset, check_results, generate_workload};
 
+use crate::{XORCAST, acquire_cluster_permit};
+
 const RUN_ARGUMENTS: &str = "run workload --work-directory work --trace-frames";
 
 fn create_command(directory: &TempDir, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_xorcast"));
+    let mut command = Command::new(XORCAST);
     command.current_dir(directory).args(arguments.split_whitespace()).stderr(Stdio::piped()).kill_on_drop(true);
     command
 }
@@ -100,8 +102,7 @@ async fn insufficient_disk_and_file_limit_are_reported_before_starting() {
 
     let directory = create_workload(|_| {});
     let script = format!(r#"ulimit -n 100; exec "$0" {RUN_ARGUMENTS} --output results"#);
-    let output =
-        Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_xorcast")]).current_dir(&directory).output();
+    let output = Command::new("sh").args(["-c", &script, XORCAST]).current_dir(&directory).output();
     assert_error(&output.await.unwrap(), "the hard limit is 100");
     assert!(!directory.path().join("results").exists());
 }
@@ -116,6 +117,7 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
         links.filter(|link| link == directory).count()
     }
 
+    let _permit = acquire_cluster_permit().await;
     for signal in ["INT", "KILL"] {
         let directory = create_workload(|options| options.burst_s = 600.0);
         let path = directory.path().canonicalize().unwrap();
@@ -135,6 +137,7 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
 
 #[tokio::test]
 async fn results_of_two_hosts_merge_and_pass_the_check() {
+    let _permit = acquire_cluster_permit().await;
     let directory = create_workload(|_| {});
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });

@@ -1,0 +1,21 @@
+//! Tests that run the `xorcast` executable.
+
+mod faults;
+mod placement_durability;
+mod run_command;
+mod video_playback;
+
+use std::sync::LazyLock;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const XORCAST: &str = env!("CARGO_BIN_EXE_xorcast");
+const CORES_PER_CLUSTER: usize = 4;
+
+/// A test holds a permit while it runs a cluster, so that one test's placement does not starve another's deadlines.
+async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
+    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
+        Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER))
+    });
+    PERMITS.acquire().await.unwrap()
+}
