@@ -19,6 +19,9 @@ use crate::{ClipVersion, Command, Phase, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.
 const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// Each request can cost a commit, so after a burst a phone may make one request in this interval.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REQUEST_BURST: u32 = 100;
 /// Range of `retry_after` in the refusals that are not the planner's.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
 
@@ -56,10 +59,12 @@ impl Tenure {
         }
         let range = get_request_range(id.phone);
         let open_count = self.active_requests.range(range.clone()).count() + self.pending_requests.range(range).count();
-        if open_count >= MAX_OPEN_REQUESTS_PER_PHONE {
+        let refilled_at = self.rate_limits.entry(id.phone).or_default();
+if open_count >= MAX_OPEN_REQUESTS_PER_PHONE || *refilled_at - context.now >= MAX_REQUEST_BURST * MIN_REQUEST_INTERVAL {
             return self.refuse_with_jitter(context, id, RefusalReason::TooManyRequests);
         }
-        if clip_id.len() > MAX_CLIP_ID_BYTES {
+        *refilled_at = context.now.max(*refilled_at) + MIN_REQUEST_INTERVAL;
+if clip_id.len() > MAX_CLIP_ID_BYTES {
             return self.refuse_with_jitter(context, id, RefusalReason::UnknownClip);
         }
         if age >= COMMIT_TIMEOUT {

@@ -31,6 +31,9 @@ const MINORITY_REPORT_DURATION: Duration = Duration::from_millis(400);
 const MINORITY_CLAIM_INTERVAL: Duration = Duration::from_secs(30);
 /// The least time between a claim and a further one that phones cause.
 const REPORTED_CLAIM_INTERVAL: Duration = Duration::from_secs(2);
+/// When takeovers do not end the reports, the network or all replicas are overloaded, and each takeover adds load.
+/// The time for which reports cannot replace a running planner then doubles up to this limit.
+const MAX_REPORT_BACKOFF: Duration = Duration::from_secs(8);
 /// Epoch counters follow the replicas' clocks, so a phone has invented one that is this far ahead.
 const MAX_EPOCH_LEAD: Duration = Duration::from_secs(3600);
 
@@ -68,6 +71,11 @@ struct Probe {
 pub(super) struct Ownership {
     replica: ReplicaIndex,
     stagger_delay: Duration,
+/// On a slow network every request causes reports, until its reply arrives after up to this long.
+expected_report_duration: Duration,
+report_backoff: Duration,
+/// When this replica last saw a new epoch of a peer.
+peer_claimed_at: Timestamp,
     /// The hold-down of a cell with open requests. It equals the deadline, so a request sees at most one move back.
     busy_hold_down: Duration,
     hold_down: Duration,
@@ -93,7 +101,10 @@ impl Ownership {
         Self {
             replica: config.replica,
             stagger_delay: STAGGER_DELAY * rank.saturating_sub(1) as u32,
-            busy_hold_down: config.parameters.deadline(),
+            expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
+report_backoff: Duration::ZERO,
+peer_claimed_at: now,
+busy_hold_down: config.parameters.deadline(),
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),
             own_epoch: None,
@@ -132,8 +143,12 @@ impl Ownership {
             self.reports_ignored_until = now + PLANNER_TIMEOUT;
             // Reports may have caused this takeover, and their limit applies to all replicas together.
             if self.own_epoch.is_some() || !self.unresponsive_reports.intervals.is_empty() {
-                self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
-            }
+self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+let doubled = (2 * self.report_backoff).clamp(REPORTED_CLAIM_INTERVAL, MAX_REPORT_BACKOFF);
+let is_repeated = now - self.peer_claimed_at < 3 * MAX_REPORT_BACKOFF;
+self.report_backoff = if is_repeated && !self.report_backoff.is_zero() { doubled } else { PLANNER_TIMEOUT };
+}
+self.peer_claimed_at = now;
             self.unresponsive_reports = Reports::default();
         }
     }
@@ -200,19 +215,21 @@ impl Ownership {
     }
 
     fn accept_unresponsive_reports(&mut self, now: Timestamp) -> bool {
-        let intervals = &self.unresponsive_reports.intervals;
-        if !intervals.values().any(|&(first, _)| now - first >= self.stagger_delay)
+        let intervals = self.unresponsive_reports.intervals.values();
+let mut intervals = intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration);
+if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
             || self.claimed_at.is_some_and(|claimed_at| now - claimed_at < REPORTED_CLAIM_INTERVAL)
+|| (self.view.peer_planner.is_some() && now - self.peer_claimed_at < self.report_backoff + self.stagger_delay)
         {
             return false;
         }
         let has_known_planner = self.own_epoch.is_some() || self.view.peer_planner.is_some();
-        if !has_known_planner || intervals.len() >= REPORTER_QUORUM {
+        if !has_known_planner || intervals.clone().count() >= REPORTER_QUORUM {
             return true;
         }
         let required_duration = MINORITY_REPORT_DURATION + self.stagger_delay;
         let is_accepted = now >= self.minority_ignored_until
-            && intervals.values().any(|&(first, last)| last - first >= required_duration);
+            && intervals.any(|&(first, last)| last - first >= required_duration);
         if is_accepted {
             self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
         }
@@ -226,7 +243,7 @@ impl Ownership {
             return (probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
         }
         let waited = now - self.waiting_since;
-        if waited < self.hold_down || (planner.has_open_requests && waited < self.busy_hold_down) {
+        if waited < self.hold_down.max(self.report_backoff) || (planner.has_open_requests && waited < self.busy_hold_down) {
             return None;
         }
         // Failed probes back off too, because each one costs every phone a message.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_planner::{Planner, PlannerOutput};
-use xorcast_proto::timing::PLANNER_TIMEOUT;
+use xorcast_proto::timing::{PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Accepted, CellId, CloseOutcome, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId,
     RequestSerial, Timestamp, VenueParameters,
@@ -25,6 +25,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// While any request is active, phones send messages at shorter intervals than this.
+const SILENCE_TIMEOUT: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(20));
 /// Limit on [`Announcements::repeat_count`]. A phone counts each `Announce` as a reply, which delays its fallback.
 const MAX_REPEAT_COUNT: u8 = 3;
 
@@ -51,8 +53,11 @@ pub(super) struct Tenure {
     pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
     /// Not yet proposed. If their proposal is lost, they expire from the replicated state instead.
     pub(super) closed_requests: Vec<RequestId>,
-    pub(super) warm_up: Option<WarmUp>,
+    /// For each phone that has recently made a request, when its rate limit allows a full burst again.
+pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
+pub(super) warm_up: Option<WarmUp>,
     next_cleanup_at: Timestamp,
+last_message_at: Timestamp,
     /// The parts of the replicated state that the planner has seen.
     placement_revision: u64,
     is_peering_enabled: bool,
@@ -83,8 +88,10 @@ impl Tenure {
             active_requests: BTreeMap::new(),
             resumption_counts: FxHashMap::default(),
             closed_requests: Vec::new(),
+rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             next_cleanup_at: now + CLEANUP_INTERVAL,
+last_message_at: now,
             placement_revision: state.get_placement_revision(),
             is_peering_enabled: state.is_peering_enabled(),
             planner_outputs: Vec::new(),
@@ -117,7 +124,8 @@ impl Tenure {
     }
 
     pub(super) fn handle_message(&mut self, context: &mut Context, phone: PhoneId, message: PhoneMessage) {
-        match message {
+self.last_message_at = context.now;
+match message {
             PhoneMessage::Status(status) => self.handle_status(context, phone, &status),
             PhoneMessage::PlannerUnresponsive { .. } if self.warm_up.is_none() => {
                 self.send_announcement(context, phone)
@@ -217,7 +225,8 @@ impl Tenure {
             return;
         }
         self.next_cleanup_at = now + CLEANUP_INTERVAL;
-        self.resumption_counts.retain(|_, count| now <= count.expires_at);
+        self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
+self.resumption_counts.retain(|_, count| now <= count.expires_at);
         let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
             let deadline = request.accepted.acceptance.payload.deadline;
             now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
@@ -246,7 +255,10 @@ impl Tenure {
         self.warm_up.iter().map(WarmUp::get_end).chain(self.get_planner_timeout()).min()
     }
 
-    fn get_planner_timeout(&self) -> Option<Timestamp> {
-        self.planner.next_timeout().filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
+    /// Planning is suspended while no phone is heard. A replica that can send but not receive would otherwise see no
+/// progress, and spend the origin's reserve on requests that its successor is serving.
+fn get_planner_timeout(&self) -> Option<Timestamp> {
+let timeout = self.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
+timeout.filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
     }
 }

@@ -16,7 +16,7 @@ pub const PHONES_PER_CELL: usize = 20;
 pub struct Node {
     pub replica: Replica,
     pub cells: Vec<CellController>,
-    sessions: BTreeMap<usize, Session>,
+    pub sessions: BTreeMap<usize, Session>,
     pub is_paused: bool,
     /// Replaces the committed state, to model a replica whose log lags.
     pub lagging_state: Option<VenueState>,
@@ -204,7 +204,8 @@ impl Cluster {
                 }
             }
             CoordinatorMessage::Accepted(ref accepted) => {
-                self.phones[phone].acceptances.push(accepted.acceptance.clone())
+                self.phones[phone].acceptances.push(accepted.acceptance.clone());
+self.send_message(phone, replica, PhoneMessage::Progress(create_progress(&accepted.acceptance)));
             }
             _ => {}
         }
@@ -218,8 +219,11 @@ impl Cluster {
     }
 }
 
-pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {
+fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
     let serial = acceptance.payload.request.serial;
-    let progress = Progress { serial, deficit: 2000, pieces: Some(PieceSet::default()), ..Progress::default() };
-    PhoneMessage::Resume { acceptance: Box::new(acceptance), progress }
+    Progress { serial, deficit: 2000, pieces: Some(PieceSet::default()), ..Progress::default() }
+}
+
+pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {
+PhoneMessage::Resume { progress: create_progress(&acceptance), acceptance: Box::new(acceptance) }
 }

@@ -57,10 +57,11 @@ fn resumed_replica_issues_no_order_from_its_old_plan() {
     cluster.advance_ms(100);
     cluster.nodes[0].is_paused = true;
     cluster.advance_ms(3000);
-    cluster.nodes[0].is_paused = false;
-    cluster.advance_ms(10);
-    assert_eq!(cluster.list_planners(0), [1]);
-    cluster.advance_ms(1000);
+    cluster.nodes[0].is_paused = false; cluster.advance_ms(10);
+cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
+cluster.advance_ms(1000);
+let is_stale = |message: &CoordinatorMessage| matches!(message, CoordinatorMessage::Order(order) if order.epoch.replica.0 == 0);
+assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(is_stale));
     assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
 }
 
@@ -161,4 +162,22 @@ fn planner_raises_its_epoch_above_that_of_a_failed_successor() {
     (cluster.nodes[1].is_paused, cluster.nodes[2].is_paused) = (true, true);
     report_unresponsive(&mut cluster, 3, 200);
     assert_eq!(cluster.phones[5].epoch.unwrap().replica, ReplicaIndex(0));
+}
+
+#[test]
+fn takeovers_back_off_when_they_do_not_end_the_reports() {
+    let mut cluster = Cluster::start();
+    report_unresponsive(&mut cluster, 20, 90_000);
+    assert!(cluster.count_takeovers(0) <= 20, "{} takeovers", cluster.count_takeovers(0));
+}
+
+#[test]
+fn planner_that_hears_no_phone_grants_no_fetch() {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    cluster.nodes[0].sessions.clear();
+    cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
+    cluster.advance_ms(20_000);
+    assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(|message| matches!(message, CoordinatorMessage::Fetch { .. })));
 }

@@ -139,3 +139,15 @@ fn session_rejects_values_out_of_range() {
     assert_eq!(get_error(create_report(70_000, vec![])).to_string(), "prefix_length is 70000; the limit is 65535");
     assert_eq!(get_error(create_report(10, vec![3, 3])), SessionError::UnsortedRetractions);
 }
+
+#[test]
+fn phone_that_requests_and_cancels_in_a_loop_is_rate_limited() {
+    let mut cluster = Cluster::start();
+    for serial in 0..150 {
+        cluster.send_request(0, serial, "clip-20");
+        cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled });
+    }
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_decisions(0), vec![Err(RefusalReason::TooManyRequests); 50]);
+    assert!(request_clip(&mut cluster, 0, "clip-20").is_ok());
+}
