@@ -4,10 +4,18 @@ use xorcast_dashboard::*;
 
 #[test]
 fn chart_of_degenerate_data_has_only_finite_coordinates() {
-    for points in [vec![], vec![(0.0, 0.0)], vec![(-5.0, 1.0)], vec![(1.0, f64::NAN), (2.0, 1e18)], vec![(1e-9, 0.0), (1e9, 1e-9)]] {
+    for points in [
+        vec![],
+        vec![(0.0, 0.0)],
+        vec![(-5.0, 1.0)],
+        vec![(1.0, f64::NAN), (2.0, 1e18)],
+        vec![(1e-9, 0.0), (1e9, 1e-9)],
+    ] {
         for is_enabled in [false, true] {
             let series = vec![Series { points: points.clone(), ..Series::default() }; 2];
-            let svg = LineChart { series, is_stacked: is_enabled, is_x_logarithmic: is_enabled, ..LineChart::default() }.render_svg();
+            let svg =
+                LineChart { series, is_stacked: is_enabled, is_x_logarithmic: is_enabled, ..LineChart::default() }
+                    .render_svg();
             assert!(!svg.contains("NaN") && !svg.contains("inf"), "{svg}");
         }
     }
@@ -43,6 +51,10 @@ fn totals_survive_missed_samples_and_restarts() {
         history.add_samples(second.into(), &[replica.as_ref()], &[sample.map(|(_, count)| count)]);
     }
     assert_eq!(history.get_cells()[0].counts.served_count, 49);
-    let rates: Vec<_> = history.list_intervals().iter().map(|interval| (interval.counts.served_count, interval.origin_bytes_per_second)).collect();
+    let rates: Vec<_> = history
+        .list_intervals()
+        .iter()
+        .map(|interval| (interval.counts.served_count, interval.origin_bytes_per_second))
+        .collect();
     assert_eq!(rates, [(5, Some(5.0)), (0, None), (0, Some(15.0)), (0, None), (1, Some(1.0))]);
 }

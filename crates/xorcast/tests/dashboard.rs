@@ -24,7 +24,13 @@ async fn start_cluster() -> Result<LocalCluster> {
 async fn load_in_browser(url: &str) -> Result<String> {
     let profile_directory = tempfile::tempdir()?;
     let mut command = Command::new("chromium");
-    command.args(["--headless", "--dump-dom", "--enable-logging=stderr", "--no-proxy-server", "--disable-background-networking"]);
+    command.args([
+        "--headless",
+        "--dump-dom",
+        "--enable-logging=stderr",
+        "--no-proxy-server",
+        "--disable-background-networking",
+    ]);
     command.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
     command.arg(format!("--user-data-dir={}", profile_directory.path().display()));
     // Chromium's sandbox does not support the root user.
@@ -64,12 +70,20 @@ async fn browser_shows_a_served_request_and_survives_failed_replicas() -> Result
     assert_eq!(build_loopback_client().get(format!("{url}0")).send().await?.status(), 404);
 
     let served_texts = ["1 of 1 requests", "Cell 0: 100.0% served", "20 s deadline", "cap: 200 Mbit/s", "phase: live"];
-    wait_for_page(url, &[&served_texts[..], &["100.0% of 1<progress", "serves under the cap", "leader ·"]].concat()).await?;
+    wait_for_page(url, &[&served_texts[..], &["100.0% of 1<progress", "serves under the cap", "leader ·"]].concat())
+        .await?;
 
     // Cell 0's counters are on replica 0, so the others must have sampled them before it fails.
     let last_replica_url = cluster.setup.config.coordinators[2].api_address.format_url(DASHBOARD_PATH);
-    let client = build_https_client(&cluster.setup.config, ServerRole::Coordinator, Some(&issue_token(&cluster, Scope::Viewer)))?;
-    wait_until("a sample", TIMEOUT, async || Ok(client.get(&last_replica_url).send().await?.text().await?.contains(served_texts[0]))).await?;
+    let client = build_https_client(
+        &cluster.setup.config,
+        ServerRole::Coordinator,
+        Some(&issue_token(&cluster, Scope::Viewer)),
+    )?;
+    wait_until("a sample", TIMEOUT, async || {
+        Ok(client.get(&last_replica_url).send().await?.text().await?.contains(served_texts[0]))
+    })
+    .await?;
     cluster.kill_node(NodeId::Coordinator(0)).await;
     cluster.kill_node(NodeId::Coordinator(1)).await;
     wait_for_page(url, &["Replica 0</th><td>unreachable", "served by replica 2", served_texts[0]]).await?;

@@ -71,11 +71,11 @@ struct Probe {
 pub(super) struct Ownership {
     replica: ReplicaIndex,
     stagger_delay: Duration,
-/// On a slow network every request causes reports, until its reply arrives after up to this long.
-expected_report_duration: Duration,
-report_backoff: Duration,
-/// When this replica last saw a new epoch of a peer.
-peer_claimed_at: Timestamp,
+    /// On a slow network every request causes reports, until its reply arrives after up to this long.
+    expected_report_duration: Duration,
+    report_backoff: Duration,
+    /// When this replica last saw a new epoch of a peer.
+    peer_claimed_at: Timestamp,
     /// The hold-down of a cell with open requests. It equals the deadline, so a request sees at most one move back.
     busy_hold_down: Duration,
     hold_down: Duration,
@@ -102,9 +102,9 @@ impl Ownership {
             replica: config.replica,
             stagger_delay: STAGGER_DELAY * rank.saturating_sub(1) as u32,
             expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
-report_backoff: Duration::ZERO,
-peer_claimed_at: now,
-busy_hold_down: config.parameters.deadline(),
+            report_backoff: Duration::ZERO,
+            peer_claimed_at: now,
+            busy_hold_down: config.parameters.deadline(),
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),
             own_epoch: None,
@@ -143,12 +143,13 @@ busy_hold_down: config.parameters.deadline(),
             self.reports_ignored_until = now + PLANNER_TIMEOUT;
             // Reports may have caused this takeover, and their limit applies to all replicas together.
             if self.own_epoch.is_some() || !self.unresponsive_reports.intervals.is_empty() {
-self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
-let doubled = (2 * self.report_backoff).clamp(REPORTED_CLAIM_INTERVAL, MAX_REPORT_BACKOFF);
-let is_repeated = now - self.peer_claimed_at < 3 * MAX_REPORT_BACKOFF;
-self.report_backoff = if is_repeated && !self.report_backoff.is_zero() { doubled } else { PLANNER_TIMEOUT };
-}
-self.peer_claimed_at = now;
+                self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
+                let doubled = (2 * self.report_backoff).clamp(REPORTED_CLAIM_INTERVAL, MAX_REPORT_BACKOFF);
+                let is_repeated = now - self.peer_claimed_at < 3 * MAX_REPORT_BACKOFF;
+                self.report_backoff =
+                    if is_repeated && !self.report_backoff.is_zero() { doubled } else { PLANNER_TIMEOUT };
+            }
+            self.peer_claimed_at = now;
             self.unresponsive_reports = Reports::default();
         }
     }
@@ -216,10 +217,11 @@ self.peer_claimed_at = now;
 
     fn accept_unresponsive_reports(&mut self, now: Timestamp) -> bool {
         let intervals = self.unresponsive_reports.intervals.values();
-let mut intervals = intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration);
-if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
+        let mut intervals = intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration);
+        if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
             || self.claimed_at.is_some_and(|claimed_at| now - claimed_at < REPORTED_CLAIM_INTERVAL)
-|| (self.view.peer_planner.is_some() && now - self.peer_claimed_at < self.report_backoff + self.stagger_delay)
+            || (self.view.peer_planner.is_some()
+                && now - self.peer_claimed_at < self.report_backoff + self.stagger_delay)
         {
             return false;
         }
@@ -228,8 +230,8 @@ if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
             return true;
         }
         let required_duration = MINORITY_REPORT_DURATION + self.stagger_delay;
-        let is_accepted = now >= self.minority_ignored_until
-            && intervals.any(|&(first, last)| last - first >= required_duration);
+        let is_accepted =
+            now >= self.minority_ignored_until && intervals.any(|&(first, last)| last - first >= required_duration);
         if is_accepted {
             self.minority_ignored_until = now + MINORITY_CLAIM_INTERVAL;
         }
@@ -243,7 +245,9 @@ if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
             return (probe.responders.len() as f64 >= required_count).then(|| self.claim_cell(now));
         }
         let waited = now - self.waiting_since;
-        if waited < self.hold_down.max(self.report_backoff) || (planner.has_open_requests && waited < self.busy_hold_down) {
+        if waited < self.hold_down.max(self.report_backoff)
+            || (planner.has_open_requests && waited < self.busy_hold_down)
+        {
             return None;
         }
         // Failed probes back off too, because each one costs every phone a message.

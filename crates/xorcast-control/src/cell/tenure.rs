@@ -54,10 +54,10 @@ pub(super) struct Tenure {
     /// Not yet proposed. If their proposal is lost, they expire from the replicated state instead.
     pub(super) closed_requests: Vec<RequestId>,
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
-pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
-pub(super) warm_up: Option<WarmUp>,
+    pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
+    pub(super) warm_up: Option<WarmUp>,
     next_cleanup_at: Timestamp,
-last_message_at: Timestamp,
+    last_message_at: Timestamp,
     /// The parts of the replicated state that the planner has seen.
     placement_revision: u64,
     is_peering_enabled: bool,
@@ -88,10 +88,10 @@ impl Tenure {
             active_requests: BTreeMap::new(),
             resumption_counts: FxHashMap::default(),
             closed_requests: Vec::new(),
-rate_limits: FxHashMap::default(),
+            rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             next_cleanup_at: now + CLEANUP_INTERVAL,
-last_message_at: now,
+            last_message_at: now,
             placement_revision: state.get_placement_revision(),
             is_peering_enabled: state.is_peering_enabled(),
             planner_outputs: Vec::new(),
@@ -124,8 +124,8 @@ last_message_at: now,
     }
 
     pub(super) fn handle_message(&mut self, context: &mut Context, phone: PhoneId, message: PhoneMessage) {
-self.last_message_at = context.now;
-match message {
+        self.last_message_at = context.now;
+        match message {
             PhoneMessage::Status(status) => self.handle_status(context, phone, &status),
             PhoneMessage::PlannerUnresponsive { .. } if self.warm_up.is_none() => {
                 self.send_announcement(context, phone)
@@ -226,7 +226,7 @@ match message {
         }
         self.next_cleanup_at = now + CLEANUP_INTERVAL;
         self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
-self.resumption_counts.retain(|_, count| now <= count.expires_at);
+        self.resumption_counts.retain(|_, count| now <= count.expires_at);
         let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
             let deadline = request.accepted.acceptance.payload.deadline;
             now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
@@ -256,9 +256,9 @@ self.resumption_counts.retain(|_, count| now <= count.expires_at);
     }
 
     /// Planning is suspended while no phone is heard. A replica that can send but not receive would otherwise see no
-/// progress, and spend the origin's reserve on requests that its successor is serving.
-fn get_planner_timeout(&self) -> Option<Timestamp> {
-let timeout = self.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
-timeout.filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
+    /// progress, and spend the origin's reserve on requests that its successor is serving.
+    fn get_planner_timeout(&self) -> Option<Timestamp> {
+        let timeout = self.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
+        timeout.filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
     }
 }

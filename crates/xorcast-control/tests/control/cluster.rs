@@ -205,7 +205,7 @@ impl Cluster {
             }
             CoordinatorMessage::Accepted(ref accepted) => {
                 self.phones[phone].acceptances.push(accepted.acceptance.clone());
-self.send_message(phone, replica, PhoneMessage::Progress(create_progress(&accepted.acceptance)));
+                self.send_message(phone, replica, PhoneMessage::Progress(create_progress(&accepted.acceptance)));
             }
             _ => {}
         }
@@ -225,5 +225,5 @@ fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
 }
 
 pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {
-PhoneMessage::Resume { progress: create_progress(&acceptance), acceptance: Box::new(acceptance) }
+    PhoneMessage::Resume { progress: create_progress(&acceptance), acceptance: Box::new(acceptance) }
 }

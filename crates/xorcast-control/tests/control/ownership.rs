@@ -57,11 +57,12 @@ fn resumed_replica_issues_no_order_from_its_old_plan() {
     cluster.advance_ms(100);
     cluster.nodes[0].is_paused = true;
     cluster.advance_ms(3000);
-    cluster.nodes[0].is_paused = false; cluster.advance_ms(10);
-cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
-cluster.advance_ms(1000);
-let is_stale = |message: &CoordinatorMessage| matches!(message, CoordinatorMessage::Order(order) if order.epoch.replica.0 == 0);
-assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(is_stale));
+    cluster.nodes[0].is_paused = false;
+    cluster.advance_ms(10);
+    cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
+    cluster.advance_ms(1000);
+    let is_stale = |message: &CoordinatorMessage| matches!(message, CoordinatorMessage::Order(order) if order.epoch.replica.0 == 0);
+    assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(is_stale));
     assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
 }
 
@@ -179,5 +180,11 @@ fn planner_that_hears_no_phone_grants_no_fetch() {
     cluster.nodes[0].sessions.clear();
     cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
     cluster.advance_ms(20_000);
-    assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(|message| matches!(message, CoordinatorMessage::Fetch { .. })));
+    assert!(
+        !cluster
+            .phones
+            .iter()
+            .flat_map(|phone| &phone.inbox)
+            .any(|message| matches!(message, CoordinatorMessage::Fetch { .. }))
+    );
 }

@@ -145,7 +145,10 @@ fn phone_that_requests_and_cancels_in_a_loop_is_rate_limited() {
     let mut cluster = Cluster::start();
     for serial in 0..150 {
         cluster.send_request(0, serial, "clip-20");
-        cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled });
+        cluster.send_to_planner(
+            0,
+            PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled },
+        );
     }
     cluster.advance_ms(100);
     assert_eq!(cluster.list_decisions(0), vec![Err(RefusalReason::TooManyRequests); 50]);
