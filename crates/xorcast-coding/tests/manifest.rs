@@ -1,0 +1,61 @@
+//! Manifests, signatures and hashes.
+
+use xorcast_coding::*;
+use xorcast_proto::{Geometry, Manifest, Signed};
+
+const GEOMETRY: Geometry = Geometry { symbol_bytes: 64, stripe_count: 2 };
+
+#[test]
+fn altered_forged_and_substituted_manifests_are_refused() {
+    let (key, manifest) = (SigningKey::generate(), build_manifest(&[1; 1000], GEOMETRY).unwrap());
+    let verify = |signed| verify_manifest(&key.verifying_key(), &signed, &manifest.clip_hash).cloned();
+    assert_eq!(verify(key.sign(manifest.clone())), Ok(manifest.clone()));
+    let alterations: [fn(&mut Manifest); 4] = [
+        |manifest| manifest.clip_hash[0] ^= 1,
+        |manifest| manifest.stripe_hashes[1][31] ^= 1,
+        |manifest| manifest.size_bytes -= 1,
+        |manifest| manifest.geometry.symbol_bytes += 2,
+    ];
+    for alter in alterations {
+        let mut signed = key.sign(manifest.clone());
+        alter(&mut signed.payload);
+        assert!(matches!(verify(signed), Err(ManifestError::Signature(_))));
+    }
+    assert!(matches!(verify(SigningKey::generate().sign(manifest.clone())), Err(ManifestError::Signature(_))));
+    let other_clip = key.sign(build_manifest(&[2; 1000], GEOMETRY).unwrap());
+    assert!(matches!(verify(other_clip), Err(ManifestError::ClipHashMismatch { .. })));
+    assert_eq!(
+        verify(key.sign(Manifest { source_piece_count: 0, ..manifest.clone() })),
+        Err(ManifestError::InconsistentCount { field: "source_piece_count", expected: 8, actual: 0 })
+    );
+}
+
+#[test]
+fn signature_is_invalid_for_another_type_with_the_same_encoding() {
+    #[derive(serde::Serialize)]
+    struct Wrapper(Manifest);
+    impl Signable for Wrapper {
+        const DOMAIN: &'static str = "test";
+    }
+    let key = SigningKey::generate();
+    let Signed { payload, signature } = key.sign(build_manifest(&[1], GEOMETRY).unwrap());
+    assert!(key.verifying_key().verify(&Signed { payload: Wrapper(payload), signature }).is_err());
+}
+
+#[test]
+fn clip_verifier_refuses_stripes_of_another_clip() {
+    for stripe_count in [1, 2] {
+        let manifest = build_manifest(&[1; 1000], Geometry { stripe_count, ..GEOMETRY }).unwrap();
+        let mut verifier = ClipVerifier::default();
+        (0..stripe_count)
+            .for_each(|stripe| verifier.add_stripe(&manifest, &[1; 1000][get_stripe_range(&manifest, stripe)]));
+        assert_eq!(verifier.finish(&manifest), Ok(()));
+        assert!(verifier.finish(&Manifest { clip_hash: [0; 32], ..manifest }).is_err());
+    }
+}
+
+/// Phones store this hash, so a change needs a new cache format version.
+#[test]
+fn piece_hash_matches_its_vector() {
+    assert_eq!(hex::encode(hash_piece(&[1; 32], 0x0302, b"piece")), "4be1eedf49f7d266");
+}

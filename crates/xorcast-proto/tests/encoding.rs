@@ -1,0 +1,152 @@
+//! Fixed byte vectors and parser properties. A changed vector needs a new `PROTOCOL_VERSION`.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::*;
+
+const HASH: Hash = [0xaa; 32];
+const EPOCH: Epoch = Epoch { counter: 9, replica: ReplicaIndex(2) };
+const CELL: CellId = CellId(3);
+const SERIAL: RequestSerial = RequestSerial(4);
+const CONTENT: ContentId = ContentId(5);
+const PHONE: PhoneId = PhoneId(6);
+
+/// In `expected_hex`, `H` stands for the bytes of `HASH`.
+#[track_caller]
+fn assert_encoding<T: Serialize + DeserializeOwned + PartialEq + Debug>(message: T, expected_hex: &str) {
+    let bytes = encode_message(&message);
+    assert_eq!(hex::encode(&bytes), expected_hex.replace(' ', "").replace('H', &hex::encode(HASH)), "{message:?}");
+    assert_eq!(decode_message::<T>(&bytes).unwrap(), message);
+    assert!((0..bytes.len()).all(|length| decode_message::<T>(&bytes[..length]).is_err()));
+    assert!(decode_message::<T>(&[&bytes[..], &[0]].concat()).is_err());
+}
+
+fn add_signature<T>(payload: T) -> Signed<T> {
+    Signed { payload, signature: [HASH; 2] }
+}
+
+#[test]
+fn phone_messages_match_their_vectors() {
+    assert_encoding(PhoneMessage::Enrol { ticket_cell: CELL, quota_bytes: 300 }, "00 03 ac02");
+    let holdings = vec![Holding { content: CONTENT, prefix_length: 8, retracted: vec![7] }];
+    assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
+    assert_encoding(PhoneMessage::RenewLease, "03");
+    assert_encoding(
+        PhoneMessage::Request { serial: SERIAL, clip_id: "é".into(), age: Duration::new(1, 2) },
+        "04 04 02c3a9 0102",
+    );
+    assert_encoding(PhoneMessage::Close { serial: SERIAL, outcome: CloseOutcome::Cancelled }, "07 04 01");
+    assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "0c 03 0902");
+    assert_encoding(PieceSet::from_iter([0, 9]), "02 0102");
+}
+
+#[test]
+fn coordinator_messages_match_their_vectors() {
+    assert_encoding(CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH }, "05 03 0902");
+    let refusal =
+        CoordinatorMessage::Refused { serial: SERIAL, reason: RefusalReason::Closed, retry_after: Duration::ZERO };
+    assert_encoding(refusal, "07 04 04 0000");
+    let terms = Terms::from_iter([Term { content: CONTENT, piece: 300 }]);
+    assert_encoding(Transmission { terms, addressee: Some(PHONE) }, "01 05 ac02 0106");
+}
+
+#[test]
+fn signed_payloads_match_their_vectors() {
+    let manifest = Manifest {
+        clip_hash: HASH,
+        size_bytes: 300,
+        geometry: Geometry { symbol_bytes: 64, stripe_count: 2 },
+        source_piece_count: 3,
+        code_piece_count: 64,
+        stripe_hashes: vec![HASH; 2],
+    };
+    assert_encoding(add_signature(manifest), "H ac02 4002 03 40 02HH HH");
+    let request = RequestId { phone: PHONE, serial: SERIAL };
+    assert_encoding(
+        Acceptance { request, content: CONTENT, version: 1, clip_hash: HASH, deadline: Timestamp(8) },
+        "0604 05 01 H 08",
+    );
+    assert_encoding(FillGrant { phone: PHONE, byte_count: 300, expires_at: Timestamp(8) }, "06 ac02 08");
+}
+
+#[test]
+fn origin_messages_match_their_vectors() {
+    let authorization = Box::new(FetchAuthorization::Grant(add_signature(Grant {
+        phone: PHONE,
+        serial: GrantSerial(4),
+        content: CONTENT,
+        clip_hash: HASH,
+        piece_count: 2,
+        priority: Priority::Spare,
+        deadline: Timestamp(8),
+    })));
+    let query = FetchQuery::Symbols { pieces: vec![1, 300], stripes: 0..50 };
+    assert_encoding(
+        OriginRequest::Fetch { id: 7, authorization, query },
+        "00 07 00 06 04 05 H 02 01 08 HH 00 0201ac02 0032",
+    );
+    assert_encoding(OriginRequest::Cancel { id: 7 }, "01 07");
+    assert_encoding(OriginResponse::Symbols { id: 7, offset: 1, data: vec![8, 9].into() }, "00 07 01 020809");
+    assert_encoding(
+        OriginResponse::SymbolHashes { id: 7, offset: 1, hashes: vec![[1, 2, 3, 4]] },
+        "01 07 01 0101020304",
+    );
+    assert_encoding(OriginResponse::Keepalive, "02");
+    assert_encoding(OriginResponse::Rejected { id: 7, reason: FetchRejection::Unavailable }, "03 07 05");
+}
+
+#[test]
+fn huge_declared_length_is_an_error() {
+    assert!(decode_message::<OriginResponse>(&hex::decode("010701ffffffffffffff7f").unwrap()).is_err());
+}
+
+#[test]
+fn frame_matches_its_vector() {
+    let header = FrameHeader {
+        round: RoundTag(0x1234),
+        stripe: 7,
+        terms: Terms::from_iter([Term { content: CONTENT, piece: 300 }]),
+    };
+    assert_eq!(FrameHeader::parse(&[0x11, 0x34, 0x12, 7, 5, 0xac, 2, 0xff]), Ok((header, &[0xff][..])));
+}
+
+#[test]
+fn malformed_frames_name_the_cause() {
+    assert_eq!(FrameHeader::parse(&[0x11; 1401]), Err(FrameError::TooLong(1401)));
+    assert_eq!(FrameHeader::parse(&[0x21]), Err(FrameError::UnknownVersion(2)));
+    assert_eq!(FrameHeader::parse(&[0x10]), Err(FrameError::InvalidTermCount(0)));
+    assert_eq!(FrameHeader::parse(&[0x1f]), Err(FrameError::InvalidTermCount(15)));
+    assert_eq!(FrameHeader::parse(&[0x11, 0, 0, 0, 0, 0xff, 0xff, 0x04]), Err(FrameError::MalformedHeader));
+}
+
+proptest! {
+    #[test]
+    fn every_header_fits_a_frame_with_the_largest_symbol(round: u16, stripe: u16, terms in vec(any::<(u32, u16)>(), 1..=MAX_TERMS)) {
+        let terms = terms.into_iter().map(|(content, piece)| Term { content: ContentId(content), piece }).collect();
+        let (header, payload) = (FrameHeader { round: RoundTag(round), stripe, terms }, [0x80; MAX_SYMBOL_BYTES as usize]);
+        let mut frame = Vec::new();
+        header.write_to(&mut frame);
+        prop_assert!((0..frame.len()).all(|length| FrameHeader::parse(&frame[..length]).is_err()));
+        frame.extend_from_slice(&payload);
+        prop_assert_eq!(FrameHeader::parse(&frame), Ok((header, &payload[..])));
+    }
+
+    #[test]
+    fn decoded_message_is_no_longer_than_its_input(bytes in vec(prop_oneof![4 => 0u8..14, 1 => any::<u8>()], 200)) {
+        for input in (0..bytes.len()).map(|length| &bytes[..length]) {
+            let encodings = [
+                decode_message(input).map(|message: PhoneMessage| encode_message(&message)),
+                decode_message(input).map(|message: CoordinatorMessage| encode_message(&message)),
+                decode_message(input).map(|message: OriginRequest| encode_message(&message)),
+                decode_message(input).map(|message: OriginResponse| encode_message(&message)),
+            ];
+            prop_assert!(encodings.iter().flatten().all(|encoding| encoding.len() <= input.len()));
+        }
+    }
+}

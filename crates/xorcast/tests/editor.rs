@@ -1,0 +1,121 @@
+//! The editor's commands against a cluster of real processes.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use xorcast_harness::{ClusterOptions, LocalCluster, ProcessKind};
+use xorcast_net::SecretFile;
+use xorcast_proto::VenueParameters;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xorcast");
+
+struct Editor {
+    cluster: LocalCluster,
+    directory: tempfile::TempDir,
+}
+
+impl Editor {
+    async fn start() -> Result<Self> {
+        let options =
+            ClusterOptions { origin_count: 2, ..ClusterOptions::new(EXECUTABLE, VenueParameters::reference(50)) };
+        Ok(Self { cluster: LocalCluster::start(options).await?, directory: tempfile::tempdir()? })
+    }
+
+    fn write_file(&self, name: &str, content: &str) -> Result<()> {
+        let path = self.directory.path().join(name);
+        fs::create_dir_all(path.with_file_name(""))?;
+        Ok(fs::write(path, content)?)
+    }
+
+    /// Runs `xorcast clip`. Returns its standard output, or its standard error as the error.
+    async fn run_command(&self, arguments: &[&str]) -> Result<String> {
+        let config_path = self.cluster.get_config_path();
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command.arg("clip").args(arguments).arg("--token-file").arg(SecretFile::EditorToken.get_path(&config_path));
+        let output = command.arg("--config").arg(config_path).current_dir(&self.directory).output().await?;
+        ensure!(output.status.success(), String::from_utf8(output.stderr)?);
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Returns each clip's version, size and weight by ID.
+    async fn list_clips(&self) -> Result<Value> {
+        let clips: Vec<xorcast_api::Clip> = serde_json::from_str(&self.run_command(&["list", "--json"]).await?)?;
+        Ok(clips
+            .into_iter()
+            .map(|clip| (clip.clip_id, json!([clip.version, clip.size_bytes, clip.forecast_weight])))
+            .collect())
+    }
+}
+
+#[tokio::test]
+async fn editor_publishes_replaces_reweights_and_takes_down_clips() -> Result<()> {
+    let (editor, unusual_id) = (Editor::start().await?, "../<b>ゴール</b>, \"1\"?#%2F");
+    editor.write_file("clips/goal.mp4", "1")?;
+    editor.write_file("clips/half 1/save.v2.MP4", "22")?;
+    editor.write_file("clips/.DS_Store", "")?;
+    editor.write_file(
+        "clips/forecast.csv",
+        "\u{feff}Match 7\r\n\r\nClip ID;Forecast Weight\r\ngoal.mp4;3\r\n;\r\nhalf 1/save.v2;1\r\n",
+    )?;
+    editor.run_command(&["publish", "clips/", "--forecast", "clips/forecast.csv"]).await?;
+    editor.run_command(&["publish", "./clips"]).await?;
+    assert_eq!(editor.list_clips().await?, json!({ "goal": [1, 1, 3.0], "half 1/save.v2": [1, 2, 1.0] }));
+
+    editor.write_file("new.mp4", "333")?;
+    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal,7\n")?;
+    editor.run_command(&["publish", "new.mp4", "--id", unusual_id, "--weight", "5"]).await?;
+    editor.run_command(&["forecast", "weights.csv"]).await?;
+    editor.run_command(&["forecast", "--id", unusual_id, "--weight", "0.5"]).await?;
+    editor.run_command(&["replace", "goal", "new.mp4"]).await?;
+    editor.run_command(&["take-down", "half 1/save.v2"]).await?;
+    assert_eq!(editor.list_clips().await?, json!({ "goal": [2, 3, 7.0], unusual_id: [1, 3, 0.5] }));
+    assert!(editor.run_command(&["list"]).await?.contains(unusual_id));
+    Ok(())
+}
+
+#[tokio::test]
+async fn invalid_input_names_the_cause_and_changes_nothing() -> Result<()> {
+    let editor = Editor::start().await?;
+    editor.write_file("clips/goal.mp4", "1")?;
+    editor.write_file("clips/zero.mp4", "")?;
+    editor.write_file("typo.csv", "clip_id,forecast_weight\ngaol,1\n")?;
+    editor.write_file("negative.csv", "clip_id,forecast_weight\ngoal,-1\n")?;
+    fs::File::create(editor.directory.path().join("large.mp4"))?.set_len(1 << 36)?;
+    for (command_line, expected_cause) in [
+        ("publish clips", "clip \"zero\": the clip is empty"),
+        ("publish large.mp4", "the clip has 68719476736 bytes; the venue's limit is"),
+        ("publish absent.mp4", "absent.mp4"),
+        ("publish clips --id one", "the paths hold 2 files"),
+        ("publish clips/goal.mp4 --weight -1", "expected a positive number"),
+        ("publish clips/goal.mp4 --forecast typo.csv", "\"gaol\""),
+        ("forecast negative.csv", "forecast_weight is -1"),
+        ("forecast typo.csv", "\"gaol\""),
+        ("replace goal clips/goal.mp4", "not in the catalog"),
+        ("take-down gaol", "\"gaol\""),
+    ] {
+        let message =
+            editor.run_command(&Vec::from_iter(command_line.split(' '))).await.expect_err(command_line).to_string();
+        assert!(message.contains(expected_cause), "{command_line}: {message}");
+    }
+    assert_eq!(editor.list_clips().await?, json!({}));
+    Ok(())
+}
+
+#[tokio::test]
+async fn killed_origin_gets_the_clip_that_was_published_in_its_absence() -> Result<()> {
+    let mut editor = Editor::start().await?;
+    let origin = editor.cluster.list_nodes(ProcessKind::Origin)[0];
+    editor.cluster.kill_node(origin).await;
+    editor.write_file("goal.mp4", "1")?;
+    editor.run_command(&["publish", "goal.mp4"]).await?;
+    editor.cluster.recover_node(origin).await?;
+    let clip_directory = editor.cluster.get_data_directory(origin).join("clips");
+    let wait_for_clip = async {
+        while fs::read_dir(&clip_directory)?.next().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_for_clip).await?
+}
