@@ -5,7 +5,7 @@ pub trait Field: Sized {
     /// Completes the message "expected ...".
     const EXPECTED: &'static str;
 
-    /// `allows_decimal_comma` is true in files whose separator is not a comma.
+    /// `allows_decimal_comma` is true in files whose separator is a semicolon. Elsewhere `1,500` is ambiguous.
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self>;
 }
 
@@ -39,11 +39,18 @@ impl Field for f64 {
 }
 
 /// Accepts the suffix `.0`, which data frame libraries add in columns that have empty fields.
+/// Accepts digit grouping from a million up, where it cannot be a decimal mark.
 /// Rejects exponents: a spreadsheet that writes `1.23E+11` has dropped digits.
 impl Field for u64 {
-    const EXPECTED: &'static str = "a non-negative integer without digit grouping or exponent";
+    const EXPECTED: &'static str = "a non-negative integer in plain digits";
 
     fn parse_text(text: &str, _: bool) -> Option<Self> {
+        for separator in [',', '.', ' ', '\u{a0}', '\u{202f}'] {
+            let groups = text.split(separator).skip(1);
+            if groups.clone().count() >= 2 && groups.map(str::len).all(|length| length == 3) {
+                return text.replace(separator, "").parse().ok();
+            }
+        }
         text.strip_suffix(".0").unwrap_or(text).parse().ok()
     }
 }

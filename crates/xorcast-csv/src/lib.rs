@@ -106,7 +106,7 @@ impl Row {
     /// Parses the field of `column`. Only an `Option` accepts an empty field.
     pub fn parse_field<T: Field>(&self, column: &str) -> Result<T, CsvError> {
         let text = self.get_text(column);
-        T::parse_text(text, self.separator != b',')
+        T::parse_text(text, self.separator == b';')
             .ok_or_else(|| self.make_error(format!("{column} is {text:?}; expected {}", T::EXPECTED)))
     }
 

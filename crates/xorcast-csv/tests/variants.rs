@@ -40,3 +40,10 @@ fn errors_name_the_cause() {
         assert!(message.contains("weights.csv") && message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn integers_accept_only_unambiguous_grouping() {
+    let parse = |text| <u64 as xorcast_csv::Field>::parse_text(text, true);
+    assert_eq!(["1500000", "1500000.0", "1,500,000", "1.500.000", "1 500 000"].map(parse), [Some(1_500_000); 5]);
+    assert_eq!(["1.500", "1,500", "1,500.000", "1.5E+06", "-1"].map(parse), [None; 5]);
+}

@@ -22,8 +22,10 @@ pub(crate) struct Counters {
     pub frame_count: u64,
     /// Frames that reached a subscriber, counted once for each.
     pub reception_count: u64,
-    /// Fetches that phones made with an acceptance: for a repair, near the deadline, or without a planner.
-    pub unplanned_fetch_count: u64,
+    /// Pieces that phones requested with an acceptance: for a repair, near the deadline, or without a planner.
+    pub unplanned_piece_count: u64,
+    /// Fetches of symbol hashes.
+    pub hash_fetch_count: u64,
     /// Messages between phones and replicas, in both directions, with framing and TLS.
     pub control_bytes: u64,
     /// The part of `control_bytes` that is orders.
@@ -93,7 +95,8 @@ impl Counters {
         self.order_count += other.order_count;
         self.frame_count += other.frame_count;
         self.reception_count += other.reception_count;
-        self.unplanned_fetch_count += other.unplanned_fetch_count;
+        self.unplanned_piece_count += other.unplanned_piece_count;
+        self.hash_fetch_count += other.hash_fetch_count;
         self.control_bytes += other.control_bytes;
         self.order_bytes += other.order_bytes;
         self.status_bytes += other.status_bytes;

@@ -202,6 +202,9 @@ impl EventParser<'_> {
         let parse_target = || match value.to_ascii_lowercase().as_str() {
             "leader" => Ok(ReplicaTarget::Leader),
             "follower" => Ok(ReplicaTarget::Follower),
+            _ if value.parse::<f64>().is_err() => {
+                Err(row.make_error(format!("value is {value:?}; expected a replica index, leader or follower")))
+            }
             _ => parse_index(row, "value", self.scenario.coordinator_count.into())
                 .map(|index| ReplicaTarget::Index(index as u8)),
         };

@@ -6,7 +6,9 @@ use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
-use xorcast_proto::{CoordinatorMessage, FetchAuthorization, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_proto::{
+    CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp,
+};
 use xorcast_radio::{RadioCommand, RadioEvent};
 
 use super::PhoneNode;
@@ -199,11 +201,16 @@ impl PhoneNode {
         runtime: &mut Runtime,
     ) {
         let mut fetch = None;
-        if let OriginRequest::Fetch { id, authorization, .. } = &request {
+        if let OriginRequest::Fetch { id, authorization, query } = &request {
             let content = match &**authorization {
                 FetchAuthorization::Grant(grant) => grant.payload.content,
                 FetchAuthorization::Acceptance(acceptance) => {
-                    runtime.counters.unplanned_fetch_count += 1;
+                    match query {
+                        FetchQuery::Symbols { pieces, .. } => {
+                            runtime.counters.unplanned_piece_count += pieces.len() as u64
+                        }
+                        FetchQuery::SymbolHashes { .. } => runtime.counters.hash_fetch_count += 1,
+                    }
                     acceptance.payload.content
                 }
             };
