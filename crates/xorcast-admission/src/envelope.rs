@@ -12,6 +12,8 @@ use crate::{Demand, PlainSchedule};
 
 /// Share of the origin cap that carries symbols. The remainder is framing, hashes and repairs.
 const ORIGIN_EFFICIENCY: f64 = 0.95;
+/// Share of its shortfall that a requester is expected to fetch itself, because no time is left for a broadcast.
+const UNRELAYED_SHARE: f64 = 0.03;
 /// The outage reserve of one cell as a multiple of its bus rate: the origin sends each requester its own copy.
 const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
 /// Limit on the outage reserve's share of the origin cap.
@@ -95,7 +97,8 @@ impl Envelope {
                 direct_count += demand.shortfall;
             }
             if demand.is_reachable && self.surviving_share > 0.0 {
-                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss);
+                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss * (1.0 - UNRELAYED_SHARE));
+                direct_count_after_loss += demand.shortfall_after_loss * UNRELAYED_SHARE;
             } else {
                 direct_count_after_loss += demand.shortfall_after_loss;
             }

@@ -164,12 +164,14 @@ impl Clip {
         }
     }
 
-    pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
+    pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex], is_sharer: bool) {
         for piece in pieces.iter().map(|&piece| usize::from(piece)).filter(|&piece| piece < self.bus_piece_count) {
             bits::insert(self.holders.row_mut(piece), slot);
-            bits::insert(&mut self.available, piece);
+            bits::insert(&mut self.seeders, slot);
+            if is_sharer {
+                bits::insert(&mut self.available, piece);
+            }
         }
-        bits::insert(&mut self.seeders, slot);
     }
 
     fn reload_source(&mut self, slot: PhoneSlot) {
@@ -230,10 +232,6 @@ impl Clip {
             SubsetFamily::Grouped { group_size } => Some(self.sources[slot].role.0 / group_size),
             _ => None,
         }
-    }
-
-    pub fn is_seeder(&self, slot: PhoneSlot) -> bool {
-        bits::contains(&self.seeders, slot)
     }
 
     fn invalidate_availability(&mut self) {

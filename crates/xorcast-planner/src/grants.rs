@@ -26,7 +26,9 @@ const SPARE_LIFETIME: Duration = Duration::from_millis(1200);
 /// The bus leaves granted pieces to the origin for this long.
 const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
 /// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast.
-const MIN_RELAY_TIME_S: f64 = 3.0;
+const MIN_RELAY_TIME_S: f64 = 1.0;
+/// Pieces can be broadcast only when their grant ends, so a relayed grant lasts this long at the cell's origin share.
+const RELAY_GRANT_S: f64 = 0.15;
 
 #[derive(Debug)]
 struct OpenGrant {
@@ -43,15 +45,24 @@ struct OpenGrant {
     deadline: Timestamp,
 }
 
+/// Pieces in a phone's relay buffer.
+#[derive(Debug)]
+struct RelayLoad {
+    phone: PhoneSlot,
+    clip: ClipSlot,
+    piece_count: usize,
+}
+
 #[derive(Debug)]
 pub struct GrantLedger {
     open: Vec<OpenGrant>,
+    relay_loads: Vec<RelayLoad>,
     next_serial: u64,
 }
 
 impl GrantLedger {
     pub fn new(first_serial: u64) -> Self {
-        Self { open: Vec::new(), next_serial: first_serial }
+        Self { open: Vec::new(), relay_loads: Vec::new(), next_serial: first_serial }
     }
 
     /// Returns the pieces that the bus should leave to the origin.
@@ -77,6 +88,7 @@ impl GrantLedger {
 
     pub fn remove_request(&mut self, slot: RequestSlot, removed_clip: Option<ClipSlot>) {
         self.open.retain(|grant| grant.request != Some(slot) && Some(grant.clip) != removed_clip);
+        self.relay_loads.retain(|load| Some(load.clip) != removed_clip);
     }
 
     pub fn remove_phone(&mut self, slot: PhoneSlot) {
@@ -89,8 +101,9 @@ impl GrantLedger {
         };
         let grant = self.open.swap_remove(index);
         let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
-        if grant.is_relayed && cell.phones.is_sharer(phone) {
-            cell.clips[grant.clip].insert_fetched_pieces(phone, fetched);
+        let is_sharer = cell.phones.is_sharer(phone);
+        if grant.priority == Priority::Rescue && (is_sharer || grant.request.is_some()) {
+            cell.clips[grant.clip].insert_fetched_pieces(phone, fetched, is_sharer);
         }
         if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
             request.record_fetch(fetched.len() as u32);
@@ -131,33 +144,45 @@ impl GrantLedger {
             if is_relayed {
                 open_count += self.count_pieces(|grant| grant.request != Some(slot) && grant.is_relaying(cell, clip));
             }
-            let count = (origin_count.min(window) - open_count).ceil();
-            // Waiting for a quarter of the window keeps grants, which are signed, few and large.
-            if count >= origin_count.min(window) / 4.0 {
-                let fetcher = if is_relayed { self.select_fetcher(cell, slot) } else { Fetcher::Requester(slot) };
-                self.issue_grant(now, cell, slot, fetcher, (count as usize, Priority::Rescue), outputs);
+            let mut count = (origin_count.min(window) - open_count).ceil();
+            // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
+            let part_count = (origin_count.min(window) / 4.0).max(1.0);
+            let relayed_count =
+                (cell.envelope.origin_share_rate * RELAY_GRANT_S).clamp(8.0, RELAY_BUFFER_PIECES as f64).floor();
+            while count >= part_count {
+                let fetcher = if is_relayed {
+                    self.select_fetcher(cell, slot, relayed_count as usize)
+                } else {
+                    Fetcher::Requester(slot)
+                };
+                let grant_count = if is_relayed { count.min(relayed_count) } else { count };
+                self.issue_grant(now, cell, slot, fetcher, (grant_count as usize, Priority::Rescue), outputs);
+                count -= grant_count;
             }
         }
     }
 
     /// Chooses who fetches the shortfall of `slot`: a sharing requester of the clip, or else any sharer if several
     /// requesters would otherwise fetch a copy each.
-    fn select_fetcher(&self, cell: &Cell, slot: RequestSlot) -> Fetcher {
+    fn select_fetcher(&self, cell: &Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
         let clip = &cell.clips[cell.requests[slot].clip];
         let is_waiting =
             |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
         let waiting = clip.requesters.iter().copied().filter(is_waiting);
-        if let Some(sharing) = waiting.clone().find(|&other| cell.phones.is_sharer(cell.requests[other].phone)) {
+        if let Some(sharing) = std::iter::once(slot)
+            .chain(waiting.clone().rev())
+            .find(|&other| cell.phones.is_sharer(cell.requests[other].phone))
+        {
             return Fetcher::SharingRequester(sharing);
         }
-        // A relay gets one grant, so that its buffer never evicts a piece before it is sent.
-        let is_unused = |&phone: &PhoneSlot| {
-            !cell.clips.iter().any(|(_, clip)| clip.is_seeder(phone))
-                && self.open.iter().all(|grant| grant.phone != phone)
+        // A relay's buffer must not evict a piece while its clip has requesters.
+        let has_room = |&phone: &PhoneSlot| {
+            let loads = self.relay_loads.iter().filter(|load| load.phone == phone);
+            loads.map(|load| load.piece_count).sum::<usize>() + piece_count <= RELAY_BUFFER_PIECES
                 && clip.requesters.iter().all(|&other| cell.requests[other].phone != phone)
         };
         let relays =
-            bits::iterate(cell.phones.sharers()).filter(is_unused).take(if waiting.count() > 1 { 16 } else { 0 });
+            bits::iterate(cell.phones.sharers()).filter(has_room).take(if waiting.count() > 1 { 16 } else { 0 });
         cell.phones.select_least_used(relays).map_or(Fetcher::Requester(slot), Fetcher::Relay)
     }
 
@@ -219,6 +244,7 @@ impl GrantLedger {
             pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
         }
         let clip = cell.requests[slot].clip;
+        self.relay_loads.extend(request.is_none().then_some(RelayLoad { phone, clip, piece_count: pieces.len() }));
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
         let deadline = if priority == Priority::Spare { now + SPARE_LIFETIME } else { cell.requests[slot].deadline };
