@@ -21,6 +21,11 @@ use crate::{NodeId, Operator, PhoneLauncher, PhoneOptions, PhoneProcess, Process
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Returns `TMPDIR` if it is set, and otherwise /var/tmp: /tmp is often in memory, and caches take gigabytes.
+pub fn get_default_work_directory() -> PathBuf {
+    std::env::var_os("TMPDIR").map_or_else(|| "/var/tmp".into(), PathBuf::from)
+}
+
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     /// The `xorcast` executable.
@@ -49,7 +54,7 @@ impl ClusterOptions {
             venue,
             coordinator_count: 3,
             origin_count: 1,
-            work_directory: std::env::temp_dir(),
+            work_directory: get_default_work_directory(),
             log_directory: None,
             log_filter: None,
             enable_partitions: false,
@@ -163,20 +168,25 @@ impl LocalCluster {
         .await
     }
 
-    /// Returns the result of `future`, or an error with the node's log if a server exits first.
+    /// Returns the result of `future`, or an error if a server exits first.
     pub async fn supervise<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            error = self.wait_for_exit() => Err(error),
+            result = future => result,
+        }
+    }
+
+    /// Waits until a server exits by itself, and returns an error with the end of its log. Cancel safe.
+    pub(crate) async fn wait_for_exit(&mut self) -> anyhow::Error {
         let mut exits = FuturesUnordered::new();
         for (&id, node) in &mut self.nodes {
             exits.extend(node.process.as_mut().map(|process| async move { (id, process.child.wait().await) }));
         }
-        tokio::select! {
-            biased;
-            Some((id, status)) = exits.next() => {
-                let log_tail = read_log_tail(&id.get_file_path(&self.log_directory, "log"));
-                Err(anyhow!("{id} exited unexpectedly ({}):\n{log_tail}", status?))
-            }
-            result = future => result,
-        }
+        let Some((id, status)) = exits.into_future().await.0 else { return std::future::pending().await };
+        self.nodes.insert(id, Node::default());
+        let log_tail = read_log_tail(&id.get_file_path(&self.log_directory, "log"));
+        status.map_or_else(Into::into, |status| anyhow!("{id} exited unexpectedly ({status}):\n{log_tail}"))
     }
 
     /// Returns the directory with the configuration, the secrets and all data directories.

@@ -12,7 +12,7 @@ mod process;
 mod run;
 mod usage;
 
-pub use cluster::{ClusterOptions, LocalCluster};
+pub use cluster::{ClusterOptions, LocalCluster, get_default_work_directory};
 pub use node::NodeId;
 pub use operator::{ClipContent, Operator, wait_until};
 pub use phone::{PhoneLauncher, PhoneOptions, PhoneProcess};

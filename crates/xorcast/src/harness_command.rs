@@ -15,7 +15,7 @@ const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct HarnessArguments {
     /// Caches and stores go in a subdirectory of this one, which is removed at the end.
-    #[arg(long, value_name = "DIRECTORY", default_value_os_t = std::env::temp_dir())]
+    #[arg(long, value_name = "DIRECTORY", default_value_os_t = xorcast_harness::get_default_work_directory())]
     work_directory: PathBuf,
     /// The --log option of the started processes. Their logs are in the output directory.
     #[arg(long, value_name = "FILTER")]

@@ -47,7 +47,7 @@ impl Crowd {
         self.map_observations(is_counted).map(usize::from).sum()
     }
 
-    /// Returns an error if a phone has exited by itself or could not be started.
+    /// Returns an error if a phone could not be started, or has exited during placement.
     pub fn check_phones(&mut self) -> Result<()> {
         self.tasks.try_join_next().unwrap_or(Ok(Ok(())))?
     }

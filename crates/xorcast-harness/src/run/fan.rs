@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, watch};
+use xorcast_net::get_timestamp;
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
 use xorcast_proto::{ContentId, Holding, Timestamp};
 use xorcast_workload::{EventKind, Outcome, PlacementAckRecord, RequestRecord, Workload};
@@ -33,6 +34,8 @@ pub struct Observations {
     pub is_filled: bool,
     pub is_connected: bool,
     pub last_error: Option<String>,
+    /// The phone exited by itself during the replay.
+    pub unexpected_exit: Option<anyhow::Error>,
     pub gateway_url: Option<String>,
     /// The longest time by which the replay of an event was behind its schedule.
     pub max_replay_delay_s: f64,
@@ -50,6 +53,12 @@ impl Observations {
         let record = self.requests.get_mut(&tag).filter(|record| record.finished_at_s.is_none())?;
         (record.outcome, record.finished_at_s) = (outcome, Some(time_s));
         Some(record)
+    }
+
+    fn close_all_requests(&mut self, outcome: Outcome, time_s: f64) {
+        for (_, record) in self.list_open_requests() {
+            (record.outcome, record.finished_at_s) = (outcome, Some(time_s));
+        }
     }
 
     /// A refusal after an acceptance is a dropped request.
@@ -148,9 +157,7 @@ impl Fan {
             EventKind::PhoneRestart { .. } => self.is_crashed = false,
             EventKind::PhoneCrash { .. } => {
                 self.is_crashed = true;
-                for (_, record) in self.observations.lock().list_open_requests() {
-                    (record.outcome, record.finished_at_s) = (Outcome::Interrupted, Some(time_s));
-                }
+                self.observations.lock().close_all_requests(Outcome::Interrupted, time_s);
             }
             EventKind::PhoneCorrupt { share, .. } => {
                 let directory = self.context.launcher.get_data_directory(self.options.id);
@@ -201,14 +208,26 @@ impl Fan {
     /// Cancel safe.
     async fn observe_next_event(&mut self) -> Result<()> {
         let Some(process) = &mut self.process else { return std::future::pending().await };
-        let (time, event) = process.receive_event().await?;
-        self.record_event(time, event);
+        match process.receive_event().await {
+            Ok((time, event)) => self.record_event(time, event),
+            Err(error) if self.context.clock.borrow().is_none() => return Err(error),
+            Err(error) => {
+                (self.process, self.is_crashed) = (None, true);
+                let mut observations = self.observations.lock();
+                observations.close_all_requests(Outcome::Unfinished, self.to_time_s(get_timestamp()));
+                observations.unexpected_exit = Some(error);
+            }
+        }
         Ok(())
+    }
+
+    fn to_time_s(&self, time: Timestamp) -> f64 {
+        self.context.clock.borrow().map_or(0.0, |clock| clock.to_time_s(time))
     }
 
     fn record_event(&self, time: Timestamp, event: ClientEvent) {
         let phone_id = self.options.id;
-        let time_s = self.context.clock.borrow().map_or(0.0, |clock| clock.to_time_s(time));
+        let time_s = self.to_time_s(time);
         let mut observations = self.observations.lock();
         let event = match event {
             ClientEvent::Phone(event) => event,

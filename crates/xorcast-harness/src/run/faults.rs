@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use xorcast_radio::RadioControlClient;
 use xorcast_workload::{EventKind, ReplicaTarget, Workload};
 
@@ -32,32 +32,57 @@ pub async fn replay_radio_events(
     Ok(())
 }
 
-pub async fn replay_server_events(cluster: &mut LocalCluster, workload: &Workload, clock: MatchClock) -> Result<()> {
+/// Selects each fault's replica `selection_lead_s` early. Several hosts select independently, and each must do so
+/// before another's fault causes an election.
+pub async fn replay_server_events(
+    cluster: &mut LocalCluster,
+    workload: &Workload,
+    clock: MatchClock,
+    selection_lead_s: f64,
+    exits: &mut Vec<Error>,
+) -> Result<()> {
+    use EventKind::*;
     // A host that rejoins after a power loss must not repeat earlier faults.
     let earliest_s = clock.get_time_s() - MAX_FAULT_DELAY_S;
     for event in workload.events.iter().filter(|event| event.kind.get_phone().is_none() && event.time_s >= earliest_s) {
-        cluster
-            .supervise(async {
-                clock.sleep_until(event.time_s).await;
-                Ok(())
-            })
-            .await?;
-        match event.kind {
-            EventKind::CoordinatorCrash { target } => cluster.kill_node(select_replica(cluster, target).await).await,
-            EventKind::CoordinatorPause { target } => cluster.pause_node(select_replica(cluster, target).await),
-            EventKind::CoordinatorPartition { target, direction } => {
-                cluster.partition_replica(select_replica(cluster, target).await.get_index(), direction)?;
+        let mut replica = None;
+        if let CoordinatorCrash { target } | CoordinatorPause { target } | CoordinatorPartition { target, .. } =
+            event.kind
+        {
+            collect_exits(cluster, exits, clock.sleep_until(event.time_s - selection_lead_s)).await;
+            replica = Some(select_replica(cluster, target).await);
+        }
+        collect_exits(cluster, exits, clock.sleep_until(event.time_s)).await;
+        match (event.kind, replica) {
+            (CoordinatorCrash { .. }, Some(id)) => cluster.kill_node(id).await,
+            (CoordinatorPause { .. }, Some(id)) => cluster.pause_node(id),
+            (CoordinatorPartition { direction, .. }, Some(id)) => {
+                cluster.partition_replica(id.get_index(), direction)?
             }
-            EventKind::CoordinatorRecover { is_wiped } => {
-                cluster.recover_nodes(ProcessKind::Coordinator, is_wiped).await?
-            }
-            EventKind::CoordinatorHeal => cluster.heal_partitions(),
-            EventKind::OriginCrash { origin } => cluster.kill_node(NodeId::Origin(origin.into())).await,
-            EventKind::OriginRecover => cluster.recover_nodes(ProcessKind::Origin, false).await?,
+            (CoordinatorRecover { is_wiped }, _) => cluster.recover_nodes(ProcessKind::Coordinator, is_wiped).await?,
+            (CoordinatorHeal, _) => cluster.heal_partitions(),
+            (OriginCrash { origin }, _) => cluster.kill_node(NodeId::Origin(origin.into())).await,
+            (OriginRecover, _) => cluster.recover_nodes(ProcessKind::Origin, false).await?,
             _ => {}
         }
     }
     Ok(())
+}
+
+/// Waits for `future`, and adds to `exits` an error for each server that exits by itself meanwhile.
+pub async fn collect_exits<T>(
+    cluster: &mut LocalCluster,
+    exits: &mut Vec<Error>,
+    future: impl Future<Output = T>,
+) -> T {
+    let mut future = std::pin::pin!(future);
+    loop {
+        tokio::select! {
+            biased;
+            error = cluster.wait_for_exit() => exits.push(error),
+            value = &mut future => return value,
+        }
+    }
 }
 
 /// During an election, `Leader` selects the first replica that is up.

@@ -73,10 +73,12 @@ impl HostSummary {
     }
 }
 
-/// Writes the result files and the report of the whole run. `host_directories` must cover every host once.
+/// Writes the result files and the report of the whole run. `host_directories` must cover every host once,
+/// except for `lost_hosts`.
 pub fn merge_results(
     workload_directory: &Path,
     host_directories: &[PathBuf],
+    lost_hosts: &[String],
     output_directory: &Path,
 ) -> Result<Report> {
     let summaries =
@@ -91,7 +93,10 @@ pub fn merge_results(
         requests.extend(request_indexes.iter().zip(read_records::<RequestRecord>(directory)?));
     }
     let missing_hosts: Vec<_> = settings.hosts.iter().filter(|host| !statistics.contains_key(host)).collect();
-    ensure!(missing_hosts.is_empty(), "the results of these hosts are missing: {missing_hosts:?}");
+    ensure!(
+        missing_hosts.iter().all(|host| lost_hosts.contains(host)),
+        "the results of these hosts are missing: {missing_hosts:?}"
+    );
     let is_host_directory = output_directory.join(SUMMARY_FILE).exists();
     ensure!(!is_host_directory, "the output directory {} holds the results of a host", output_directory.display());
     let workload = Workload::load(workload_directory, &settings.overrides, settings.scale)?;
@@ -109,7 +114,12 @@ pub fn merge_results(
     ] {
         concatenate(host_directories, output_directory)?;
     }
-    Ok(write_report(&workload, settings.scheme, output_directory, json!({ "hosts": statistics }))?)
+    Ok(write_report(
+        &workload,
+        settings.scheme,
+        output_directory,
+        json!({ "hosts": statistics, "lost_hosts": missing_hosts }),
+    )?)
 }
 
 fn concatenate_records<T: Record>(host_directories: &[PathBuf], output_directory: &Path) -> Result<()> {

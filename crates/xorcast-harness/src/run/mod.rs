@@ -38,6 +38,8 @@ const PLACEMENT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 const DRAIN_TIMEOUT_S: f64 = 180.0;
 /// Hosts cannot see each other's open requests, so all of them stop their phones this long after the last deadline.
 const MULTI_HOST_DRAIN_S: f64 = 5.0;
+/// Exceeds the clock offset between hosts plus the time to ask for the leader.
+const MULTI_HOST_SELECTION_LEAD_S: f64 = 0.5;
 /// A coordinator's host waits this long for the operator's host to read the placement records.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -64,7 +66,7 @@ impl RunOptions {
             executable: executable.into(),
             scheme: Scheme::default(),
             output_directory: None,
-            work_directory: std::env::temp_dir(),
+            work_directory: crate::get_default_work_directory(),
             trace_frames: false,
             log_filter: None,
             host: None,
@@ -153,9 +155,11 @@ impl Run {
         self.fill_phones().await?;
         self.statistics.end_stage(Stage::Placement, &self.cluster);
         let clock = self.start_match().await?;
-        self.replay_events(clock).await?;
+        let exits = self.replay_events(clock).await?;
         self.statistics.end_stage(Stage::Halftime, &self.cluster);
-        self.write_results(clock).await
+        let report = self.write_results(clock).await?;
+        let description = format!("the results were written, but {} process(es) failed; the first", exits.len());
+        exits.into_iter().next().map_or(Ok(report), |error| Err(error.context(description)))
     }
 
     /// Returns the gateway URL of a running phone that has requested nothing.
@@ -234,11 +238,15 @@ impl Run {
         Ok(MatchClock::new(self.workload.get_start_time_s(), start_time.unwrap_or_else(get_timestamp)))
     }
 
-    async fn replay_events(&mut self, clock: MatchClock) -> Result<()> {
+    /// Returns an error for each process that exited by itself.
+    async fn replay_events(&mut self, clock: MatchClock) -> Result<Vec<anyhow::Error>> {
         let editor = self.share.is_operator.then(|| self.create_editor());
         let radios = self.cluster.connect_radios().await?;
         let Self { crowd, cluster, options, workload, .. } = self;
         crowd.start_replay(clock);
+        if workload.get_start_time_s() < 0.0 {
+            tracing::info!("the workload has earlier events, so time 0 is in {:.0} s", -clock.get_time_s());
+        }
 
         let last_deadline_s =
             workload.list_requests().last().map_or(0.0, |(time_s, ..)| time_s + workload.scenario.deadline_s);
@@ -270,12 +278,15 @@ impl Run {
             let (versions, ..) = tokio::try_join!(publish_clips, replay_radios, wait_for_requests)?;
             completion_sender.send(versions).ok().context("the replay of server events has ended")
         };
+        let mut exits = Vec::new();
         let run_servers = async {
-            faults::replay_server_events(cluster, workload, clock).await?;
-            cluster.supervise(async { Ok(completion.await?) }).await
+            let selection_lead_s = if options.host.is_some() { MULTI_HOST_SELECTION_LEAD_S } else { 0.0 };
+            faults::replay_server_events(cluster, workload, clock, selection_lead_s, &mut exits).await?;
+            Ok(faults::collect_exits(cluster, &mut exits, completion).await?)
         };
         self.versions.extend(tokio::try_join!(run_servers, run_clients)?.0);
-        Ok(())
+        exits.extend(crowd.map_observations(|phone| phone.unexpected_exit.take()).flatten());
+        Ok(exits)
     }
 
     async fn write_results(&mut self, clock: MatchClock) -> Result<Option<Report>> {

@@ -21,7 +21,7 @@ pub struct Arguments {
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Keep the result files and logs in this directory.
+    /// Keep the workload, the result files and the logs in this directory.
     #[arg(long, value_name = "DIRECTORY")]
     output: Option<PathBuf>,
     #[command(flatten)]
@@ -30,7 +30,11 @@ pub struct Arguments {
 
 pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments) -> anyhow::Result<()> {
     let generator_options = GeneratorOptions { seed, ..GeneratorOptions::from_preset(Preset::Demo) };
-    let workload = generate_workload(&generator_options)?.apply_scale(DEFAULT_SCALE)?;
+    let workload = generate_workload(&generator_options)?;
+    if let Some(directory) = &output {
+        workload.save(&directory.join("workload"))?;
+    }
+    let workload = workload.apply_scale(DEFAULT_SCALE)?;
     print_venue(&workload, &generator_options);
     let clip_id = workload.clips[0].id.clone();
     let options = RunOptions { scheme, trace_frames: true, ..harness.build_options(output)? };

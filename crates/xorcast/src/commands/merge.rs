@@ -14,8 +14,11 @@ pub struct Arguments {
     /// Directory for the result files of the whole run.
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
+    /// A coordinator's host that has no results; its orders are not checked. Repeatable.
+    #[arg(long = "lost-host", value_name = "HOST")]
+    lost_hosts: Vec<String>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    print_report(&xorcast_harness::merge_results(&arguments.workload, &arguments.host_results, &arguments.output)?)
+pub fn run(Arguments { workload, host_results, output, lost_hosts }: Arguments) -> anyhow::Result<()> {
+    print_report(&xorcast_harness::merge_results(&workload, &host_results, &lost_hosts, &output)?)
 }
