@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_proto::CellId;
 
 /// Computed from the committed records of the phones that have a ticket for each cell. A cell can rebuild a clip if
-/// the expected number of distinct pieces on its sharers reaches the clip's source piece count.
+/// the expected number of distinct pieces on its sharers reaches 99% of the clip's source piece count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Readiness {
     pub clip_count: usize,

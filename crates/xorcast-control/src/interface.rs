@@ -84,7 +84,7 @@ pub enum CellInput {
 pub struct OwnershipView {
     /// This replica is the first in the cell's succession order that is eligible to plan.
     pub is_preferred: bool,
-    /// This replica is ready and is not shutting down.
+    /// This replica is ready, is not shutting down, and is not cut off from a leader that others reach.
     pub is_available: bool,
     /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
     pub peer_planner: Option<PlannerSummary>,
@@ -96,7 +96,7 @@ pub struct PlannerSummary {
     pub epoch: Epoch,
     pub phone_count: u32,
     pub has_open_requests: bool,
-    /// The replica is shutting down, and waits for a successor.
+    /// The replica is unavailable, and waits for a successor.
     pub is_leaving: bool,
 }
 
@@ -136,5 +136,8 @@ pub struct Heartbeat {
     pub(crate) acknowledged: Option<Timestamp>,
     /// Among the sender and the replicas that it reaches, those that are available and reach a majority.
     pub(crate) eligible_replicas: Vec<ReplicaIndex>,
+    pub(crate) is_leader: bool,
+    /// The sender is the leader or reaches it, and can therefore commit.
+    pub(crate) reaches_leader: bool,
     pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
 }

@@ -160,6 +160,9 @@ impl CellController {
         let Some(tenure) = &mut self.tenure else { return };
         if idle_duration < STALL_TIMEOUT {
             tenure.follow_state(state);
+            if idle_duration > 3 * TICK_INTERVAL {
+                tenure.delay_next_round(now);
+            }
         } else {
             self.ownership.record_stall(now);
             self.end_tenure();

@@ -27,6 +27,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// While any request is active, phones send messages at shorter intervals than this.
 const SILENCE_TIMEOUT: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(20));
+/// Time for the driver to read the messages that arrived during a stall.
+const DRAIN_DURATION: Duration = Duration::from_millis(30);
 /// Limit on [`Announcements::repeat_count`]. A phone counts each `Announce` as a reply, which delays its fallback.
 const MAX_REPEAT_COUNT: u8 = 3;
 
@@ -58,6 +60,8 @@ pub(super) struct Tenure {
     pub(super) warm_up: Option<WarmUp>,
     next_cleanup_at: Timestamp,
     last_message_at: Timestamp,
+    /// The next round waits until then.
+    drain_until: Option<Timestamp>,
     /// The parts of the replicated state that the planner has seen.
     placement_revision: u64,
     is_peering_enabled: bool,
@@ -92,6 +96,7 @@ impl Tenure {
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             next_cleanup_at: now + CLEANUP_INTERVAL,
             last_message_at: now,
+            drain_until: None,
             placement_revision: state.get_placement_revision(),
             is_peering_enabled: state.is_peering_enabled(),
             planner_outputs: Vec::new(),
@@ -111,6 +116,13 @@ impl Tenure {
                 Some(phones) => phones.filter(|phone| self.phones.contains_key(phone)).for_each(refresh_records),
                 None => self.phones.keys().copied().for_each(refresh_records),
             }
+        }
+    }
+
+    /// Delays the next round after a stall, because opt-outs may be unread. A round is delayed only once.
+    pub(super) fn delay_next_round(&mut self, now: Timestamp) {
+        if self.planner.next_timeout().is_some() {
+            self.drain_until.get_or_insert(now + DRAIN_DURATION);
         }
     }
 
@@ -246,6 +258,7 @@ impl Tenure {
             self.admit_held_requests(context);
         }
         if self.get_planner_timeout().is_some_and(|timeout| context.now >= timeout) {
+            self.drain_until = None;
             self.planner.handle_timeout(context.now, &mut self.planner_outputs);
             self.send_planner_outputs(context);
         }
@@ -259,6 +272,7 @@ impl Tenure {
     /// progress, and spend the origin's reserve on requests that its successor is serving.
     fn get_planner_timeout(&self) -> Option<Timestamp> {
         let timeout = self.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
+        let timeout = timeout.map(|timeout| timeout.max(self.drain_until.unwrap_or_default()));
         timeout.filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
     }
 }

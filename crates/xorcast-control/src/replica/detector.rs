@@ -16,15 +16,20 @@ use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerS
 /// A replica that has just become eligible claims no cell until the others have had this long to report theirs.
 const SETTLING_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
 
+/// A replica gives up its cells when only its peers have reached the leader for this long: it can admit no request.
+const LEADER_LINK_TIMEOUT: Duration = Duration::from_millis(500);
+
 pub(super) struct FailureDetector {
     config: Arc<ControlConfig>,
     pub(super) is_available: bool,
+    pub(super) is_leader: bool,
     /// The cells that this replica plans.
     pub(super) planners: BTreeMap<CellId, PlannerSummary>,
     pub(super) next_heartbeat_at: Timestamp,
     /// The newest heartbeat of each peer.
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
     eligible_since: Option<Timestamp>,
+    leader_lost_since: Option<Timestamp>,
     /// What each cell's controller was last told.
     views: Vec<OwnershipView>,
 }
@@ -33,10 +38,12 @@ impl FailureDetector {
     pub(super) fn new(config: Arc<ControlConfig>, now: Timestamp) -> Self {
         Self {
             is_available: true,
+            is_leader: false,
             planners: BTreeMap::new(),
             next_heartbeat_at: now,
             heartbeats: BTreeMap::new(),
             eligible_since: None,
+            leader_lost_since: None,
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
             config,
         }
@@ -68,6 +75,8 @@ impl FailureDetector {
                 sent_at: now,
                 acknowledged: self.heartbeats.get(&replica).map(|peer| peer.sent_at),
                 eligible_replicas: eligible_replicas.clone(),
+                is_leader: self.is_leader,
+                reaches_leader: self.reaches_leader(now),
                 planners: self.planners.clone(),
             };
             outputs.push(Output::Heartbeat { replica, heartbeat });
@@ -77,6 +86,10 @@ impl FailureDetector {
     fn list_reachable_peers(&self, now: Timestamp) -> impl Iterator<Item = &Heartbeat> {
         let is_recent = move |sent_at: Timestamp| now - sent_at < REPLICA_TIMEOUT;
         self.heartbeats.values().filter(move |peer| peer.acknowledged.is_some_and(is_recent))
+    }
+
+    fn reaches_leader(&self, now: Timestamp) -> bool {
+        self.is_leader || self.list_reachable_peers(now).any(|peer| peer.is_leader)
     }
 
     fn is_peer_eligible(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
@@ -89,7 +102,12 @@ impl FailureDetector {
     fn update_views(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         let ControlConfig { replica: own_index, replica_count, .. } = *self.config;
         let has_majority = 2 * (self.list_reachable_peers(now).count() + 1) > replica_count.into();
-        self.eligible_since = (self.is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));
+        let has_lost_leader =
+            !self.reaches_leader(now) && self.list_reachable_peers(now).any(|peer| peer.reaches_leader);
+        self.leader_lost_since = has_lost_leader.then(|| self.leader_lost_since.unwrap_or(now));
+        let is_available =
+            self.is_available && self.leader_lost_since.is_none_or(|since| now - since < LEADER_LINK_TIMEOUT);
+        self.eligible_since = (is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));
         let is_settled = self.eligible_since.is_some_and(|since| now - since >= SETTLING_DELAY);
         for index in 0..self.views.len() {
             let cell = CellId(index as u32);
@@ -97,7 +115,7 @@ impl FailureDetector {
             let peer_planners = self.list_reachable_peers(now).filter_map(|peer| peer.planners.get(&cell).copied());
             let view = OwnershipView {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
-                is_available: self.is_available,
+                is_available,
                 peer_planner: peer_planners.max_by_key(|planner| planner.epoch),
             };
             if std::mem::replace(&mut self.views[index], view) != view {

@@ -22,7 +22,6 @@ pub struct Replica {
     detector: FailureDetector,
     proposals: ProposalQueue,
     assignments: AssignmentService,
-    is_leader: bool,
     leader_duties: LeaderDuties,
 }
 
@@ -34,14 +33,13 @@ impl Replica {
             config,
             proposals: ProposalQueue::new(now),
             assignments: AssignmentService::default(),
-            is_leader: false,
             leader_duties: LeaderDuties::default(),
         }
     }
 
     /// Tells whether this replica is the log's leader, which computes allocations and expires requests.
     pub fn set_leader(&mut self, is_leader: bool) {
-        self.is_leader = is_leader;
+        self.detector.is_leader = is_leader;
     }
 
     /// An unavailable replica (catching up, or shutting down) claims no cell, and the others take over its cells.
@@ -74,7 +72,7 @@ impl Replica {
         self.detector.send_heartbeats(now, outputs);
         self.proposals.repeat_proposals(now, outputs);
         self.assignments.handle_tick(now, &self.config, state, outputs);
-        if self.is_leader {
+        if self.detector.is_leader {
             self.leader_duties.handle_tick(now, &self.config.parameters, state, &mut self.proposals, outputs);
         }
     }

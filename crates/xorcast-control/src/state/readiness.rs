@@ -14,8 +14,9 @@ use super::VenueState;
 use super::catalog::Slot;
 use super::phones::PhoneEntry;
 
-/// A clip counts as rebuildable if fewer pieces than this are expected to be missing.
-const MAX_EXPECTED_DEFICIT: f64 = 0.5;
+/// A clip counts as rebuildable if less than this share of it is expected to be missing. For a clip that phones store
+/// whole, this is the probability that none of them shares.
+const MAX_EXPECTED_DEFICIT_SHARE: f64 = 0.01;
 
 /// The holders of one clip in one cell.
 #[derive(Clone)]
@@ -36,8 +37,8 @@ impl Availability {
 
     fn is_rebuildable(&self, supply: &Supply, source_piece_count: u32) -> bool {
         let expected_count: f64 = supply.holder_counts.iter().map(|&count| self.0[usize::from(count)]).sum();
-        let deficit = f64::from(source_piece_count) - expected_count;
-        deficit * (1.0 - self.0[1]).powi(supply.whole_holder_count) < MAX_EXPECTED_DEFICIT
+        let deficit_share = 1.0 - expected_count / f64::from(source_piece_count);
+        deficit_share * (1.0 - self.0[1]).powi(supply.whole_holder_count) < MAX_EXPECTED_DEFICIT_SHARE
     }
 }
 

@@ -25,6 +25,7 @@ pub struct Node {
 pub struct Phone {
     pub cell: CellId,
     pub epoch: Option<Epoch>,
+    pub is_sharing: bool,
     pub inbox: Vec<CoordinatorMessage>,
     acceptances: Vec<Signed<Acceptance>>,
 }
@@ -58,6 +59,7 @@ impl Cluster {
         let create_phone = |index| Phone {
             cell: CellId((index / PHONES_PER_CELL) as u32),
             epoch: None,
+            is_sharing: true,
             inbox: Vec::new(),
             acceptances: Vec::new(),
         };
@@ -130,6 +132,10 @@ impl Cluster {
             _ => None,
         };
         self.phones[phone].inbox.iter().filter_map(get_decision).collect()
+    }
+
+    pub fn has_received(&self, is_match: impl FnMut(&CoordinatorMessage) -> bool) -> bool {
+        self.phones.iter().flat_map(|phone| &phone.inbox).any(is_match)
     }
 
     /// Lists the running replicas that plan `cell`.
@@ -212,9 +218,13 @@ impl Cluster {
         self.phones[phone].inbox.push(message);
     }
 
-    fn send_status(&mut self, phone: usize, replica: usize) {
-        let status =
-            PhoneStatus { cell: self.phones[phone].cell, has_radio: true, is_sharing: true, seeds: Vec::new() };
+    pub fn send_status(&mut self, phone: usize, replica: usize) {
+        let status = PhoneStatus {
+            cell: self.phones[phone].cell,
+            has_radio: true,
+            is_sharing: self.phones[phone].is_sharing,
+            seeds: Vec::new(),
+        };
         self.send_message(phone, replica, PhoneMessage::Status(status));
     }
 }

@@ -2,7 +2,7 @@
 
 use xorcast_proto::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PHONES_PER_CELL};
 
 /// Makes the first `phone_count` phones of cell 0 report, for `duration_ms`, that their planner does not reply.
 fn report_unresponsive(cluster: &mut Cluster, phone_count: usize, duration_ms: u64) {
@@ -41,13 +41,7 @@ fn standby_orders_transmissions_within_600_ms_of_a_failure() {
     cluster.advance_ms(600);
     assert_eq!((cluster.list_planners(0), cluster.list_planners(3)), (vec![1], vec![2]));
     assert_eq!(cluster.count_planned_requests(1, 0), 1);
-    assert!(
-        cluster
-            .phones
-            .iter()
-            .flat_map(|phone| &phone.inbox)
-            .any(|message| matches!(message, CoordinatorMessage::Order(_)))
-    );
+    assert!(cluster.has_received(|message| matches!(message, CoordinatorMessage::Order(_))));
 }
 
 #[test]
@@ -62,7 +56,7 @@ fn resumed_replica_issues_no_order_from_its_old_plan() {
     cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
     cluster.advance_ms(1000);
     let is_stale = |message: &CoordinatorMessage| matches!(message, CoordinatorMessage::Order(order) if order.epoch.replica.0 == 0);
-    assert!(!cluster.phones.iter().flat_map(|phone| &phone.inbox).any(is_stale));
+    assert!(!cluster.has_received(is_stale));
     assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![1], 2));
 }
 
@@ -180,11 +174,37 @@ fn planner_that_hears_no_phone_grants_no_fetch() {
     cluster.nodes[0].sessions.clear();
     cluster.phones.iter_mut().for_each(|phone| phone.inbox.clear());
     cluster.advance_ms(20_000);
-    assert!(
-        !cluster
-            .phones
-            .iter()
-            .flat_map(|phone| &phone.inbox)
-            .any(|message| matches!(message, CoordinatorMessage::Fetch { .. }))
-    );
+    assert!(!cluster.has_received(|message| matches!(message, CoordinatorMessage::Fetch { .. })));
+}
+
+#[test]
+fn replica_that_loses_only_its_link_to_the_leader_gives_up_its_cells() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.insert((0, 2));
+    cluster.advance_ms(1200);
+    assert!(cluster.phones.iter().all(|phone| phone.epoch.unwrap().replica != ReplicaIndex(0)));
+    cluster.advance_ms(30_000);
+    assert_eq!((0..6).map(|cell| cluster.count_takeovers(cell)).sum::<u64>(), 8);
+    cluster.cut_links.clear();
+    cluster.advance_ms(6000);
+    assert_eq!(cluster.nodes[0].replica.list_planned_cells(), [CellId(0), CellId(3)]);
+}
+
+#[test]
+fn planner_reads_its_input_before_it_plans_after_a_short_stall() {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(200);
+    cluster.nodes[0].is_paused = false;
+    // The timer fires before the driver has read the opt-outs.
+    cluster.advance_ms(10);
+    for phone in 0..PHONES_PER_CELL {
+        cluster.phones[phone].inbox.clear();
+        cluster.phones[phone].is_sharing = false;
+        cluster.send_status(phone, 0);
+    }
+    cluster.advance_ms(200);
+    assert!(!cluster.has_received(|message| matches!(message, CoordinatorMessage::Order(_))));
 }

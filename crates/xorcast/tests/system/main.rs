@@ -1,5 +1,6 @@
 //! Tests that run the `xorcast` executable.
 
+mod dashboard;
 mod faults;
 mod placement_durability;
 mod run_command;

@@ -12,12 +12,13 @@ use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOp
 use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, build_loopback_client};
 use xorcast_proto::{PhoneId, VenueParameters};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xorcast");
+use crate::{XORCAST, acquire_cluster_permit};
+
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 async fn start_cluster() -> Result<LocalCluster> {
     let venue = VenueParameters { cell_count: 3, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
-    LocalCluster::start(ClusterOptions::new(EXECUTABLE, venue)).await
+    LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await
 }
 
 /// Returns the document as Chromium has parsed it. Fails on any console message, such as a blocked resource.
@@ -54,6 +55,7 @@ async fn wait_for_page(url: &str, expected_texts: &[&str]) -> Result<()> {
 
 #[tokio::test]
 async fn browser_shows_a_served_request_and_survives_failed_replicas() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let mut cluster = start_cluster().await?;
     let clip = ClipContent { clip_id: "goal".to_owned(), content: vec![7; 200_000].into(), forecast_weight: 1.0 };
     cluster.operator.publish_clips([clip]).await?;
@@ -62,7 +64,7 @@ async fn browser_shows_a_served_request_and_survives_failed_replicas() -> Result
     cluster.operator.start_match().await?;
     phone.request_clip("goal").await?;
 
-    let mut command = Command::new(EXECUTABLE);
+    let mut command = Command::new(XORCAST);
     command.args(["dashboard", "--config"]).arg(cluster.get_config_path());
     let mut proxy = command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
     let line = BufReader::new(proxy.stdout.take().unwrap()).lines().next_line().await?.context("no output")?;
@@ -98,6 +100,7 @@ fn issue_token(cluster: &LocalCluster, scope: Scope) -> Token {
 
 #[tokio::test]
 async fn basic_authentication_opens_only_the_dashboard_and_only_to_viewers() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster().await?;
     let client = build_https_client(&cluster.setup.config, ServerRole::Coordinator, None)?;
     let build_request = |path| client.get(cluster.setup.config.coordinators[0].api_address.format_url(path));
