@@ -35,5 +35,5 @@ pub use settings::SharingLimits;
 pub use storage::create_buffer;
 pub use xorcast_net::{ClusterConfig, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
-pub use xorcast_phone_core::{Battery, ClipVersion};
+pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};
 pub use xorcast_proto::{CellId, RefusalReason, SourceBytes};

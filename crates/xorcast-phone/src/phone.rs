@@ -139,19 +139,19 @@ impl Phone {
         self.driver.update_placement(|placement, now| placement.set_quota(now, quota_bytes));
     }
 
-    /// Takes effect at once. The future saves the consent, and must be awaited for it to survive a restart.
+    /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.
     pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
         self.driver.apply_settings(|settings| settings.has_consent = has_consent);
         self.driver.clone().save_settings()
     }
 
-    /// Takes effect at once. The future saves the limits.
+    /// Takes effect and is saved like [`Self::set_consent`].
     pub fn set_sharing_limits(&self, limits: SharingLimits) -> impl Future<Output = io::Result<()>> + use<> {
         self.driver.apply_settings(|settings| settings.limits = limits);
         self.driver.clone().save_settings()
     }
 
-    /// Starts a new period of the upload budget. The future saves the change.
+    /// Starts a new period of the upload budget.
     pub fn reset_uploaded_bytes(&self) -> impl Future<Output = io::Result<()>> + use<> {
         self.driver.apply_settings(|settings| settings.uploaded_bytes = 0);
         self.driver.clone().save_settings()
@@ -179,13 +179,22 @@ impl Phone {
     }
 
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
-    pub async fn fetch_clip(&self, clip_id: &str, retry_timeout: Duration) -> Result<Clip, RequestError> {
-        let started_at = Instant::now();
-        loop {
-            let result = self.request_clip(clip_id).wait_for_clip().await;
-            match result.as_ref().err().and_then(RequestError::get_retry_delay) {
-                Some(delay) if started_at.elapsed() + delay <= retry_timeout => tokio::time::sleep(delay).await,
-                _ => return result,
+    pub fn fetch_clip(
+        &self,
+        clip_id: &str,
+        retry_timeout: Duration,
+    ) -> impl Future<Output = Result<Clip, RequestError>> + use<> {
+        let (driver, clip_id, started_at) = (Arc::downgrade(&self.driver), clip_id.to_owned(), Instant::now());
+        async move {
+            loop {
+                let request = driver.upgrade().ok_or(RequestError::Stopped)?.request_clip(&clip_id);
+                let result = request.wait_for_clip().await;
+                match result.as_ref().err().and_then(RequestError::get_retry_delay) {
+                    Some(delay) if delay < retry_timeout.saturating_sub(started_at.elapsed()) => {
+                        tokio::time::sleep(delay).await
+                    }
+                    _ => return result,
+                }
             }
         }
     }

@@ -165,8 +165,12 @@ impl Driver {
         });
     }
 
-    pub async fn save_settings(self: Arc<Self>) -> io::Result<()> {
-        run_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings())).await
+    /// Starts the write at once, so that a caller's cancellation cannot lose an opt-out.
+    pub fn save_settings(self: Arc<Self>) -> impl Future<Output = io::Result<()>> {
+        let runtime = self.runtime.clone();
+        let task = runtime
+            .spawn_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings()));
+        async { task.await? }
     }
 
     pub(super) async fn run_delivery_timer(self: Arc<Self>, emulated_rtt: Duration) {
@@ -179,7 +183,7 @@ impl Driver {
             self.update_delivery(|delivery, now, outputs| delivery.handle_timeout(now, outputs));
             if timeout >= next_save_at && self.delivery.lock().has_unsaved_uploads() {
                 next_save_at = timeout + UPLOAD_SAVE_INTERVAL;
-                tokio::spawn(self.clone().save_settings());
+                drop(self.clone().save_settings());
             }
         }
     }

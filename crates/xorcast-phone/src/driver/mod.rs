@@ -37,6 +37,7 @@ pub(crate) struct Driver {
     pub status: watch::Sender<Status>,
     /// The cell of the multicast radio.
     pub access_point_cell: watch::Sender<Option<CellId>>,
+    runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
     placement: Mutex<PlacementState>,
@@ -75,6 +76,7 @@ impl Driver {
             placement_timer: Timer::default(),
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
+            runtime: tokio::runtime::Handle::current(),
             storage,
             gateway,
         });

@@ -1,0 +1,58 @@
+//! The one error type of the bindings.
+
+use std::io;
+use std::time::Duration;
+
+use xorcast_phone::{DownloadError, RefusalReason, RequestError, StartError};
+
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum PhoneError {
+    /// The cluster configuration, the token or another option is invalid.
+    #[error("{detail}")]
+    InvalidOptions { detail: String },
+    /// The data directory is full, in use or inaccessible.
+    #[error("{detail}")]
+    Storage { detail: String },
+    /// The gateway or the radio cannot open its socket.
+    #[error("{detail}")]
+    Network { detail: String },
+    /// The request was never accepted. Without `retry_after`, a retry is useless.
+    #[error("the request was refused: {reason}")]
+    Refused { reason: RefusalReason, retry_after: Option<Duration> },
+    #[error("the request was cancelled")]
+    Cancelled,
+    /// The clip or its manifest cannot be verified.
+    #[error("{detail}")]
+    Verification { detail: String },
+    #[error("the phone has stopped")]
+    Stopped,
+}
+
+impl From<io::Error> for PhoneError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage { detail: error.to_string() }
+    }
+}
+
+impl From<StartError> for PhoneError {
+    fn from(error: StartError) -> Self {
+        let detail = error.to_string();
+        match error {
+            StartError::DataDirectory { .. } => Self::Storage { detail },
+            StartError::Gateway(_) | StartError::Radio(_) => Self::Network { detail },
+            _ => Self::InvalidOptions { detail },
+        }
+    }
+}
+
+impl From<RequestError> for PhoneError {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Refused { reason, .. } => Self::Refused { reason, retry_after: error.get_retry_delay() },
+            RequestError::Cancelled => Self::Cancelled,
+            RequestError::Failed(DownloadError::Storage(_)) => Self::Storage { detail: error.to_string() },
+            RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
+            RequestError::Stopped => Self::Stopped,
+        }
+    }
+}

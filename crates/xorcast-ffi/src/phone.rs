@@ -1,0 +1,99 @@
+//! The phone object.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use xorcast_phone::{Battery, CellId, SharingLimits};
+
+use crate::error::PhoneError;
+use crate::request::{Clip, ClipRequest};
+use crate::run_task;
+use crate::types::{PhoneOptions, Status};
+
+/// A running phone. Destroying it stops the phone.
+#[derive(uniffi::Object)]
+pub struct Phone(Mutex<Option<xorcast_phone::Phone>>);
+
+impl Phone {
+    fn call_phone<T>(&self, method: impl FnOnce(&xorcast_phone::Phone) -> T) -> Result<T, PhoneError> {
+        self.0.lock().as_ref().map(method).ok_or(PhoneError::Stopped)
+    }
+}
+
+#[uniffi::export]
+impl Phone {
+    /// Starts a phone, which connects and enrols in the background.
+    #[uniffi::constructor]
+    pub async fn start(options: PhoneOptions) -> Result<Self, PhoneError> {
+        Ok(Self(Mutex::new(Some(run_task(xorcast_phone::Phone::start(options.try_into()?)).await?))))
+    }
+
+    /// Cancels the open requests and releases the data directory. Idempotent.
+    pub async fn stop(&self) -> Result<(), PhoneError> {
+        let Some(phone) = self.0.lock().take() else { return Ok(()) };
+        Ok(run_task(phone.stop()).await?)
+    }
+
+    pub fn get_status(&self) -> Result<Status, PhoneError> {
+        self.call_phone(|phone| phone.get_status().into())
+    }
+
+    /// Waits until the status differs from `previous`, and returns it.
+    pub async fn wait_for_status_change(&self, previous: Status) -> Result<Status, PhoneError> {
+        let mut receiver = self.call_phone(|phone| phone.watch_status())?;
+        let status = receiver.wait_for(|status| Status::from(status.clone()) != previous).await;
+        status.map(|status| status.clone().into()).map_err(|_| PhoneError::Stopped)
+    }
+
+    /// Returns the gateway's base URL. It contains a secret that changes at each start.
+    pub fn get_gateway_url(&self) -> Result<String, PhoneError> {
+        self.call_phone(|phone| phone.get_gateway_url().to_owned())
+    }
+
+    /// Lets the phone download its assignment. Off at each start.
+    pub fn set_fill_allowed(&self, is_allowed: bool) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_fill_allowed(is_allowed))
+    }
+
+    pub fn set_quota(&self, quota_bytes: u64) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_quota(quota_bytes))
+    }
+
+    /// Takes effect at once, and returns when the consent is on disk.
+    pub async fn set_consent(&self, has_consent: bool) -> Result<(), PhoneError> {
+        Ok(self.call_phone(|phone| phone.set_consent(has_consent))?.await?)
+    }
+
+    pub async fn set_sharing_limits(&self, limits: SharingLimits) -> Result<(), PhoneError> {
+        Ok(self.call_phone(|phone| phone.set_sharing_limits(limits))?.await?)
+    }
+
+    /// Starts a new period of the upload budget.
+    pub async fn reset_uploaded_bytes(&self) -> Result<(), PhoneError> {
+        Ok(self.call_phone(|phone| phone.reset_uploaded_bytes())?.await?)
+    }
+
+    pub fn get_uploaded_bytes(&self) -> Result<u64, PhoneError> {
+        self.call_phone(|phone| phone.get_uploaded_bytes())
+    }
+
+    /// Until the first call, the battery does not restrict sharing.
+    pub fn set_battery(&self, battery: Battery) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_battery(battery))
+    }
+
+    /// Tells a multicast radio the cell of the phone's access point.
+    pub fn set_cell(&self, cell: Option<u32>) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.set_cell(cell.map(CellId)))
+    }
+
+    /// Requests the current version of a clip.
+    pub fn request_clip(&self, clip_id: &str) -> Result<ClipRequest, PhoneError> {
+        self.call_phone(|phone| ClipRequest(phone.request_clip(clip_id)))
+    }
+
+    /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
+    pub async fn fetch_clip(&self, clip_id: String, retry_timeout: Duration) -> Result<Clip, PhoneError> {
+        Ok(Clip(run_task(self.call_phone(|phone| phone.fetch_clip(&clip_id, retry_timeout))?).await?))
+    }
+}

@@ -1,0 +1,128 @@
+"""The generated bindings against a running cluster. `check-bindings` runs this."""
+
+import asyncio
+import itertools
+import os
+import random
+import subprocess
+import unittest
+import urllib.request
+from collections.abc import Callable
+from datetime import timedelta
+from typing import Any, ClassVar
+
+import xorcast
+from local_cluster import TIMEOUT_S, LocalCluster, start_cluster
+
+CLIP_ID = "goals/第1 <b>"
+CONTENT = random.Random(1).randbytes(3_000_000)
+QUOTA_BYTES = 4_000_000
+RETRY_TIMEOUT = timedelta(seconds=TIMEOUT_S)
+PHONE_IDS = itertools.count(1)
+# The generated module attaches the variants at run time.
+PhoneError: Any = xorcast.PhoneError
+
+
+async def wait_for_status(phone: xorcast.Phone, predicate: Callable[[xorcast.Status], bool]) -> xorcast.Status:
+    status = phone.get_status()
+    async with asyncio.timeout(TIMEOUT_S):
+        while not predicate(status):
+            status = await phone.wait_for_status_change(status)
+    return status
+
+
+class BindingsTest(unittest.IsolatedAsyncioTestCase):
+    cluster: ClassVar[LocalCluster]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(start_cluster())
+        cls.cluster.publish_clip(CLIP_ID, CONTENT)
+
+    def build_options(self) -> xorcast.PhoneOptions:
+        phone_id = next(PHONE_IDS)
+        return xorcast.PhoneOptions(
+            cluster_config=self.cluster.read_config(),
+            token=self.cluster.issue_token(phone_id),
+            data_directory=str(self.cluster.directory / f"phone-{phone_id}"),
+            ticket_cell=0,
+            quota_bytes=QUOTA_BYTES,
+            radio=xorcast.Radio.BUS(),
+        )
+
+    async def start_phone(self, options: xorcast.PhoneOptions) -> xorcast.Phone:
+        phone = await xorcast.Phone.start(options)
+        self.addAsyncCleanup(phone.stop)
+        await wait_for_status(phone, lambda status: status.connected_replica_count == 3 and status.radio_cell == 0)
+        return phone
+
+    async def start_sharer(self, upload_budget_bytes: int | None) -> xorcast.Phone:
+        phone = await self.start_phone(self.build_options())
+        phone.set_fill_allowed(True)
+        await wait_for_status(phone, lambda status: status.fill.is_complete and status.fill.stored_bytes > 0)
+        limits = xorcast.SharingLimits(min_battery_percent=0, upload_budget_bytes=upload_budget_bytes)
+        await phone.set_sharing_limits(limits)
+        await phone.set_consent(True)
+        return phone
+
+    async def test_clip_arrives_from_a_peer(self) -> None:
+        await self.start_sharer(upload_budget_bytes=None)
+        request = (await self.start_phone(self.build_options())).request_clip(CLIP_ID)
+        self.assertEqual(request.get_progress(), 0)
+        self.assertEqual((await request.wait_for_acceptance()).size_bytes, len(CONTENT))
+        clip = await request.wait_for_clip()
+        self.assertEqual(request.get_progress(), 1)
+        self.assertGreater(clip.get_source_bytes().plain, 0)
+        self.assertEqual(clip.read_bytes(len(CONTENT) - 10, 100), CONTENT[-10:])
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(clip.get_url()) as response:
+            self.assertEqual(response.read(), CONTENT)
+
+    async def test_phone_enforces_its_upload_budget(self) -> None:
+        sharer = await self.start_sharer(upload_budget_bytes=100_000)
+        clip = await (await self.start_phone(self.build_options())).fetch_clip(CLIP_ID, RETRY_TIMEOUT)
+        self.assertEqual(clip.read_bytes(0, len(CONTENT)), CONTENT)
+        self.assertIn(sharer.get_uploaded_bytes(), range(98_000, 100_001))
+        self.assertFalse(sharer.get_status().is_sharing)
+        await sharer.reset_uploaded_bytes()
+        self.assertTrue(sharer.get_status().is_sharing)
+
+    async def test_sharing_needs_consent_and_battery(self) -> None:
+        options = self.build_options()
+        phone = await self.start_phone(options)
+        self.assertFalse(phone.get_status().is_sharing)
+        await phone.set_consent(True)
+        await phone.stop()
+        phone = await self.start_phone(options)
+        for percent, is_charging, is_sharing in [(19, False, False), (19, True, True), (20, False, True)]:
+            phone.set_battery(xorcast.Battery(percent=percent, is_charging=is_charging))
+            self.assertEqual(phone.get_status().is_sharing, is_sharing)
+
+    async def test_errors_are_typed(self) -> None:
+        options = self.build_options()
+        phone = await self.start_phone(options)
+        with self.assertRaises(PhoneError.Refused) as refusal:
+            await phone.fetch_clip("unknown", RETRY_TIMEOUT)
+        self.assertEqual(refusal.exception.reason, xorcast.RefusalReason.UNKNOWN_CLIP)
+        self.assertIsNone(refusal.exception.retry_after)
+
+        request = phone.request_clip(CLIP_ID)
+        request.cancel()
+        with self.assertRaises(PhoneError.Cancelled):
+            await request.wait_for_clip()
+        with self.assertRaisesRegex(PhoneError.Storage, "another phone is using it"):
+            await xorcast.Phone.start(options)
+        options.token = "text"
+        with self.assertRaisesRegex(PhoneError.InvalidOptions, "invalid phone token"):
+            await xorcast.Phone.start(options)
+        await phone.stop()
+        with self.assertRaises(PhoneError.Stopped):
+            phone.request_clip(CLIP_ID)
+
+    @unittest.skipUnless("XORCAST_KOTLIN_CLASSPATH" in os.environ, "check-bindings found no Kotlin compiler")
+    def test_kotlin_example_fetches_a_clip(self) -> None:
+        options, output_path = self.build_options(), self.cluster.directory / "output"
+        arguments = [options.cluster_config, options.token, options.data_directory, "kotlin", str(output_path)]
+        self.cluster.publish_clip("kotlin", CONTENT[:1000])
+        command = ["java", "-classpath", os.environ["XORCAST_KOTLIN_CLASSPATH"], "FetchClipKt", *arguments]
+        subprocess.run(command, check=True, timeout=TIMEOUT_S)
+        self.assertEqual(output_path.read_bytes(), CONTENT[:1000])
