@@ -1,10 +1,10 @@
 //! The division of a typical phone's quota among the clips.
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Layout, VenueParameters};
 
-use crate::optimizer;
+use crate::revision::{DownloadLedger, Revision};
+use crate::{RankedCatalog, optimize_policy};
 
 /// [`ClipAllocation::millipiece_count`] of one piece.
 pub const MILLIPIECES_PER_PIECE: u32 = 1000;
@@ -46,32 +46,46 @@ pub struct Allocation {
     pub typical_quota_bytes: u64,
     /// Whether storage beyond a clip's redundancy has no use except for cache hits, as in the schemes without XOR.
     pub prefers_whole_clips: bool,
-    /// Every clip of the input, by descending popularity.
+    /// Every clip of the input, by descending priority. A top-up appends its clips.
     pub clips: Vec<ClipAllocation>,
+    /// Millionths of a phone's storage that stay empty, because filling them would exceed a download limit.
+    pub(crate) unallocated_millionths: u32,
+    pub(crate) ledger: DownloadLedger,
+}
+
+impl Allocation {
+    /// Returns an allocation that fills every quota with `clips`.
+    pub fn new(parameters: &VenueParameters, prefers_whole_clips: bool, clips: Vec<ClipAllocation>) -> Self {
+        let (piece_bytes, typical_quota_bytes) = (parameters.geometry.piece_bytes(), parameters.typical_quota_bytes);
+        Self { piece_bytes, typical_quota_bytes, prefers_whole_clips, clips, ..Self::default() }
+    }
+
+    /// Renews the download limit of [`allocate`]. Call it when a match goes live. It changes no assignment.
+    pub fn reset_download_limit(&mut self) {
+        self.ledger = DownloadLedger::default();
+    }
 }
 
 /// Returns the allocation of `parameters.scheme` for `clips`.
 ///
 /// Pass `previous` once any phone has an assignment. Every clip version in it then keeps its layout, so no stored
-/// piece becomes invalid.
+/// piece becomes invalid, and the result approaches the optimum within a download limit. All revisions between two
+/// matches together download less than 20% of the quota, or twice the replaced share of the catalog if that is more.
+/// If the allocation has whole clips, that holds only for the typical quota: other phones keep the best clips that fit.
 pub fn allocate(parameters: &VenueParameters, clips: &[ClipForecast], previous: Option<&Allocation>) -> Allocation {
-    let mut allocation = optimizer::optimize_allocation(parameters, clips);
-    let previous_layouts: FxHashMap<_, _> =
-        previous.iter().flat_map(|previous| &previous.clips).map(|clip| (clip.layout.content, clip.layout)).collect();
-    for clip in &mut allocation.clips {
-        clip.layout = *previous_layouts.get(&clip.layout.content).unwrap_or(&clip.layout);
+    let catalog = RankedCatalog::new(clips);
+    let policy = optimize_policy(parameters, &catalog);
+    match previous {
+        Some(previous) => Revision::new(parameters, &catalog, policy, previous).revise_between_matches(),
+        None => policy.build_allocation(parameters, &catalog),
     }
-    allocation
 }
 
 /// Returns the allocation for a live match, in which fills count against the origin cap.
 ///
-/// Only clip versions that `previous` lacks gain pieces.
+/// Only clip versions that `previous` lacks gain pieces, at most as many as the origin can send to the whole venue in
+/// [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S). As few clips as possible lose pieces.
 pub fn allocate_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
-    let mut allocation = optimizer::optimize_allocation(parameters, clips);
-    let previous_clips: FxHashMap<_, _> = previous.clips.iter().map(|clip| (clip.layout.content, *clip)).collect();
-    for clip in &mut allocation.clips {
-        *clip = *previous_clips.get(&clip.layout.content).unwrap_or(&ClipAllocation { millipiece_count: 0, ..*clip });
-    }
-    allocation
+    let catalog = RankedCatalog::new(clips);
+    Revision::new(parameters, &catalog, optimize_policy(parameters, &catalog), previous).revise_during_match()
 }

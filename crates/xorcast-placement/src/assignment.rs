@@ -46,9 +46,9 @@ impl PartialClip {
 impl Allocation {
     /// Returns the entries of `role` in download order. No entry is empty.
     ///
-    /// The entries fill `quota_bytes` to within one entry of one piece, unless every allocated clip fits whole. Whole
-    /// clips come first, by popularity. The order of the others differs between roles, so partial fills leave no
-    /// common gap.
+    /// The entries fill `quota_bytes` to within one entry of one piece, unless every clip fits whole or a
+    /// download limit applies. Whole clips come first, by priority. The order of the others differs between roles, so
+    /// partial fills leave no common gap.
     pub fn build_assignment(&self, role: Role, quota_bytes: u64) -> Vec<AssignmentEntry> {
         let piece_counts = self.count_pieces_per_clip(role, quota_bytes);
         let role_key = derive_key(u64::MAX, role.0.into());
@@ -75,7 +75,9 @@ impl Allocation {
             u64::try_from(scaled).unwrap_or(u64::MAX)
         };
         let mut piece_counts = vec![0; self.clips.len()];
-        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES);
+        let catalog_bytes = self.clips.iter().map(|clip| count_bytes(clip.layout.source_piece_count)).sum();
+        let mut free_bytes = quota_bytes.saturating_sub(CACHE_OVERHEAD_BYTES).min(catalog_bytes);
+        free_bytes -= (u128::from(free_bytes) * u128::from(self.unallocated_millionths) / 1_000_000) as u64;
 
         // Whole clips keep their share of a smaller quota, and the most popular ones stay whole.
         let whole_indexes = (0..self.clips.len()).filter(|&index| self.clips[index].is_whole());
@@ -104,8 +106,7 @@ impl Allocation {
         free_bytes -= sum_bytes(low);
 
         // The remainder gives the most cache hits on the most popular clips.
-        let allocated_indexes = (0..self.clips.len()).filter(|&index| self.clips[index].millipiece_count > 0);
-        self.complete_clips(allocated_indexes, free_bytes, &mut piece_counts);
+        self.complete_clips(0..self.clips.len(), free_bytes, &mut piece_counts);
         piece_counts
     }
 

@@ -1,61 +1,167 @@
-//! Chooses each clip's stored fraction and code length.
+//! Searches for the allocation policy that serves the most requests in the model.
 
-use xorcast_proto::{Layout, Scheme, SubsetFamily, VenueParameters, count_code_pieces};
+use xorcast_proto::{Scheme, VenueParameters};
 
-use crate::*;
+use crate::policy::{MAX_CODE_EXPANSION, uses_xor};
+use crate::{AllocationPolicy, BurstConditions, Calibration, CellModel, RankedCatalog};
 
-pub(crate) fn optimize_allocation(parameters: &VenueParameters, clips: &[ClipForecast]) -> Allocation {
-    let mut clips = clips.to_vec();
-    for clip in &mut clips {
-        clip.forecast_weight = if clip.forecast_weight.is_finite() { clip.forecast_weight.max(1e-300) } else { 1e-300 };
-    }
-    clips.sort_by(|left, right| right.forecast_weight.total_cmp(&left.forecast_weight));
-    let piece_bytes = parameters.geometry.piece_bytes();
-    let overhead_bytes = CACHE_OVERHEAD_BYTES + ENTRY_OVERHEAD_BYTES * clips.len() as u64;
-    let capacity =
-        (parameters.typical_quota_bytes.saturating_sub(overhead_bytes) / (piece_bytes + PIECE_OVERHEAD_BYTES)) as f64;
-    let role_count = parameters.phones_per_cell.max(1);
-    let survivor_share =
-        ((1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss)).max(0.2);
-    let library_pieces: f64 = clips.iter().map(|clip| f64::from(clip.source_piece_count)).sum();
-    let floor = (1.1 / survivor_share / f64::from(role_count)).min(capacity / library_pieces).min(1.0);
-    let prefers_whole_clips = matches!(parameters.scheme, Scheme::Origin | Scheme::Unicast | Scheme::Multicast);
-    let max_weight = clips.first().map_or(1.0, |clip| clip.forecast_weight);
-    let get_fraction = |index: usize, scale: f64| match prefers_whole_clips {
-        true => (scale - index as f64).clamp(floor, 1.0),
-        false if index > clips.len() * 2 / 5 && scale < 1.0 => floor,
-        false => (scale * (clips[index].forecast_weight / max_weight).powf(0.65)).clamp(floor, 1.0),
+/// A burst that the objective includes.
+struct ObjectiveTerm {
+    weight: f64,
+    /// Sharers as a share of the forecast. Absent phones and partial fills reduce them as refusals do.
+    sharer_factor: f64,
+    demand_factor: f64,
+    popularity_exponent: f64,
+}
+
+/// A burst as forecast; one with more refusals and an inexact forecast; and a surge, which also ranks the policies
+/// that serve the whole forecast.
+const OBJECTIVE_TERMS: [ObjectiveTerm; 3] = [
+    ObjectiveTerm { weight: 0.65, sharer_factor: 0.85, demand_factor: 1.0, popularity_exponent: 1.0 },
+    ObjectiveTerm { weight: 0.25, sharer_factor: 0.6, demand_factor: 1.0, popularity_exponent: 0.7 },
+    ObjectiveTerm { weight: 0.1, sharer_factor: 1.0, demand_factor: 2.0, popularity_exponent: 1.0 },
+];
+/// Served share that is worth as much as a unit of shortfall share. Shortfalls load the origin in a quiet cell too.
+const SHORTFALL_PENALTY: f64 = 0.1;
+/// Coded clips must remove this share of the refusals of the best policy without them, to allow for model error.
+const CODING_MARGIN: f64 = 0.02;
+const MIN_CODE_EXPANSION: f64 = 1.2;
+
+/// The search multiplies each coordinate by these factors in turn.
+const STEP_FACTORS: [f64; 3] = [1.6, 1.25, 1.08];
+const MAX_SWEEPS_PER_STEP: usize = 8;
+
+/// Returns the best policy that the search finds for `parameters.scheme`.
+pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) -> AllocationPolicy {
+    let clip_count = catalog.clips.len();
+    let whole_only = AllocationPolicy {
+        whole_rank_limit: 0,
+        coded_rank_limit: 0,
+        tail_start_rank: 0,
+        priority_exponent: 0.65,
+        code_expansion: MIN_CODE_EXPANSION,
+        tail_copies_per_cell: 1.2 / (1.0 - parameters.forecast_refusal_share).max(0.1),
+        copies_per_cell: 2.0 / (1.0 - parameters.forecast_refusal_share).max(0.1),
     };
-    let count_pieces = |index: usize, scale| get_fraction(index, scale) * f64::from(clips[index].source_piece_count);
-    let (mut low, mut high) = (0.0, 1e6);
-    for _ in 0..50 {
-        let middle = f64::midpoint(low, high);
-        let total: f64 = (0..clips.len()).map(|index| count_pieces(index, middle)).sum();
-        if total <= capacity { low = middle } else { high = middle }
+    if parameters.scheme == Scheme::Origin || clip_count == 0 {
+        return whole_only;
     }
-    let build_clip = |(index, clip): (usize, &ClipForecast)| {
-        let (fraction, source_piece_count) = (get_fraction(index, low), clip.source_piece_count);
-        let copy_count = fraction * f64::from(role_count);
-        let mut expansion = if fraction >= 1.0 { 1.0 } else { 1.25 };
-        while fraction < 1.0
-            && expansion < copy_count
-            && expansion * (1.0 - (1.0 - survivor_share).powf(copy_count / expansion)) < 1.05
-        {
-            expansion += 0.05;
+    let search = PolicySearch::new(parameters, catalog);
+    let (uncoded_score, uncoded) = search.find_best_policy(
+        [clip_count, clip_count / 3, clip_count / 20]
+            .map(|tail_start_rank| AllocationPolicy { tail_start_rank, ..whole_only }),
+    );
+    if !uses_xor(parameters.scheme) {
+        return uncoded;
+    }
+    let (coded_score, coded) = search.find_best_policy(
+        [2, 10].map(|divisor| AllocationPolicy { coded_rank_limit: clip_count.div_ceil(divisor), ..uncoded }),
+    );
+    if coded_score > uncoded_score + CODING_MARGIN * (1.0 - uncoded_score) { coded } else { uncoded }
+}
+
+struct PolicySearch<'a> {
+    model: CellModel<'a>,
+    conditions: [BurstConditions; 3],
+    clip_count: usize,
+}
+
+impl<'a> PolicySearch<'a> {
+    fn new(parameters: &'a VenueParameters, catalog: &'a RankedCatalog) -> Self {
+        let conditions = OBJECTIVE_TERMS.map(|term| BurstConditions {
+            demand_factor: term.demand_factor,
+            refusal_share: 1.0 - term.sharer_factor * (1.0 - parameters.forecast_refusal_share),
+            popularity_exponent: term.popularity_exponent,
+        });
+        Self {
+            model: CellModel::new(parameters, catalog, Calibration::FITTED),
+            conditions,
+            clip_count: catalog.clips.len(),
         }
-        let placed_piece_count =
-            ((expansion * f64::from(source_piece_count)).ceil() as u32).min(count_code_pieces(source_piece_count));
-        let family = match parameters.scheme {
-            Scheme::Random => SubsetFamily::Random,
-            Scheme::Grouped => SubsetFamily::Grouped { group_size: role_count.div_ceil(4) },
-            _ => SubsetFamily::Balanced { role_count },
+    }
+
+    fn score_policy(&self, policy: &AllocationPolicy) -> f64 {
+        let estimates = self.model.estimate_bursts(policy, self.conditions);
+        let served_shares =
+            estimates.iter().zip(OBJECTIVE_TERMS).map(|(estimate, term)| estimate.served_share * term.weight);
+        served_shares.sum::<f64>() - SHORTFALL_PENALTY * estimates[0].shortfall_share
+    }
+
+    fn find_best_policy<const N: usize>(&self, starts: [AllocationPolicy; N]) -> (f64, AllocationPolicy) {
+        let results = starts.into_iter().map(|start| self.find_local_optimum(start));
+        results.reduce(|best, result| if result.0 > best.0 { result } else { best }).expect("`starts` is not empty")
+    }
+
+    /// Coordinate ascent with shrinking multiplicative steps.
+    fn find_local_optimum(&self, mut best: AllocationPolicy) -> (f64, AllocationPolicy) {
+        let mut best_score = self.score_policy(&best);
+        let coordinates = if best.coded_rank_limit == 0 { &Coordinate::ALL[..3] } else { &Coordinate::ALL[..] };
+        for step_factor in STEP_FACTORS {
+            for _ in 0..MAX_SWEEPS_PER_STEP {
+                let initial_score = best_score;
+                for coordinate in coordinates {
+                    for factor in [step_factor, step_factor.recip()] {
+                        let candidate = coordinate.scale_policy(best, factor, self.clip_count);
+                        let score = if candidate == best { best_score } else { self.score_policy(&candidate) };
+                        if score > best_score + 1e-6 {
+                            (best, best_score) = (candidate, score);
+                            break;
+                        }
+                    }
+                }
+                if best_score == initial_score {
+                    break;
+                }
+            }
+        }
+        (best_score, best)
+    }
+}
+
+/// A field of [`AllocationPolicy`].
+#[derive(Clone, Copy)]
+enum Coordinate {
+    CopiesPerCell,
+    TailCopiesPerCell,
+    TailStartRank,
+    CodedRankLimit,
+    WholeRankLimit,
+    PriorityExponent,
+    CodeExpansion,
+}
+
+impl Coordinate {
+    /// Only the first three affect a policy without coded clips.
+    const ALL: [Self; 7] = [
+        Self::CopiesPerCell,
+        Self::TailCopiesPerCell,
+        Self::TailStartRank,
+        Self::CodedRankLimit,
+        Self::WholeRankLimit,
+        Self::PriorityExponent,
+        Self::CodeExpansion,
+    ];
+
+    fn scale_policy(self, mut policy: AllocationPolicy, factor: f64, clip_count: usize) -> AllocationPolicy {
+        let scale_rank = |rank: &mut usize| {
+            let scaled = (*rank as f64 * factor) as usize;
+            *rank = if factor > 1.0 { (scaled + 1).min(clip_count) } else { scaled };
         };
-        ClipAllocation {
-            layout: Layout { content: clip.content, source_piece_count, placed_piece_count, family },
-            clip_hash: clip.clip_hash,
-            millipiece_count: (count_pieces(index, low) * f64::from(MILLIPIECES_PER_PIECE)) as u32,
+        match self {
+            Self::CopiesPerCell => policy.copies_per_cell = (policy.copies_per_cell * factor).max(1.0),
+            Self::TailCopiesPerCell => {
+                policy.tail_copies_per_cell = (policy.tail_copies_per_cell * factor).min(policy.copies_per_cell)
+            }
+            Self::TailStartRank => scale_rank(&mut policy.tail_start_rank),
+            Self::CodedRankLimit => scale_rank(&mut policy.coded_rank_limit),
+            Self::WholeRankLimit => scale_rank(&mut policy.whole_rank_limit),
+            Self::PriorityExponent => policy.priority_exponent = (policy.priority_exponent * factor).min(2.0),
+            Self::CodeExpansion => {
+                policy.code_expansion =
+                    (policy.code_expansion * factor.sqrt()).clamp(MIN_CODE_EXPANSION, MAX_CODE_EXPANSION);
+            }
         }
-    };
-    let clips = clips.iter().enumerate().map(build_clip).collect();
-    Allocation { piece_bytes, typical_quota_bytes: parameters.typical_quota_bytes, prefers_whole_clips, clips }
+        policy.tail_start_rank = policy.tail_start_rank.max(policy.coded_rank_limit);
+        policy
+    }
 }

@@ -38,7 +38,6 @@ pub fn count_code_pieces(source_piece_count: u32) -> u32 {
 }
 
 /// Returns the length of the code's prefix that is cheapest to encode and decode: at least `2 * source_piece_count`.
-/// Origins encode this prefix at publishing, and the rest on demand.
 pub fn count_primary_pieces(source_piece_count: u32) -> u32 {
     source_piece_count + source_piece_count.next_power_of_two()
 }

@@ -10,6 +10,7 @@ mod replay_command;
 
 mod commands {
     pub mod backup;
+    pub mod bound;
     pub mod check;
     pub mod clip;
     pub mod coordinator;
@@ -21,6 +22,7 @@ mod commands {
     pub mod peering;
     pub mod phase;
     pub mod phone;
+    pub mod plan;
     pub mod radio;
     pub mod readiness;
     pub mod restore;
@@ -87,6 +89,10 @@ define_subcommands! {
     Simulate => simulate,
     /// Check a result directory against the five promises.
     Check => check,
+    /// Tabulate and plot the served share against bus rate, cell size, storage and refusals.
+    Plan => plan,
+    /// Compute an upper bound on the served share of a workload.
+    Bound => bound,
     /// Show the phase, the counts and the state of each replica.
     Status => status,
     /// Show the placement's progress, and which clips each cell could rebuild.

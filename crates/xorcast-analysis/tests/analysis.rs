@@ -1,0 +1,56 @@
+//! The capacity plan and the upper bound, on a small venue.
+
+use xorcast_analysis::{BoundError, CapacityPlanner, Parameter, TARGET_SERVED_SHARE, compute_upper_bound};
+use xorcast_proto::Scheme;
+use xorcast_sim::{SimulationOptions, simulate_without_files};
+use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, generate_workload};
+
+fn build_small_options() -> GeneratorOptions {
+    GeneratorOptions {
+        cell_count: 2,
+        cell_size: 120,
+        clip_count: 60,
+        min_clip_mb: 8.0,
+        max_clip_mb: 10.0,
+        storage_mb: 36.0,
+        burst_s: 30.0,
+        bus_mbit_s: 10.0,
+        ..GeneratorOptions::from_preset(Preset::Reference)
+    }
+}
+
+#[test]
+fn bound_is_above_the_simulated_share_and_below_one() {
+    let workload = generate_workload(&build_small_options()).unwrap().apply_scale(DEFAULT_SCALE).unwrap();
+    for scheme in Scheme::ALL {
+        let bound = compute_upper_bound(&workload, scheme).unwrap().served_share;
+        let report = simulate_without_files(&workload, &SimulationOptions { scheme, ..Default::default() }).unwrap();
+        let simulated = report.figures.served_share;
+        assert!((simulated..1.0).contains(&bound), "{scheme}: bound {bound}, simulated {simulated}");
+    }
+}
+
+#[test]
+fn bound_refuses_events_that_it_does_not_cover() {
+    let workload = generate_workload(&GeneratorOptions { cancel_share: 0.5, ..build_small_options() }).unwrap();
+    assert!(matches!(compute_upper_bound(&workload, Scheme::Coded), Err(BoundError::UnsupportedEvent(_))));
+}
+
+#[test]
+fn plan_varies_each_parameter_and_brackets_the_required_rate() {
+    let mut venue = generate_workload(&GeneratorOptions { bus_mbit_s: 30.0, ..build_small_options() }).unwrap();
+    venue.events.clear();
+    let schemes = &[Scheme::Coded, Scheme::Origin];
+    let planner =
+        CapacityPlanner { venue: &venue, schemes, scale: DEFAULT_SCALE, burst_count: 1, report_progress: &|| {} };
+    let plan = planner.compute_plan().unwrap();
+    for sweep in &plan.sweeps {
+        let gain = sweep.rows.last().unwrap().served_shares[0] - sweep.rows[0].served_shares[0];
+        let is_resource = matches!(sweep.parameter, Parameter::BusMbitS | Parameter::StorageMb);
+        assert!(if is_resource { gain > 0.1 } else { gain < -0.1 }, "{sweep:?}");
+    }
+    let [Some(required_rate), None] = plan.required_bus_mbit_s[..] else { panic!("{plan:?}") };
+    for row in &plan.sweeps[0].rows {
+        assert_eq!(row.served_shares[0] >= TARGET_SERVED_SHARE, row.value >= required_rate, "{plan:?}");
+    }
+}

@@ -1,0 +1,164 @@
+//! Moves an allocation that phones have stored towards a new optimum, within a limit on downloads.
+//!
+//! Amounts are in thousandths of a piece on a phone with the typical quota.
+
+use std::cmp::Reverse;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{ContentId, SubsetFamily, VenueParameters, to_bytes_per_second};
+
+use crate::policy::{MAX_CODE_EXPANSION, count_placed_pieces, get_surviving_share};
+use crate::{Allocation, AllocationPolicy, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_BYTES, RankedCatalog};
+
+/// One top-up takes at most this long at the origin cap.
+pub const TOP_UP_DURATION_S: f64 = 300.0;
+/// Downloaded share of the quota per replaced share of the catalog. Rounding on each phone adds to it.
+const DOWNLOAD_SHARE_PER_REPLACED_SHARE: f64 = 1.85;
+/// The download limit always allows for replacing this share of the catalog.
+const BASE_REPLACED_SHARE: f64 = 0.1;
+/// From this replaced share on, downloads have no limit.
+const UNLIMITED_REPLACED_SHARE: f64 = 0.5;
+/// A new clip with fewer copies per cell than this multiple of a spread clip's is itself spread.
+const MIN_CODED_COPY_FACTOR: f64 = 2.0;
+
+/// Totals over the revisions since the last match went live.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DownloadLedger {
+    added_clip_count: u64,
+    downloaded_amount: u64,
+}
+
+struct ClipAmounts {
+    is_new: bool,
+    current: u64,
+    optimal: u64,
+    /// What lets a cell rebuild the clip after the tolerated sharer loss.
+    spread: u64,
+}
+
+/// Returns the copies per cell that leave `k` pieces after the tolerated sharer loss, up to the code's length.
+fn count_spread_copies(parameters: &VenueParameters) -> f64 {
+    (1.05 / get_surviving_share(parameters)).min(MAX_CODE_EXPANSION)
+}
+
+pub(crate) struct Revision<'a> {
+    parameters: &'a VenueParameters,
+    policy: AllocationPolicy,
+    /// The optimum, with the previous layouts and ledger.
+    allocation: Allocation,
+    /// Parallel to `allocation.clips`.
+    amounts: Vec<ClipAmounts>,
+    previous_ranks: FxHashMap<ContentId, usize>,
+}
+
+impl<'a> Revision<'a> {
+    pub(crate) fn new(
+        parameters: &'a VenueParameters,
+        catalog: &RankedCatalog,
+        policy: AllocationPolicy,
+        previous: &Allocation,
+    ) -> Self {
+        let previous_ranks: FxHashMap<_, usize> =
+            previous.clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
+        let mut allocation = Allocation { ledger: previous.ledger, ..policy.build_allocation(parameters, catalog) };
+        let spread_fraction = count_spread_copies(parameters) / f64::from(parameters.phones_per_cell.max(1));
+        let mut amounts = Vec::new();
+        for clip in &mut allocation.clips {
+            let previous_clip = previous_ranks.get(&clip.layout.content).map(|&rank| &previous.clips[rank]);
+            clip.layout = previous_clip.map_or(clip.layout, |previous_clip| previous_clip.layout);
+            let optimal = u64::from(clip.millipiece_count);
+            let spread = spread_fraction * f64::from(clip.layout.source_piece_count * MILLIPIECES_PER_PIECE);
+            amounts.push(ClipAmounts {
+                is_new: previous_clip.is_none(),
+                current: previous_clip.map_or(0, |previous_clip| previous_clip.millipiece_count.into()),
+                optimal,
+                spread: spread as u64,
+            });
+        }
+        Self { parameters, policy, allocation, amounts, previous_ranks }
+    }
+
+    pub(crate) fn revise_between_matches(mut self) -> Allocation {
+        self.allocation.ledger.added_clip_count += self.sum_amounts(|clip| clip.is_new.into());
+        let ledger = self.allocation.ledger;
+        let replaced_share = ledger.added_clip_count as f64 / self.amounts.len().max(1) as f64;
+        let piece_bytes = self.allocation.piece_bytes + PIECE_OVERHEAD_BYTES;
+        let quota = (self.parameters.typical_quota_bytes / piece_bytes) as f64 * f64::from(MILLIPIECES_PER_PIECE);
+        let total_limit = quota * DOWNLOAD_SHARE_PER_REPLACED_SHARE * replaced_share.max(BASE_REPLACED_SHARE);
+        let total_limit = if replaced_share < UNLIMITED_REPLACED_SHARE { total_limit as u64 } else { u64::MAX };
+
+        // A replacement can arrive as many revisions, so part of the limit is reserved for the clips still to come.
+        let reserve_for = |get_amount: fn(&ClipAmounts) -> u64| {
+            (self.sum_amounts(get_amount) as f64 * (BASE_REPLACED_SHARE - replaced_share)) as u64
+        };
+        let (spread_reserve, optimal_reserve) =
+            (reserve_for(|clip| clip.spread * 5 / 4), reserve_for(|clip| clip.optimal));
+        let initial_limit = total_limit.saturating_sub(ledger.downloaded_amount);
+        let mut limit = initial_limit;
+        limit -= self.raise_amounts(limit, |clip| clip.spread.min(clip.optimal) * u64::from(clip.is_new));
+        limit -= self.raise_amounts(limit.saturating_sub(spread_reserve), |clip| clip.optimal * u64::from(clip.is_new));
+        limit -= self.raise_amounts(limit.saturating_sub(optimal_reserve), |clip| clip.optimal);
+        self.allocation.ledger.downloaded_amount += initial_limit - limit;
+        self.build_allocation()
+    }
+
+    pub(crate) fn revise_during_match(mut self) -> Allocation {
+        let parameters = self.parameters;
+        let phone_count = (f64::from(parameters.cell_count) * f64::from(parameters.phones_per_cell)).max(1.0);
+        let limit_bytes = to_bytes_per_second(parameters.origin_mbit_s) * TOP_UP_DURATION_S / phone_count;
+        let piece_bytes = (self.allocation.piece_bytes + PIECE_OVERHEAD_BYTES) as f64;
+        let mut limit = (limit_bytes / piece_bytes * f64::from(MILLIPIECES_PER_PIECE)) as u64;
+        limit -= self.raise_amounts(limit, |clip| clip.spread.min(clip.optimal) * u64::from(clip.is_new));
+        self.raise_amounts(limit, |clip| clip.optimal * u64::from(clip.is_new));
+        // A phone with a large quota completes clips in their order, so a new order would start downloads.
+        let previous_ranks = std::mem::take(&mut self.previous_ranks);
+        let mut allocation = self.build_allocation();
+        allocation.clips.sort_by_key(|clip| previous_ranks.get(&clip.layout.content).unwrap_or(&usize::MAX));
+        allocation
+    }
+
+    fn sum_amounts(&self, get_amount: impl Fn(&ClipAmounts) -> u64) -> u64 {
+        self.amounts.iter().map(get_amount).sum()
+    }
+
+    /// Closes an equal share of every clip's gap below its target. Returns the total added, at most `limit`.
+    fn raise_amounts(&mut self, limit: u64, get_target: fn(&ClipAmounts) -> u64) -> u64 {
+        let total_gap = self.sum_amounts(|clip| get_target(clip).saturating_sub(clip.current));
+        let mut total_added = 0;
+        for clip in &mut self.amounts {
+            let gap = u128::from(get_target(clip).saturating_sub(clip.current));
+            let added = (gap * u128::from(limit.min(total_gap)) / u128::from(total_gap.max(1))) as u64;
+            clip.current += added;
+            total_added += added;
+        }
+        total_added
+    }
+
+    /// Frees the storage for what was added, from the clips that exceed their optimum the most.
+    fn build_allocation(mut self) -> Allocation {
+        let (total, capacity) = (self.sum_amounts(|clip| clip.current), self.sum_amounts(|clip| clip.optimal));
+        let mut excess = total.saturating_sub(capacity);
+        let mut by_surplus: Vec<_> = self.amounts.iter_mut().collect();
+        by_surplus.sort_by_key(|clip| Reverse(clip.current.saturating_sub(clip.optimal)));
+        for clip in by_surplus {
+            let removed = excess.min(clip.current.saturating_sub(clip.optimal));
+            clip.current -= removed;
+            excess -= removed;
+        }
+        self.allocation.unallocated_millionths =
+            (capacity.saturating_sub(total) as f64 / capacity.max(1) as f64 * 1e6) as u32;
+
+        for (clip, amounts) in self.allocation.clips.iter_mut().zip(&self.amounts) {
+            clip.millipiece_count = amounts.current as u32;
+            // The optimal layout of a new clip can have too little redundancy for the amount that it has received.
+            if amounts.is_new && amounts.current < amounts.optimal && clip.layout.family != SubsetFamily::Random {
+                let is_coded = amounts.current as f64 >= MIN_CODED_COPY_FACTOR * amounts.spread as f64;
+                let expansion =
+                    if is_coded { self.policy.code_expansion } else { count_spread_copies(self.parameters) };
+                clip.layout.placed_piece_count = count_placed_pieces(clip.layout.source_piece_count, expansion);
+            }
+        }
+        self.allocation
+    }
+}

@@ -1,0 +1,217 @@
+//! Allocations and the assignments that follow from them.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use xorcast_placement::*;
+use xorcast_proto::{ContentId, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second};
+
+fn build_clip(content: u32, rank: u32) -> ClipForecast {
+    ClipForecast {
+        content: ContentId(content),
+        clip_hash: [content as u8; 32],
+        source_piece_count: 2000 + content * 37 % 480,
+        forecast_weight: f64::from(rank).powf(-0.8),
+    }
+}
+
+fn build_reference(scheme: Scheme) -> (VenueParameters, Vec<ClipForecast>, Allocation) {
+    let parameters = VenueParameters { scheme, ..VenueParameters::reference(50) };
+    let clips: Vec<_> = (1..=600).map(|rank| build_clip(rank, rank)).collect();
+    let allocation = allocate(&parameters, &clips, None);
+    (parameters, clips, allocation)
+}
+
+fn find_clip(allocation: &Allocation, content: u32) -> &ClipAllocation {
+    allocation.clips.iter().find(|clip| clip.layout.content == ContentId(content)).unwrap()
+}
+
+/// Returns the bytes that `role` downloads to follow a revision. Panics if a layout has changed.
+fn count_download_bytes(old: &Allocation, new: &Allocation, role: u32, quota_bytes: u64) -> u64 {
+    let old_entries: BTreeMap<_, _> =
+        old.build_assignment(Role(role), quota_bytes).into_iter().map(|entry| (entry.layout.content, entry)).collect();
+    let mut piece_count = 0;
+    for entry in new.build_assignment(Role(role), quota_bytes) {
+        let old_entry = old_entries.get(&entry.layout.content);
+        assert!(old_entry.is_none_or(|old_entry| old_entry.layout == entry.layout));
+        piece_count += entry.piece_count.saturating_sub(old_entry.map_or(0, |old_entry| old_entry.piece_count));
+    }
+    u64::from(piece_count) * (new.piece_bytes + PIECE_OVERHEAD_BYTES)
+}
+
+proptest! {
+    #[test]
+    fn assignments_are_valid_in_any_venue(
+        scheme in prop::sample::select(&Scheme::ALL),
+        phones_per_cell in prop_oneof![0..5_u32, 5..3000_u32],
+        quotas in prop::array::uniform2(prop_oneof![0..20_000_u64, 0..50_000_000_u64, Just(u64::MAX)]),
+        rates in prop::array::uniform2(prop_oneof![Just(0.0), 0.1..1000.0]),
+        shares in prop::array::uniform3(prop_oneof![Just(0.0), Just(1.0), 0.0..1.0]),
+        clips in prop::collection::vec(
+            (prop_oneof![1..4_u32, 1..=32_768_u32], prop_oneof![4 => 0.0..10.0, 1 => prop::num::f64::ANY]),
+            0..30,
+        ),
+        role: u32,
+    ) {
+        let parameters = VenueParameters {
+            scheme,
+            phones_per_cell,
+            typical_quota_bytes: quotas[0],
+            bus_mbit_s: rates[0],
+            origin_mbit_s: rates[1],
+            forecast_refusal_share: shares[0],
+            tolerated_sharer_loss: shares[1],
+            forecast_request_share: shares[2],
+            ..VenueParameters::reference(50)
+        };
+        let build_forecast = |(content, (source_piece_count, forecast_weight))| {
+            ClipForecast { source_piece_count, forecast_weight, ..build_clip(content, 1) }
+        };
+        let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
+        let first = allocate(&parameters, &clips[clips.len() / 4..], None);
+        let revisions = [allocate(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first)];
+        prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
+        for allocation in revisions.iter().chain([&first]) {
+            for quota_bytes in quotas {
+                let entries = allocation.build_assignment(Role(role), quota_bytes);
+                prop_assert!(entries.is_empty() || count_cache_bytes(allocation.piece_bytes, &entries) <= quota_bytes);
+                for entry in entries {
+                    let source_count = entry.layout.source_piece_count;
+                    prop_assert!((1..=source_count).contains(&entry.piece_count));
+                    let placed_counts = source_count..=count_code_pieces(source_count);
+                    prop_assert!(placed_counts.contains(&entry.layout.placed_piece_count));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn assignments_fill_small_typical_and_large_quotas() {
+    for scheme in Scheme::ALL {
+        let (parameters, _, allocation) = build_reference(scheme);
+        for (role, percent) in (0..).zip([1, 10, 50, 100, 100, 300]) {
+            let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+            let used_bytes =
+                count_cache_bytes(allocation.piece_bytes, &allocation.build_assignment(Role(role), quota_bytes));
+            let max_free_bytes = allocation.piece_bytes + PIECE_OVERHEAD_BYTES + ENTRY_OVERHEAD_BYTES;
+            assert!(quota_bytes - used_bytes < max_free_bytes, "{scheme} uses {used_bytes} of {quota_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn catalog_that_fits_the_quota_is_stored_as_source_pieces() {
+    let (parameters, clips, _) = build_reference(Scheme::Coded);
+    let allocation = allocate(&parameters, &clips[..5], None);
+    let entries = allocation.build_assignment(Role(3), parameters.typical_quota_bytes);
+    assert_eq!(entries.len(), 5);
+    assert!(entries.iter().all(|entry| entry.piece_count == entry.layout.placed_piece_count));
+}
+
+#[test]
+fn half_filled_phones_store_half_of_every_partial_clip() {
+    let (parameters, _, allocation) = build_reference(Scheme::Coded);
+    let mut piece_counts = BTreeMap::<_, [f64; 2]>::new();
+    for role in 0..1000 {
+        let entries = allocation.build_assignment(Role(role), parameters.typical_quota_bytes);
+        for (index, entry) in entries.iter().enumerate() {
+            piece_counts.entry(entry.layout.content).or_default()[2 * index / entries.len()] +=
+                f64::from(entry.piece_count);
+        }
+    }
+    for clip in allocation.clips.iter().filter(|clip| !clip.is_whole()) {
+        let [first_half, second_half] = piece_counts[&clip.layout.content];
+        let expected_count = 1000.0 * clip.get_mean_piece_count();
+        assert!(((first_half + second_half) / expected_count - 1.0).abs() < 0.01, "{clip:?}");
+        assert!((first_half / expected_count - 0.5).abs() < 0.08, "{clip:?}");
+    }
+}
+
+#[test]
+fn reference_cell_can_rebuild_every_clip_at_the_forecast_refusals() {
+    let (parameters, _, allocation) = build_reference(Scheme::Coded);
+    for clip in &allocation.clips {
+        let available_count = clip.estimate_available_pieces(1000, parameters.forecast_refusal_share);
+        assert!(available_count > 1.1 * f64::from(clip.layout.source_piece_count), "{clip:?}");
+    }
+}
+
+#[test]
+fn coded_scheme_uses_whole_clips_only_on_a_slow_radio() {
+    let (parameters, clips, allocation) = build_reference(Scheme::Coded);
+    let count_whole = |allocation: &Allocation| allocation.clips.iter().filter(|clip| clip.is_whole()).count();
+    assert!(count_whole(&allocation) <= 2);
+    let slow = VenueParameters { bus_mbit_s: parameters.bus_mbit_s / 16.0, ..parameters };
+    assert!(count_whole(&allocate(&slow, &clips, None)) >= 8);
+}
+
+#[test]
+fn replacing_a_tenth_of_the_catalog_downloads_at_most_a_fifth_of_the_quota() {
+    // Each case has the first removed rank, the first added rank, the rank step and the clips per revision.
+    let cases = [(5, 5, 10, 60), (1, 1, 1, 60), (541, 1, 1, 60), (1, 541, 1, 60), (1, 1, 1, 15), (5, 5, 10, 20)];
+    for scheme in [Scheme::Coded, Scheme::Multicast] {
+        let (parameters, original_clips, original) = build_reference(scheme);
+        for case @ (first_removed, first_added, step, batch_size) in cases {
+            let (mut clips, mut revisions) = (original_clips.clone(), vec![original.clone()]);
+            for change_index in 0..120 {
+                let offset = change_index % 60 * step;
+                if change_index < 60 {
+                    clips.retain(|clip| clip.content != ContentId(first_removed + offset));
+                } else {
+                    clips.push(build_clip(1000 + offset, first_added + offset));
+                }
+                if (change_index + 1) % batch_size == 0 {
+                    revisions.push(allocate(&parameters, &clips, revisions.last()));
+                }
+            }
+            let quota_percents = if scheme == Scheme::Coded { [100, 100, 30, 200] } else { [100; 4] };
+            for (role, percent) in (0..).zip(quota_percents) {
+                let quota_bytes = parameters.typical_quota_bytes * percent / 100;
+                let download_bytes: u64 =
+                    revisions.windows(2).map(|pair| count_download_bytes(&pair[0], &pair[1], role, quota_bytes)).sum();
+                assert!(
+                    download_bytes <= quota_bytes / 5,
+                    "{scheme} {case:?}: {download_bytes} of {quota_bytes} bytes"
+                );
+            }
+            let optimum = allocate(&parameters, &clips, None);
+            let [actual_count, optimal_count] = [revisions.last().unwrap(), &optimum].map(|allocation| {
+                let last_added = find_clip(allocation, 1000 + 59 * step);
+                last_added.estimate_available_pieces(1000, 0.3).min(last_added.layout.source_piece_count.into())
+            });
+            assert!(actual_count >= optimal_count, "{scheme} {case:?}: {actual_count} of {optimal_count} pieces");
+        }
+    }
+}
+
+#[test]
+fn changed_forecast_keeps_layouts_and_converges_over_matches() {
+    let (parameters, mut clips, mut allocation) = build_reference(Scheme::Coded);
+    clips.iter_mut().for_each(|clip| *clip = build_clip(clip.content.0, 601 - clip.content.0));
+    for _ in 0..12 {
+        let revised = allocate(&parameters, &clips, Some(&allocation));
+        let quota_bytes = parameters.typical_quota_bytes;
+        assert!(count_download_bytes(&allocation, &revised, 0, quota_bytes) <= quota_bytes / 5);
+        allocation = revised;
+        allocation.reset_download_limit();
+    }
+    let optimum = allocate(&parameters, &clips, None);
+    assert_eq!(find_clip(&allocation, 600).millipiece_count, find_clip(&optimum, 600).millipiece_count);
+}
+
+#[test]
+fn top_up_places_a_highlight_under_the_origin_cap_at_the_cost_of_few_clips() {
+    for scheme in [Scheme::Coded, Scheme::Multicast] {
+        let (parameters, mut clips, before) = build_reference(scheme);
+        clips.push(build_clip(700, 3));
+        let after = allocate_top_up(&parameters, &clips, &before);
+        let highlight = find_clip(&after, 700);
+        assert!(highlight.estimate_available_pieces(1000, 0.77) > highlight.layout.source_piece_count.into());
+        assert!(before.clips.iter().filter(|clip| !after.clips.contains(clip)).count() <= 10);
+        let sample_bytes: u64 =
+            (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
+        let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
+        assert!(duration_s <= 1.02 * TOP_UP_DURATION_S, "{scheme}: {duration_s} s");
+    }
+}

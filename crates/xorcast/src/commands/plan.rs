@@ -1,0 +1,106 @@
+//! `xorcast plan`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use xorcast_analysis::{CapacityPlan, CapacityPlanner, MAX_BUS_RATE_FACTOR, Parameter, Sweep, TARGET_SERVED_SHARE};
+use xorcast_dashboard::{LineChart, Series};
+use xorcast_proto::Scheme;
+use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
+
+use crate::api_command::format_table;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The workload directory that describes the venue; its events are not used [default: the reference venue]
+    workload: Option<PathBuf>,
+    /// Directory for plan.json and one SVG plot per parameter.
+    #[arg(long, value_name = "DIRECTORY", default_value = "plan")]
+    output: PathBuf,
+    /// A scheme to simulate; repeatable.
+    #[arg(long = "scheme", value_name = "SCHEME", value_delimiter = ',', default_value = "coded,multicast")]
+    schemes: Vec<Scheme>,
+    /// Override a key of scenario.toml; repeatable.
+    #[arg(long = "set", value_name = "KEY=VALUE", requires = "workload")]
+    overrides: Vec<String>,
+    /// Simulated bursts per figure.
+    #[arg(long = "bursts", value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=100))]
+    burst_count: u32,
+    /// Divide clip sizes, quotas and rates by this number in the simulations.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_SCALE)]
+    scale: u64,
+}
+
+pub fn run(Arguments { workload, output, schemes, overrides, burst_count, scale }: Arguments) -> anyhow::Result<()> {
+    let venue = match workload {
+        Some(directory) => Workload::load(&directory, &overrides, 1)?,
+        None => generate_workload(&GeneratorOptions::from_preset(Preset::Reference))?,
+    };
+    std::fs::create_dir_all(&output).with_context(|| format!("cannot create {}", output.display()))?;
+    let style = indicatif::ProgressStyle::with_template("{pos} simulations in {elapsed}")?;
+    let progress = indicatif::ProgressBar::no_length().with_style(style);
+    let report_progress = &|| progress.inc(1);
+    let plan =
+        CapacityPlanner { venue: &venue, schemes: &schemes, scale, burst_count, report_progress }.compute_plan()?;
+    progress.finish_and_clear();
+
+    let write_file = |file_name: &str, text: String| {
+        let path = output.join(file_name);
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+    };
+    println!("Served share of one cell; * marks the venue's value.\n");
+    for sweep in &plan.sweeps {
+        let (label, file_name) = describe_parameter(sweep.parameter);
+        println!("{}\n", format_sweep(&plan, sweep, label));
+        write_file(file_name, build_chart(&plan, sweep, label).render_svg())?;
+    }
+    let target_percent = TARGET_SERVED_SHARE * 100.0;
+    for (scheme, rate) in plan.schemes.iter().zip(&plan.required_bus_mbit_s) {
+        match rate {
+            Some(rate) => println!("{scheme} serves {target_percent}% at {} Mbit/s", rate.ceil()),
+            None => {
+                println!("{scheme} serves less than {target_percent}% even at {MAX_BUS_RATE_FACTOR} times the bus rate")
+            }
+        }
+    }
+    write_file("plan.json", serde_json::to_string_pretty(&plan)?)?;
+    println!("Wrote plan.json and the plots to {}", output.display());
+    Ok(())
+}
+
+/// Returns the axis label and the plot's file name.
+fn describe_parameter(parameter: Parameter) -> (&'static str, &'static str) {
+    match parameter {
+        Parameter::BusMbitS => ("Bus rate (Mbit/s)", "bus-rate.svg"),
+        Parameter::PhonesPerCell => ("Phones per cell", "cell-size.svg"),
+        Parameter::StorageMb => ("Storage (MB)", "storage.svg"),
+        Parameter::RefusalPercent => ("Refusals (%)", "refusals.svg"),
+    }
+}
+
+fn format_sweep(plan: &CapacityPlan, sweep: &Sweep, label: &str) -> String {
+    let scheme_names: Vec<_> = plan.schemes.iter().map(|scheme| format!("{scheme:>10}")).collect();
+    let rows = sweep.rows.iter().map(|row| {
+        let mark = if row.value == sweep.venue_value { " *" } else { "" };
+        let shares: Vec<_> = row.served_shares.iter().map(|share| format!("{:>9.1}%", share * 100.0)).collect();
+        [format!("{}{mark}", (row.value * 100.0).round() / 100.0), shares.concat()]
+    });
+    format_table([&format!("{label:17}"), &scheme_names.concat()], rows)
+}
+
+fn build_chart(plan: &CapacityPlan, sweep: &Sweep, label: &str) -> LineChart {
+    let build_series = |(index, scheme): (usize, &Scheme)| Series {
+        name: scheme.to_string(),
+        points: sweep.rows.iter().map(|row| (row.value, row.served_shares[index] * 100.0)).collect(),
+        ..Series::default()
+    };
+    let target_percent = TARGET_SERVED_SHARE * 100.0;
+    LineChart {
+        title: format!("Served share against {label}"),
+        x_label: label.to_owned(),
+        y_label: "Served (%)".to_owned(),
+        series: plan.schemes.iter().enumerate().map(build_series).collect(),
+        threshold: Some((target_percent, format!("{target_percent}%"))),
+        ..LineChart::default()
+    }
+}
