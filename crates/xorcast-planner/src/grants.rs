@@ -16,8 +16,8 @@ use crate::request::RequestSlot;
 use crate::weights::estimate_price;
 use crate::{PlannerOutput, bits, tune};
 
-/// Open rescue pieces of one request, unless its deadline needs more.
-const RESCUE_WINDOW_PIECES: f64 = 256.0;
+/// A request's open rescue pieces last at least this long at the cell's share of the origin.
+const RESCUE_SHARE_WINDOW_S: f64 = 0.6;
 /// A request's open rescue pieces last at least this long at the pace that its deadline needs.
 const RESCUE_WINDOW_S: f64 = 1.0;
 /// A cell's open spare pieces last this long at its share of the origin.
@@ -137,12 +137,17 @@ impl GrantLedger {
                 && demand.booked_count == 0.0
                 && demand.time_left_s > MIN_RELAY_TIME_S;
             let origin_count = (overflow + demand.shortfall).min(demand.piece_count);
-            let window =
-                RESCUE_WINDOW_PIECES.max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
+            let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S)
+                .max(16.0)
+                .max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
             let clip = cell.requests[slot].clip;
             let mut open_count = self.count_open_pieces(cell, slot, |grant| grant.priority == Priority::Rescue);
             if is_relayed {
-                open_count += self.count_pieces(|grant| grant.request != Some(slot) && grant.is_relaying(cell, clip));
+                // The origin could serve a grant with a later deadline too late for this request.
+                let is_in_time = |grant: &OpenGrant| grant.deadline <= cell.requests[slot].deadline;
+                open_count += self.count_pieces(|grant| {
+                    grant.request != Some(slot) && is_in_time(grant) && grant.is_relaying(cell, clip)
+                });
             }
             let mut count = (origin_count.min(window) - open_count).ceil();
             // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
@@ -153,7 +158,7 @@ impl GrantLedger {
                 let fetcher = if is_relayed {
                     self.select_fetcher(cell, slot, relayed_count as usize)
                 } else {
-                    Fetcher::Requester(slot)
+                    Fetcher::Requester
                 };
                 let grant_count = if is_relayed { count.min(relayed_count) } else { count };
                 self.issue_grant(now, cell, slot, fetcher, (grant_count as usize, Priority::Rescue), outputs);
@@ -162,18 +167,14 @@ impl GrantLedger {
         }
     }
 
-    /// Chooses who fetches the shortfall of `slot`: a sharing requester of the clip, or else any sharer if several
-    /// requesters would otherwise fetch a copy each.
+    /// Chooses who fetches the shortfall of `slot`: its own phone, unless that does not share and others wait too.
     fn select_fetcher(&self, cell: &Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
         let clip = &cell.clips[cell.requests[slot].clip];
         let is_waiting =
             |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
         let waiting = clip.requesters.iter().copied().filter(is_waiting);
-        if let Some(sharing) = std::iter::once(slot)
-            .chain(waiting.clone().rev())
-            .find(|&other| cell.phones.is_sharer(cell.requests[other].phone))
-        {
-            return Fetcher::SharingRequester(sharing);
+        if cell.phones.is_sharer(cell.requests[slot].phone) {
+            return Fetcher::SharingRequester;
         }
         // A relay's buffer must not evict a piece while its clip has requesters.
         let has_room = |&phone: &PhoneSlot| {
@@ -183,7 +184,7 @@ impl GrantLedger {
         };
         let relays =
             bits::iterate(cell.phones.sharers()).filter(has_room).take(if waiting.count() > 1 { 16 } else { 0 });
-        cell.phones.select_least_used(relays).map_or(Fetcher::Requester(slot), Fetcher::Relay)
+        cell.phones.select_least_used(relays).map_or(Fetcher::Requester, Fetcher::Relay)
     }
 
     pub fn issue_spare_grants(
@@ -213,7 +214,7 @@ impl GrantLedger {
         let best = cell.queue.iter().zip(demands).filter_map(evaluate).max_by(|left, right| left.0.total_cmp(&right.0));
         if let Some((_, slot, count)) = best {
             let amount = (count.min(free_count) as usize, Priority::Spare);
-            self.issue_grant(now, cell, slot, Fetcher::Requester(slot), amount, outputs);
+            self.issue_grant(now, cell, slot, Fetcher::Requester, amount, outputs);
         }
     }
 
@@ -228,12 +229,10 @@ impl GrantLedger {
         outputs: &mut Vec<PlannerOutput>,
     ) {
         let (request, phone, limit) = match fetcher {
-            Fetcher::Requester(own) | Fetcher::SharingRequester(own) => {
-                (Some(own), cell.requests[own].phone, usize::MAX)
-            }
+            Fetcher::Requester | Fetcher::SharingRequester => (Some(slot), cell.requests[slot].phone, usize::MAX),
             Fetcher::Relay(phone) => (None, phone, RELAY_BUFFER_PIECES),
         };
-        let is_relayed = !matches!(fetcher, Fetcher::Requester(_));
+        let is_relayed = !matches!(fetcher, Fetcher::Requester);
         let count = count.min(limit).min(cell.requests[slot].grant_allowance.max(0) as usize);
         let pieces = self.select_pieces(cell, slot, count, is_relayed);
         if pieces.is_empty() {
@@ -288,9 +287,9 @@ impl GrantLedger {
 #[derive(Clone, Copy, Debug)]
 enum Fetcher {
     /// Fetches for itself alone.
-    Requester(RequestSlot),
+    Requester,
     /// Fetches for itself and for the clip's other requesters.
-    SharingRequester(RequestSlot),
+    SharingRequester,
     /// Fetches into its relay buffer.
     Relay(PhoneSlot),
 }
