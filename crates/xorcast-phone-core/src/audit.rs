@@ -8,8 +8,9 @@ use xorcast_proto::{PhoneId, PieceIndex};
 
 use crate::symbol_store::{Entry, SymbolStore};
 
-/// One in this many pieces of each sender is checked, which affects only seeds, relays and cells with few sharers.
-const SAMPLING_INTERVAL_PIECES: u32 = 32;
+/// One piece of a sender is checked when its piece count reaches this, and whenever the count doubles.
+/// That happens only with seeds, relays and cells with few sharers.
+const FIRST_SAMPLE_PIECE_COUNT: u32 = 64;
 /// Further suspects of one download are ignored.
 const MAX_SUSPECTS: usize = 4096;
 
@@ -60,7 +61,9 @@ impl Auditor {
             if entry.needs_verification() {
                 let piece_count = self.piece_counts.entry(entry.sender).or_default();
                 *piece_count += 1;
-                samples.extend(piece_count.is_multiple_of(SAMPLING_INTERVAL_PIECES).then_some(entry.piece));
+                if *piece_count >= FIRST_SAMPLE_PIECE_COUNT && piece_count.is_power_of_two() {
+                    samples.push(entry.piece);
+                }
             }
         }
         let (is_due, suspects) = (std::mem::take(&mut self.has_unchecked_suspects), &self.suspects);

@@ -65,7 +65,7 @@ fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
 fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
     fixture.start_download(1, &clip);
-    fixture.deliver_pieces(LIAR, &clip, 0..40);
+    fixture.deliver_pieces(LIAR, &clip, 0..70);
     fixture.advance_time(timing::PROGRESS_INTERVAL);
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces.len() == 1));
     fixture.serve_fetch(&clip);
@@ -74,13 +74,13 @@ fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
 
 #[test]
 fn unanswered_audit_does_not_delay_completion() {
-    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 50));
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 80));
     fixture.start_download(1, &clip);
-    fixture.deliver_pieces(PEER, &clip, 0..40);
+    fixture.deliver_pieces(PEER, &clip, 0..70);
     fixture.advance_time(timing::PROGRESS_INTERVAL);
     assert_eq!(fixture.log.fetches.len(), 1);
-    fixture.deliver_pieces(PEER, &clip, 40..50);
-    assert_eq!((fixture.verify_completion(1, &clip), fixture.log.fetches.len()), ([0.0, 0.0, 0.0, 50.0], 0));
+    fixture.deliver_pieces(PEER, &clip, 70..80);
+    assert_eq!((fixture.verify_completion(1, &clip), fixture.log.fetches.len()), ([0.0, 0.0, 0.0, 80.0], 0));
 }
 
 #[test]

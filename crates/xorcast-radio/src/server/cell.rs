@@ -32,11 +32,17 @@ struct Outbox {
     started_at: Timestamp,
     previous_chunk_bytes: usize,
     connection: ChunkSender,
-    /// Frame bytes that the phone has sent since it was attached.
+    /// Frame bytes that the phone has sent and that are not in the log.
     sent_bytes: u64,
 }
 
 impl Outbox {
+    fn log_sent_bytes(&mut self, phone: PhoneId, logs: &Logs) {
+        if let (sent_bytes @ 1.., Some(log)) = (std::mem::take(&mut self.sent_bytes), &logs.senders) {
+            log.append(format_args!("{phone},{sent_bytes}"));
+        }
+    }
+
     fn flush_records(&mut self, statistics: &mut CellStatistics) {
         self.previous_chunk_bytes = self.records.len();
         if let Err(mpsc::error::TrySendError::Full(chunk)) = self.connection.try_send(std::mem::take(&mut self.records))
@@ -89,10 +95,8 @@ impl BusSink for Outboxes {
 
 impl Outboxes {
     fn remove_outbox(&mut self, phone: PhoneId) {
-        if let Some(Outbox { sent_bytes: sent_bytes @ 1.., .. }) = self.by_phone.remove(&phone)
-            && let Some(log) = &self.logs.senders
-        {
-            log.append(format_args!("{phone},{sent_bytes}"));
+        if let Some(mut outbox) = self.by_phone.remove(&phone) {
+            outbox.log_sent_bytes(phone, &self.logs);
         }
     }
 
@@ -195,8 +199,11 @@ impl Cell {
         }
     }
 
+    /// Also brings the sender log up to date.
     pub fn get_statistics(&self) -> CellStatistics {
-        let (state, _) = self.lock_current_state();
+        let (mut state, _) = self.lock_current_state();
+        let Outboxes { by_phone, logs, .. } = &mut state.outboxes;
+        by_phone.iter_mut().for_each(|(&phone, outbox)| outbox.log_sent_bytes(phone, logs));
         CellStatistics { phone_count: state.outboxes.by_phone.len() as u32, ..state.outboxes.statistics }
     }
 }

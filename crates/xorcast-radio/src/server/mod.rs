@@ -30,7 +30,7 @@ pub struct BusServerOptions {
     pub loss_burst_frames: f64,
     /// A file to which to append a row of `frames.csv` for each frame, with the Unix time as `time_s`.
     pub frame_log: Option<PathBuf>,
-    /// A file to which to append `phone_id,sent_bytes` whenever a phone that has sent frames leaves a cell.
+    /// A file to which to append `phone_id,sent_bytes` when a phone leaves a cell or an operator reads the statistics.
     pub sender_log: Option<PathBuf>,
 }
 
