@@ -147,6 +147,7 @@ impl Model {
                 CoordinatorMessage::PlacementRejected { sequence }
             }
             PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
+                assert!(holdings.iter().all(|holding| holding.retracted.len() <= holding.prefix_length as usize));
                 if std::mem::replace(&mut self.recorded_sequence, sequence) < sequence {
                     self.record.retain(|_, _| !is_full);
                     self.record.extend(holdings.into_iter().map(|holding| (holding.content, holding)));
@@ -266,6 +267,26 @@ fn wiped_phone_with_an_earlier_clock_clears_its_record_without_filling() {
     model.run_until_idle();
     assert!(model.record.is_empty() && model.stored.is_empty());
     assert!(!model.placement.get_progress().is_complete);
+}
+
+#[test]
+fn record_from_a_backup_is_replaced() {
+    for has_pending_report in [false, true] {
+        let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+        model.complete_fill();
+        let backup = (model.record.clone(), model.recorded_sequence);
+        model.change_allocation(&[(1, 20), (3, 10)]);
+        model.complete_fill();
+        (model.record, model.recorded_sequence) = backup;
+        for is_connected in [false, true] {
+            (0..3).for_each(|index| model.placement.set_replica_connected(ReplicaIndex(index), is_connected));
+        }
+        if has_pending_report {
+            model.damage_piece(ContentId(1), 0);
+        }
+        model.change_allocation(&[(1, 20), (3, 10)]);
+        model.complete_fill();
+    }
 }
 
 #[test]

@@ -28,6 +28,10 @@ impl Exchange {
         self.attempt.take_if(|(receiver, _)| *receiver == replica);
     }
 
+    pub fn is_offline(&self) -> bool {
+        self.connected_replicas.is_empty()
+    }
+
     pub fn prefer_replica(&mut self, replica: ReplicaIndex) {
         self.replica = Some(replica);
     }

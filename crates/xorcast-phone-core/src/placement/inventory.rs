@@ -98,10 +98,13 @@ impl Inventory {
             self.changed.extend(self.list_contents());
         }
         let changed = std::mem::take(&mut self.changed);
-        let build_holding = |content| Holding {
-            content,
-            prefix_length: self.get_prefix_length(content),
-            retracted: self.get_retracted(content).to_vec(),
+        let build_holding = |content| {
+            let (prefix_length, retracted) = (self.get_prefix_length(content), self.get_retracted(content));
+            // Damage can be found beyond the prefix: in pieces that await their eviction or their commit.
+            if retracted.len() > prefix_length as usize {
+                return Holding { content, ..Holding::default() };
+            }
+            Holding { content, prefix_length, retracted: retracted.to_vec() }
         };
         changed.into_iter().map(build_holding).collect()
     }

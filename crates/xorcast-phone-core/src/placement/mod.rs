@@ -81,7 +81,12 @@ pub struct Placement {
     role: Option<Role>,
     revision: u64,
     report_sequence: u64,
+    /// The sequence of the last acknowledged report.
+    recorded_sequence: u64,
     is_full_report_due: bool,
+    /// While the phone reached no replica, the coordinators may have been restored from a backup. A partial report
+    /// would then hide that the record is old, so the next report is a full one.
+    was_offline: bool,
     /// An answered report that the driver has not yet been told of.
     recorded_report: Option<PhoneMessage>,
     enrol_at: Option<Timestamp>,
@@ -108,7 +113,9 @@ impl Placement {
             role: None,
             revision: 0,
             report_sequence: 0,
+            recorded_sequence: 0,
             is_full_report_due: true,
+            was_offline: false,
             recorded_report: None,
             enrol_at: Some(Timestamp(0)),
             next_assignment: None,
@@ -130,7 +137,15 @@ impl Placement {
         report_sequence: u64,
     ) -> Self {
         let started = Self::new(config, holdings);
-        Self { role: Some(role), revision, report_sequence, is_full_report_due: false, enrol_at: None, ..started }
+        Self {
+            role: Some(role),
+            revision,
+            report_sequence,
+            recorded_sequence: report_sequence,
+            is_full_report_due: false,
+            enrol_at: None,
+            ..started
+        }
     }
 
     /// Returns whether `message` belongs to [`Self::handle_message`].
@@ -145,6 +160,9 @@ impl Placement {
     /// No replica is connected at first.
     pub fn set_replica_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
         self.exchange.set_replica_connected(replica, is_connected);
+        self.was_offline |= self.exchange.is_offline();
+        // A repeated report keeps its content, so a full one follows it.
+        self.is_full_report_due |= self.exchange.is_offline() && self.exchange.is_reporting(self.report_sequence);
     }
 
     /// Filling is allowed at first. Reports and evictions do not depend on it.
@@ -175,6 +193,7 @@ impl Placement {
                 }
             }
             CoordinatorMessage::PlacementRecorded { sequence } if self.exchange.is_reporting(sequence) => {
+                self.recorded_sequence = sequence;
                 self.recorded_report = self.exchange.take_request();
             }
             CoordinatorMessage::PlacementRejected { sequence } if self.exchange.is_reporting(sequence) => {
@@ -280,6 +299,8 @@ impl Placement {
         if self.plan.announced_revision > assignment.revision {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }
+        self.is_full_report_due |=
+            self.role != Some(assignment.role) || assignment.report_sequence < self.recorded_sequence;
         self.role = Some(assignment.role);
         self.revision = assignment.revision;
         // The previous run of this phone can still have its next report in flight.
@@ -290,7 +311,7 @@ impl Placement {
 
     fn build_request(&mut self, now: Timestamp) -> Option<PhoneMessage> {
         if self.role.is_some() && (self.is_full_report_due || self.inventory.has_changes()) {
-            let is_full = std::mem::take(&mut self.is_full_report_due);
+            let is_full = std::mem::take(&mut self.is_full_report_due) | std::mem::take(&mut self.was_offline);
             // The clock separates the first reports of two runs that saw the same recorded sequence.
             self.report_sequence = self.report_sequence.saturating_add(1).max(if is_full { now.0 } else { 0 });
             let holdings = self.inventory.take_changes(is_full);
