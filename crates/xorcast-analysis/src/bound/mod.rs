@@ -45,9 +45,9 @@ pub enum BoundError {
     TooManyGroups(CellId),
 }
 
-/// Returns the forecasts of the clips that are published before placement. A content ID is the clip's index.
+/// Returns the forecasts of the clips that are published before placement. Their content IDs count from 0.
 pub fn list_forecasts(workload: &Workload, parameters: &VenueParameters) -> Vec<ClipForecast> {
-    let placed_clips = (0..).zip(&workload.clips).filter(|(_, clip)| clip.published_at_s.is_none());
+    let placed_clips = (0..).zip(workload.clips.iter().filter(|clip| clip.published_at_s.is_none()));
     placed_clips
         .filter_map(|(index, clip)| {
             Some(ClipForecast {
