@@ -71,6 +71,11 @@ impl FillClient {
         })
     }
 
+    /// Makes the client start at a nearby origin. An index outside the configuration wraps around.
+    pub fn with_first_origin(self, origin_index: usize) -> Self {
+        Self { origin_index: origin_index % self.addresses.len(), connection: None, ..self }
+    }
+
     /// Downloads and verifies `pieces`, trying each origin once. Outside the placement phase, `grant` is required.
     /// After an error, the caller retries with a backoff. Cancel safe.
     pub async fn download_pieces(

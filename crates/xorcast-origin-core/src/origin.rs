@@ -19,6 +19,8 @@ use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, V
 const MAX_CHUNK_BYTES: u64 = 256 * 1024;
 /// A chunk takes at most this much of the cap's time, unless one piece is larger.
 const MAX_CHUNK_SECONDS: f64 = 0.02;
+/// Limits how much a burst of handshakes slows the transfers.
+const CHUNK_BYTES_PER_HANDSHAKE_BYTE: u64 = 4;
 /// A driver can be this late without losing capacity.
 const BURST: Duration = Duration::from_millis(25);
 /// Several origins divide this share of the cap among them, for the messages that they send without the lease.
@@ -103,6 +105,7 @@ pub struct Origin<S: PieceSource> {
     lease_limiter: RateLimiter,
     standby_limiter: RateLimiter,
     max_chunk_bytes: u64,
+    uncharged_handshake_bytes: u64,
     next_send: Option<Timestamp>,
     next_keepalive_scan: Timestamp,
     next_source_poll: Timestamp,
@@ -126,6 +129,7 @@ impl<S: PieceSource> Origin<S> {
             lease_limiter: RateLimiter::new(now, lease_rate, BURST),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
+            uncharged_handshake_bytes: 0,
             next_send: Some(now),
             next_keepalive_scan: now,
             next_source_poll: now,
@@ -143,6 +147,13 @@ impl<S: PieceSource> Origin<S> {
 
     pub fn count_open_transfers(&self) -> usize {
         self.queue.entry_count()
+    }
+
+    /// Adds the bytes of a connection's handshake to the charge of the next chunks. Only the lease holder has chunks.
+    pub fn handle_handshake(&mut self, now: Timestamp, byte_count: u64) {
+        if self.lease.is_held(now) {
+            self.uncharged_handshake_bytes += byte_count;
+        }
     }
 
     /// A fetch replaces any open fetch of the connection with the same ID.
@@ -253,7 +264,8 @@ impl<S: PieceSource> Origin<S> {
         let is_lease_held = self.lease.is_held(now);
         if is_lease_held && !self.was_lease_held {
             let max_payload_bytes = self.max_chunk_bytes.max(self.config.charged_geometry.piece_bytes());
-            self.lease_limiter.take_over(now, count_wire_bytes(max_payload_bytes));
+            let chunk_bytes = count_wire_bytes(max_payload_bytes);
+            self.lease_limiter.take_over(now, chunk_bytes + chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
         }
         self.was_lease_held = is_lease_held;
         if now >= self.next_source_poll {
@@ -346,9 +358,12 @@ impl<S: PieceSource> Origin<S> {
                 self.reject_fetch(key, FetchRejection::Expired);
                 continue;
             }
-            let charged_bytes = transfer.measure_chunk(self.max_chunk_bytes);
+            let chunk_bytes = transfer.measure_chunk(self.max_chunk_bytes);
+            let handshake_bytes = self.uncharged_handshake_bytes.min(chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
+            let charged_bytes = chunk_bytes + handshake_bytes;
             self.lease_limiter.try_charge(now, charged_bytes)?;
-            outputs.push(transfer.take_chunk(key.0, key.1, self.max_chunk_bytes));
+            self.uncharged_handshake_bytes -= handshake_bytes;
+            outputs.push(transfer.take_chunk(key.0, key.1, self.max_chunk_bytes, charged_bytes));
             let is_finished = transfer.is_finished();
             self.queue.record_sent(now, key.0, charged_bytes);
             self.is_rejection_next = true;

@@ -115,9 +115,14 @@ impl<C: ClipPieces> Transfer<C> {
         count_wire_bytes(self.count_chunk_units(max_chunk_bytes) * self.unit_bytes)
     }
 
-    pub fn take_chunk(&mut self, connection: ConnectionId, id: FetchId, max_chunk_bytes: u64) -> OriginOutput {
-        let (charged_bytes, unit_count) =
-            (self.measure_chunk(max_chunk_bytes), self.count_chunk_units(max_chunk_bytes));
+    pub fn take_chunk(
+        &mut self,
+        connection: ConnectionId,
+        id: FetchId,
+        max_chunk_bytes: u64,
+        charged_bytes: u64,
+    ) -> OriginOutput {
+        let unit_count = self.count_chunk_units(max_chunk_bytes);
         let first_unit = self.unsent_units.start as usize;
         self.unsent_units.start += unit_count;
         match &self.selection {

@@ -64,3 +64,11 @@ fn fetch_pieces<const SCALE: u64>(bencher: Bencher, piece_count: u16) {
         });
     });
 }
+
+/// The first fetch from a segment of recovery pieces, which the origin encodes on `RAYON_NUM_THREADS` threads.
+#[divan::bench(consts = [50, 1], sample_count = 10, sample_size = 1)]
+fn fetch_from_new_segment<const SCALE: u64>(bencher: Bencher) {
+    let Fixture { cluster, clip, runtime, .. } = &Fixture::new(SCALE, 1);
+    let mut pieces = (3000..).step_by(600);
+    bencher.bench_local(|| runtime.block_on(cluster.fetch_pieces(0, clip, pieces.next().as_slice())).unwrap());
+}

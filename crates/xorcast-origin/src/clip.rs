@@ -9,12 +9,15 @@ use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use xorcast_coding::{Coder, digest_piece, get_stripe_range, validate_manifest, verify_clip};
+use xorcast_coding::{Coder, digest_piece, get_stripe_range, hash_bytes, validate_manifest};
 use xorcast_origin_core::ClipPieces;
-use xorcast_proto::{Hash, Manifest, PieceIndex, wire};
+use xorcast_proto::{Hash, Manifest, PieceIndex, StripeIndex, wire};
 
 use crate::lock_mutex;
 use crate::store::{Store, StoreError};
+
+/// Each parallel job allocates its own work buffers.
+const MIN_STRIPES_PER_JOB: usize = 5;
 
 pub struct StoredClip {
     manifest: Manifest,
@@ -62,30 +65,38 @@ impl StoredClip {
         let mut clip = Self { source: Segment::new(&manifest, 0, pieces), recovery: Vec::new(), manifest };
         let recovery_count = (clip.manifest.code_piece_count - clip.manifest.source_piece_count) as usize;
         clip.recovery.resize_with(recovery_count.div_ceil(clip.count_segment_pieces()), OnceLock::new);
-        clip.read_content()?;
+        clip.visit_stripes(|_, _, _| {})?;
         Ok(clip)
     }
 
     /// Returns the clip's own bytes, verified.
     pub fn read_content(&self) -> Result<Bytes, StoreError> {
-        let manifest = &self.manifest;
-        let mut content = if manifest.geometry.stripe_count == 1 {
-            self.source.data.clone()
-        } else {
-            let symbol_bytes = manifest.geometry.symbol_bytes as usize;
-            let mut content = vec![0; self.source.data.len()];
-            let stripes = content.par_chunks_mut(manifest.source_piece_count as usize * symbol_bytes).enumerate();
-            stripes.for_each(|(stripe, stripe_bytes)| {
-                let pieces = self.source.data.chunks(manifest.geometry.piece_bytes() as usize);
-                for (symbol, piece) in stripe_bytes.chunks_mut(symbol_bytes).zip(pieces) {
-                    symbol.copy_from_slice(&piece[stripe * symbol_bytes..][..symbol.len()]);
-                }
-            });
-            content.into()
-        };
-        let padding = content.split_off(manifest.size_bytes as usize);
-        let is_intact = verify_clip(manifest, &content).is_ok() && padding.iter().all(|&byte| byte == 0);
-        is_intact.then_some(content).ok_or(StoreError::Damaged(manifest.clip_hash))
+        let content = Mutex::new(vec![0; self.manifest.size_bytes as usize]);
+        self.visit_stripes(|_, stripe, bytes| {
+            lock_mutex(&content)[get_stripe_range(&self.manifest, stripe)].copy_from_slice(bytes)
+        })?;
+        Ok(std::mem::take(&mut *lock_mutex(&content)).into())
+    }
+
+    /// Verifies each stripe with its padding, and passes its bytes to `visit`. Stripes run in parallel.
+    fn visit_stripes(&self, visit: impl Fn(&mut Coder, StripeIndex, &[u8]) + Sync) -> Result<(), StoreError> {
+        let (manifest, geometry) = (&self.manifest, self.manifest.geometry);
+        let symbol_bytes = geometry.symbol_bytes as usize;
+        let stripes = (0..geometry.stripe_count).into_par_iter().with_min_len(MIN_STRIPES_PER_JOB);
+        stripes.try_for_each_init(<(Coder, Vec<u8>)>::default, |(coder, buffer), stripe| {
+            buffer.clear();
+            buffer.reserve(manifest.source_piece_count as usize * symbol_bytes);
+            for piece in self.source.data.chunks(geometry.piece_bytes() as usize) {
+                buffer.extend_from_slice(&piece[usize::from(stripe) * symbol_bytes..][..symbol_bytes]);
+            }
+            let (bytes, padding) = buffer.split_at(get_stripe_range(manifest, stripe).len());
+            if hash_bytes(bytes) != manifest.stripe_hashes[usize::from(stripe)] || padding.iter().any(|&byte| byte != 0)
+            {
+                return Err(StoreError::Damaged(manifest.clip_hash));
+            }
+            visit(coder, stripe, bytes);
+            Ok(())
+        })
     }
 
     fn count_segment_pieces(&self) -> usize {
@@ -138,21 +149,15 @@ impl StoredClip {
     }
 
     fn encode_range(&self, pieces: Range<u32>) -> Result<Vec<u8>, StoreError> {
-        let (manifest, content) = (&self.manifest, self.read_content()?);
-        let piece_bytes = manifest.geometry.piece_bytes() as usize;
+        let piece_bytes = self.manifest.geometry.piece_bytes() as usize;
         let mut data = vec![0; pieces.len() * piece_bytes];
         let outputs: Vec<_> = data.chunks_mut(piece_bytes).map(Mutex::new).collect();
-        (0..manifest.geometry.stripe_count).into_par_iter().for_each_init(Coder::default, |coder, stripe| {
-            coder.encode_stripe(
-                manifest,
-                &content[get_stripe_range(manifest, stripe)],
-                pieces.clone(),
-                |piece, symbol| {
-                    let mut output = lock_mutex(&outputs[usize::from(piece) - pieces.start as usize]);
-                    output[usize::from(stripe) * symbol.len()..][..symbol.len()].copy_from_slice(symbol);
-                },
-            );
-        });
+        self.visit_stripes(|coder, stripe, bytes| {
+            coder.encode_stripe(&self.manifest, bytes, pieces.clone(), |piece, symbol| {
+                let mut output = lock_mutex(&outputs[usize::from(piece) - pieces.start as usize]);
+                output[usize::from(stripe) * symbol.len()..][..symbol.len()].copy_from_slice(symbol);
+            });
+        })?;
         Ok(data)
     }
 }

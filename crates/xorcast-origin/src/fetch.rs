@@ -39,6 +39,7 @@ async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: TcpStr
     let ((claims, phone), mut reader, mut writer) = acceptor.accept(stream, MAX_REQUEST_BYTES, authorize).await?;
     let mut connection = context.pacer.open_connection().await;
     let connection_id = connection.id;
+    context.pacer.send_command(Command::Handshake { byte_count: context.handshake_bytes }).await;
     let read_requests = async {
         loop {
             let request = reader.receive().await?;

@@ -30,7 +30,7 @@ pub struct Library {
     http_client: reqwest::Client,
     peers: Vec<Address>,
     slots: Mutex<FxHashMap<Hash, (Instant, Arc<Slot>)>>,
-    load_permits: Semaphore,
+    load_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ impl Slot {
 
 impl Library {
     pub fn new(store: Store, geometry: Geometry, http_client: reqwest::Client, peers: Vec<Address>) -> Self {
-        let load_permits = Semaphore::new(MAX_CONCURRENT_LOADS);
+        let load_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOADS));
         Self { store, geometry, http_client, peers, slots: Mutex::default(), load_permits }
     }
 
@@ -102,8 +102,9 @@ impl Library {
     }
 
     async fn run_load<T: Send + 'static>(self: &Arc<Self>, load: impl FnOnce(&Store) -> T + Send + 'static) -> T {
-        let (_permit, library) = (self.load_permits.acquire().await, self.clone());
-        run_blocking(move || load(&library.store)).await
+        let (permit, library) = (self.load_permits.clone().acquire_owned().await, self.clone());
+        // The load continues when its caller is cancelled, so it owns the permit.
+        run_blocking(move || (load(&library.store), permit)).await.0
     }
 
     async fn open_clip(self: &Arc<Self>, clip_hash: Hash) -> Result<StoredClip, StoreError> {

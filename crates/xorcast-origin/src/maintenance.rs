@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::watch;
 use xorcast_api::ApiClient;
 use xorcast_coding::format_hash;
 use xorcast_proto::Hash;
@@ -13,6 +14,7 @@ use crate::server::Context;
 use crate::store::StoreError;
 use crate::{lock_mutex, run_blocking};
 
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
 const RECONCILE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Deletes a clip that has been absent from the catalog for the whole retention time. That time covers requests that
@@ -46,16 +48,19 @@ impl GarbageCollector {
     }
 }
 
-pub async fn maintain_store(context: Arc<Context>, api: ApiClient) {
+/// Sets `is_caught_up` after the first attempt, even a failed one: a clip that is still missing is copied on demand.
+pub async fn maintain_store(context: Arc<Context>, api: ApiClient, is_caught_up: watch::Sender<bool>) {
     loop {
-        match api.list_clips().await {
-            Ok(clips) => {
+        match tokio::time::timeout(CATALOG_TIMEOUT, api.list_clips()).await {
+            Ok(Ok(clips)) => {
                 if let Err(error) = reconcile_store(&context, clips.iter().map(|clip| clip.clip_hash).collect()).await {
                     tracing::error!(%error, "cannot bring the store up to date with the catalog");
                 }
             }
-            Err(error) => tracing::warn!(%error, "cannot read the catalog"),
+            Ok(Err(error)) => tracing::warn!(%error, "cannot read the catalog"),
+            Err(_) => tracing::warn!("the catalog has not arrived within {CATALOG_TIMEOUT:?}"),
         }
+        is_caught_up.send_replace(true);
         tokio::time::sleep(RECONCILE_INTERVAL).await;
     }
 }

@@ -29,6 +29,7 @@ const MAX_QUEUED_COMMANDS: usize = 1024;
 
 pub enum Command {
     Connect(ConnectionId, mpsc::Sender<OriginOutput>),
+    Handshake { byte_count: u64 },
     Request(ConnectionId, VerifiedRequest),
     Fill { connection: ConnectionId, fill: VerifiedFill, byte_count: u64, header_bytes: u64 },
     Flush { connection: ConnectionId, charged_bytes: u64 },
@@ -162,6 +163,7 @@ impl Pacer {
             Command::Request(connection, _) | Command::Fill { connection, .. }
                 if !self.connections.contains_key(&connection) => {}
             Command::Connect(connection, sender) => _ = self.connections.insert(connection, sender),
+            Command::Handshake { byte_count } => self.origin.handle_handshake(now, byte_count),
             Command::Request(connection, request) => self.origin.handle_request(now, connection, request, outputs),
             Command::Fill { connection, fill, byte_count, header_bytes } => {
                 self.origin.handle_fill(now, connection, fill, byte_count, header_bytes, outputs);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_coding::SigningKey;
@@ -29,6 +29,8 @@ pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A copy from another origin fails after this long without a byte.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// The server's TLS 1.3 handshake messages apart from its certificate, and its answer to the token.
+const HANDSHAKE_OVERHEAD_BYTES: u64 = 400;
 
 pub struct OriginOptions {
     pub config: ClusterConfig,
@@ -68,6 +70,8 @@ pub(crate) struct Context {
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
     pub pacer: PacerHandle,
+    /// Upper bound on the bytes that this origin sends to open a fetch connection.
+    pub handshake_bytes: u64,
     pub upload_permits: Semaphore,
     pub metrics: Metrics,
 }
@@ -104,20 +108,31 @@ impl OriginServer {
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
+        let is_caught_up = watch::Sender::new(false);
         for (index, peer) in peers {
-            tasks.spawn(pacer.add_voter(Voter::Origin(index), &peer.http_address, origin_client.clone()));
+            // Until it has caught up, this origin displaces no other. The replicas still elect it if it is alone.
+            let request_votes = pacer.add_voter(Voter::Origin(index), &peer.http_address, origin_client.clone());
+            let mut is_caught_up = is_caught_up.subscribe();
+            tasks.spawn(async move {
+                if is_caught_up.wait_for(|&is_caught_up| is_caught_up).await.is_ok() {
+                    request_votes.await;
+                }
+            });
         }
         let base_urls: Vec<_> = config.coordinators.iter().map(|replica| replica.api_address.format_url("")).collect();
-        let create_api_client =
-            |base_urls| ApiClient::new(coordinator_client.clone(), base_urls, secrets.token.as_str());
+        let create_api_client = |base_urls| {
+            ApiClient::new(coordinator_client.clone(), base_urls, secrets.token.as_str())
+                .with_retry_timeout(Duration::ZERO)
+        };
         for (index, replica) in config.coordinators.iter().enumerate() {
             let voter = Voter::Replica(ReplicaIndex(index as u8));
             tasks.spawn(pacer.add_voter(voter, &replica.api_address, coordinator_client.clone()));
-            let api = create_api_client(vec![base_urls[index].clone()]).with_retry_timeout(Duration::ZERO);
+            let api = create_api_client(vec![base_urls[index].clone()]);
             tasks.spawn(access.clone().follow_replica(index, api));
         }
 
         let context = Arc::new(Context {
+            handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             upload_permits: upload::create_upload_permits(config.venue.geometry),
             signing_key: secrets.signing_key,
             collector: GarbageCollector::new(retention),
@@ -128,7 +143,7 @@ impl OriginServer {
             metrics,
         });
         tasks.spawn(pacer.run());
-        tasks.spawn(maintain_store(context.clone(), create_api_client(base_urls)));
+        tasks.spawn(maintain_store(context.clone(), create_api_client(base_urls), is_caught_up));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
         let http_server = axum::serve(http_listener, http::build_router(context));

@@ -145,6 +145,18 @@ fn backlog_uses_the_cap_without_exceeding_it_and_waiting_phones_get_keepalives()
 }
 
 #[test]
+fn handshake_bytes_are_charged() {
+    let count_charged_bytes = |handshake_bytes| {
+        let mut driver = Driver::new();
+        driver.origin.handle_handshake(START, handshake_bytes);
+        driver.fetch_pieces(1, 100, Priority::Rescue, 0);
+        driver.run_until_idle();
+        driver.log.iter().map(|(_, _, output)| output.charged_bytes()).sum::<u64>()
+    };
+    assert_eq!(count_charged_bytes(9000), count_charged_bytes(0) + 9000);
+}
+
+#[test]
 fn responses_hold_the_queried_stripes_in_piece_order() {
     let mut driver = Driver::new();
     let (grant, pieces, key) = (sign_grant(create_grant(1, 3, Priority::Rescue, START)), vec![4999, 3, 1000], [9; 16]);

@@ -1,6 +1,7 @@
 //! Tests that run the `xorcast` executable.
 
 mod dashboard;
+mod editor;
 mod faults;
 mod placement_durability;
 mod run_command;

@@ -8,7 +8,7 @@ use xorcast_harness::{ClusterOptions, LocalCluster, ProcessKind};
 use xorcast_net::SecretFile;
 use xorcast_proto::VenueParameters;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xorcast");
+use crate::{XORCAST, acquire_cluster_permit};
 
 struct Editor {
     cluster: LocalCluster,
@@ -18,7 +18,7 @@ struct Editor {
 impl Editor {
     async fn start() -> Result<Self> {
         let options =
-            ClusterOptions { origin_count: 2, ..ClusterOptions::new(EXECUTABLE, VenueParameters::reference(50)) };
+            ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, VenueParameters::reference(50)) };
         Ok(Self { cluster: LocalCluster::start(options).await?, directory: tempfile::tempdir()? })
     }
 
@@ -31,7 +31,7 @@ impl Editor {
     /// Runs `xorcast clip`. Returns its standard output, or its standard error as the error.
     async fn run_command(&self, arguments: &[&str]) -> Result<String> {
         let config_path = self.cluster.get_config_path();
-        let mut command = tokio::process::Command::new(EXECUTABLE);
+        let mut command = tokio::process::Command::new(XORCAST);
         command.arg("clip").args(arguments).arg("--token-file").arg(SecretFile::EditorToken.get_path(&config_path));
         let output = command.arg("--config").arg(config_path).current_dir(&self.directory).output().await?;
         ensure!(output.status.success(), String::from_utf8(output.stderr)?);
@@ -50,6 +50,7 @@ impl Editor {
 
 #[tokio::test]
 async fn editor_publishes_replaces_reweights_and_takes_down_clips() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let (editor, unusual_id) = (Editor::start().await?, "../<b>ゴール</b>, \"1\"?#%2F");
     editor.write_file("clips/goal.mp4", "1")?;
     editor.write_file("clips/half 1/save.v2.MP4", "22")?;
@@ -76,6 +77,7 @@ async fn editor_publishes_replaces_reweights_and_takes_down_clips() -> Result<()
 
 #[tokio::test]
 async fn invalid_input_names_the_cause_and_changes_nothing() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
     editor.write_file("clips/goal.mp4", "1")?;
     editor.write_file("clips/zero.mp4", "")?;
@@ -104,6 +106,7 @@ async fn invalid_input_names_the_cause_and_changes_nothing() -> Result<()> {
 
 #[tokio::test]
 async fn killed_origin_gets_the_clip_that_was_published_in_its_absence() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let mut editor = Editor::start().await?;
     let origin = editor.cluster.list_nodes(ProcessKind::Origin)[0];
     editor.cluster.kill_node(origin).await;
