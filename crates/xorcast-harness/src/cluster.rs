@@ -81,7 +81,7 @@ pub struct LocalCluster {
     log_directory: PathBuf,
     nodes: BTreeMap<NodeId, Node>,
     network: Option<ProxyNetwork>,
-    supervisor: Arc<Supervisor>,
+    pub(crate) supervisor: Arc<Supervisor>,
 }
 
 impl LocalCluster {

@@ -78,6 +78,11 @@ impl Supervisor {
         ProcessKind::ALL.map(measure_kind).into()
     }
 
+    /// Returns whether the signal was sent.
+    pub fn kill_processes(&self) -> bool {
+        kill_process_group(Pid::from_child(&self.group_leader), Signal::KILL).is_ok()
+    }
+
     fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock().expect("no holder of the ledger panics")
     }
@@ -86,7 +91,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         let group = Pid::from_child(&self.group_leader);
-        if kill_process_group(group, Signal::KILL).is_ok() {
+        if self.kill_processes() {
             while matches!(waitpgid(group, WaitOptions::empty()), Ok(_) | Err(Errno::INTR)) {}
         }
         let result = std::fs::remove_dir_all(&self.directory).and(self.watchdog.kill()).and(self.watchdog.wait());

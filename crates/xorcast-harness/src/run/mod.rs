@@ -108,6 +108,13 @@ pub struct Run {
     statistics: Statistics,
 }
 
+impl Drop for Run {
+    /// Kills all processes at once, so that none logs the loss of another.
+    fn drop(&mut self) {
+        self.cluster.supervisor.kill_processes();
+    }
+}
+
 impl Run {
     /// Checks this host's resources, and starts its servers.
     pub async fn start(workload: Workload, options: RunOptions) -> Result<Self> {
