@@ -109,6 +109,9 @@ impl Tenure {
     }
 
     pub(super) fn handle_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
+        if let Some((_, count)) = self.close_proposal.take_if(|(close_serial, _)| *close_serial == serial) {
+            self.closed_requests.drain(..count);
+        }
         let Some((id, version)) = self.pending_requests.iter().find_map(|(&id, request)| {
             let proposal = request.proposal.as_ref().filter(|proposal| proposal.serial == serial)?;
             Some((id, proposal.version.clone()))

@@ -22,6 +22,8 @@ use crate::{Command, VenueState};
 
 /// Closed requests are committed, and abandoned ones are dropped, at this interval.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// Older closes are dropped during a long outage of the log.
+const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
 /// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,8 +55,10 @@ pub(super) struct Tenure {
     pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
     pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
     pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
-    /// Not yet proposed. If their proposal is lost, they expire from the replicated state instead.
+    /// Closes that have not committed, oldest first. If the tenure ends first, the leader expires the requests.
     pub(super) closed_requests: Vec<RequestId>,
+    /// The serial of the last `CloseRequests`, and the length of the prefix of `closed_requests` that it holds.
+    pub(super) close_proposal: Option<(u64, usize)>,
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
     pub(super) warm_up: Option<WarmUp>,
@@ -92,6 +96,7 @@ impl Tenure {
             active_requests: BTreeMap::new(),
             resumption_counts: FxHashMap::default(),
             closed_requests: Vec::new(),
+            close_proposal: None,
             rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             next_cleanup_at: now + CLEANUP_INTERVAL,
@@ -249,7 +254,9 @@ impl Tenure {
         }
         if !self.closed_requests.is_empty() {
             let serial = context.allocate_proposal_serial();
-            context.propose_command(serial, Command::CloseRequests(std::mem::take(&mut self.closed_requests)));
+            self.closed_requests.drain(..self.closed_requests.len().saturating_sub(MAX_CLOSES_PER_PROPOSAL));
+            self.close_proposal = Some((serial, self.closed_requests.len()));
+            context.propose_command(serial, Command::CloseRequests(self.closed_requests.clone()));
         }
     }
 
