@@ -52,6 +52,7 @@ pub(crate) struct Records {
     pub requests: Vec<(RequestSerial, RequestRecord)>,
     pub frames: Vec<FrameRecord>,
     pub orders: Vec<OrderRecord>,
+    pub error: Option<crate::SimulationError>,
 }
 
 /// A phone between two cells.

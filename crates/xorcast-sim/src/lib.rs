@@ -37,7 +37,8 @@ pub struct SimulationOptions {
     pub is_tracing_frames: bool,
     /// Logs every message that these phones send or receive, except frames.
     pub traced_phones: Vec<PhoneId>,
-    /// Replaces the optimizer's result for the placement before the match.
+    /// Replaces the optimizer's result for the placement before the match. Its content IDs must count the clips
+    /// that are published by then from 0, in the workload's order. Its clip hashes are ignored.
     pub allocation: Option<xorcast_placement::Allocation>,
 }
 
@@ -47,6 +48,8 @@ pub enum SimulationError {
     Workload(#[from] WorkloadError),
     #[error("the coordinator rejected the workload: {0}")]
     Rejected(xorcast_control::CommandError),
+    #[error("phone {phone} violated the protocol at {time_s:.3} s: {cause}")]
+    Protocol { phone: PhoneId, time_s: f64, cause: xorcast_control::SessionError },
     #[error("cannot create a temporary directory: {0}")]
     TemporaryDirectory(std::io::Error),
 }
@@ -74,10 +77,13 @@ pub fn simulate_without_files(workload: &Workload, options: &SimulationOptions) 
     simulate(workload, options, tempfile::tempdir().map_err(SimulationError::TemporaryDirectory)?.path())
 }
 
-/// Simulates the random fault schedule of `seed`, and returns its report if it has failed.
+/// Simulates the workload of `options`, and returns its report if it has failed.
 /// A schedule beyond the envelope may make requests late.
-pub fn test_fault_schedule(seed: u64, is_inside_envelope: bool) -> Result<Option<Report>, SimulationError> {
-    let workload = generate_workload(&GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope))?;
+pub fn test_fault_schedule(
+    options: &GeneratorOptions,
+    is_inside_envelope: bool,
+) -> Result<Option<Report>, SimulationError> {
+    let workload = generate_workload(options)?;
     let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
     let mut promises = Promise::ALL.into_iter().filter(|&promise| is_inside_envelope || promise != Promise::Deadline);
     Ok(promises.any(|promise| report.count_violations(promise) > 0).then_some(report))

@@ -115,7 +115,12 @@ impl<'a> Venue<'a> {
         let (context, phones) = (self.context, &self.context.workload.phones);
         let mut command = self.coordinator.view.state.compute_allocation(&context.parameters);
         if let (Command::SetAllocation(update), Some(allocation)) = (&mut command, &context.options.allocation) {
-            update.replace_allocation(allocation.clone());
+            let mut allocation = allocation.clone();
+            for clip in &mut allocation.clips {
+                let version = &context.library.versions[clip.layout.content.0 as usize];
+                clip.clip_hash = version.publication.manifest.payload.clip_hash;
+            }
+            update.replace_allocation(allocation);
         }
         self.apply_command(&command)?;
         for phone in phones {
@@ -174,6 +179,7 @@ impl<'a> Venue<'a> {
         for index in 0..self.cells.len() {
             self.route_outbox(|venue| &mut venue.cells[index].runtime.outbox);
             let records = &mut self.cells[index].runtime.records;
+            records.error.take().map_or(Ok(()), Err)?;
             self.finished_requests.append(&mut records.requests);
             records.orders.drain(..).try_for_each(|order| self.order_writer.write(&order))?;
             if let Some(writer) = &mut self.frame_writer {

@@ -6,19 +6,19 @@ use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
+use xorcast_proto::timing::estimate_decode_time;
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp,
 };
 use xorcast_radio::{RadioCommand, RadioEvent};
 
 use super::PhoneNode;
+use crate::SimulationError;
 use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
 use crate::origins::build_connection_id;
 
-/// The decoding and verification speed that the product requires of a phone.
-const DECODE_BYTES_PER_SECOND: f64 = 300e6;
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(super) struct Process {
@@ -187,7 +187,13 @@ impl PhoneNode {
         if matches!(message, PhoneMessage::Status(_) | PhoneMessage::RenewLease) {
             runtime.counters.status_bytes += byte_count;
         }
-        session.handle_message(message, &mut runtime.control_outputs).expect("the phone follows the protocol");
+        if let Err(cause) = session.handle_message(message, &mut runtime.control_outputs) {
+            runtime.records.error.get_or_insert(SimulationError::Protocol {
+                phone: self.id,
+                time_s: to_seconds(now),
+                cause,
+            });
+        }
         runtime.send_session_outputs(now, replica);
     }
 
@@ -222,8 +228,8 @@ impl PhoneNode {
 
     fn run_job(&self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {
         let byte_count =
-            job.count_decoded_symbols() as f64 * f64::from(runtime.context.parameters.geometry.symbol_bytes);
-        let end = now + TIMER_RESOLUTION + Duration::from_secs_f64(byte_count / DECODE_BYTES_PER_SECOND);
+            job.count_decoded_symbols() as u64 * u64::from(runtime.context.parameters.geometry.symbol_bytes);
+        let end = now + TIMER_RESOLUTION + estimate_decode_time(byte_count);
         let input = ProcessInput::JobEnded(Box::new(job.run(&mut runtime.workspace)));
         runtime.mailbox.push(end, Message::Phone(self.id, PhoneInput::Process(connection, input)));
     }

@@ -115,7 +115,7 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         bus_loss: reference.bus_loss,
         bus_loss_burst_frames: 8.0,
         origin_mbit_s: options.origin_mbit_s.unwrap_or(origin_mbit_s),
-        control_rtt_ms: reference.control_rtt_ms,
+        control_rtt_ms: options.control_rtt_ms,
         forecast_request_share: reference.forecast_request_share,
         forecast_burst_s: options.burst_s,
         forecast_refusal_share: reference.forecast_refusal_share,

@@ -28,6 +28,9 @@ pub struct GeneratorOptions {
     /// Origin cap [default: the reference venue's share of the forecast demand, 5%]
     #[arg(long, help_heading = "Venue")]
     pub origin_mbit_s: Option<f64>,
+    /// Round trip from a phone to a replica or an origin
+    #[arg(long, help_heading = "Venue")]
+    pub control_rtt_ms: f64,
     /// Number of clips that are published before placement
     #[arg(long = "clips", help_heading = "Clips")]
     pub clip_count: u32,
@@ -148,6 +151,7 @@ impl GeneratorOptions {
         cell_size_sigma: 0.0,
         bus_mbit_s: 1600.0,
         origin_mbit_s: None,
+        control_rtt_ms: 40.0,
         clip_count: 600,
         min_clip_mb: 135.0,
         max_clip_mb: 166.0,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::{ArgMatches, FromArgMatches};
 use rayon::prelude::*;
 use xorcast_sim::test_fault_schedule;
@@ -29,15 +30,14 @@ enum Command {
     },
     /// Simulate seeded random fault schedules in a small venue, and list the ones that break a promise.
     Stress {
-        /// The number of schedules.
+        /// The number of schedules. Their seeds are consecutive, from --seed or 1.
         #[arg(long, default_value_t = 1000)]
         count: u32,
-        /// The seed of the first schedule; the others follow consecutively.
-        #[arg(long, default_value_t = 1)]
-        first_seed: u32,
         /// Add faults beyond the envelope, and accept late requests.
         #[arg(long)]
         beyond_envelope: bool,
+        #[command(flatten)]
+        overrides: GeneratorOverrides,
     },
 }
 
@@ -84,15 +84,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             Ok(())
         }
-        Command::Stress { count, first_seed, beyond_envelope } => run_schedules(first_seed, count, !beyond_envelope),
+        Command::Stress { count, beyond_envelope, overrides } => run_schedules(count, !beyond_envelope, &overrides.0),
     }
 }
 
-fn run_schedules(first_seed: u32, count: u32, is_inside_envelope: bool) -> anyhow::Result<()> {
+fn run_schedules(count: u32, is_inside_envelope: bool, overrides: &ArgMatches) -> anyhow::Result<()> {
     let preset = if is_inside_envelope { "random" } else { "random-excessive" };
     let progress = indicatif::ProgressBar::new(count.into());
     let run_schedule = |seed| {
-        let failure = test_fault_schedule(seed, is_inside_envelope)?;
+        let mut options = GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope);
+        options.update_from_arg_matches(overrides)?;
+        let failure = test_fault_schedule(&GeneratorOptions { seed, ..options }, is_inside_envelope)
+            .with_context(|| format!("--preset {preset} --seed {seed}"))?;
         if let Some(report) = &failure {
             progress.suspend(|| println!("FAILED: --preset {preset} --seed {seed}\n{report}\n"));
         }
@@ -100,7 +103,7 @@ fn run_schedules(first_seed: u32, count: u32, is_inside_envelope: bool) -> anyho
         anyhow::Ok(u32::from(failure.is_some()))
     };
     // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
-    let seeds = (u64::from(first_seed)..).take(count as usize).par_bridge();
+    let seeds = (*overrides.get_one("seed").unwrap_or(&1)..=u64::MAX).take(count as usize).par_bridge();
     let failure_count = seeds.map(run_schedule).sum::<anyhow::Result<u32>>()?;
     progress.finish_and_clear();
     anyhow::ensure!(failure_count == 0, "{failure_count} of {count} schedules failed");
