@@ -30,6 +30,8 @@ pub struct PhoneOptions {
     pub quota_bytes: u64,
     /// The fill leaves this much of the file system free.
     pub min_free_bytes: u64,
+    /// The index of the origin from which the phone tries to fill first. By default, phones spread evenly.
+    pub fill_origin: Option<usize>,
     /// The gateway's port on 127.0.0.1. With 0, the default, the operating system chooses one.
     pub gateway_port: u16,
     pub radio: RadioBackEnd,
@@ -54,6 +56,7 @@ impl PhoneOptions {
             data_directory,
             ticket_cell,
             quota_bytes,
+            fill_origin: None,
             gateway_port: 0,
             radio: RadioBackEnd::default(),
             fill_fraction: 1.0,

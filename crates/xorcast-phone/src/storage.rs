@@ -69,7 +69,7 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
     require_free_space(&file, expected_bytes)?;
     allocate_space(&file, expected_bytes)?;
     let allocation = Mutex::new(Allocation { file_bytes: expected_bytes, can_grow: true });
-    Ok(Arc::new(FileBuffer { file, allocation, overflow: MemoryBuffer::default() }))
+    Ok(Arc::new(FileBuffer { file: Some(file), allocation, overflow: MemoryBuffer::default() }))
 }
 
 fn allocate_space(file: &File, file_bytes: u64) -> io::Result<()> {
@@ -92,10 +92,25 @@ struct Allocation {
 
 #[derive(Debug)]
 struct FileBuffer {
-    file: File,
+    file: Option<File>,
     allocation: Mutex<Allocation>,
     /// The bytes beyond the file, once the disk has refused to grow it.
     overflow: MemoryBuffer,
+}
+
+/// Closing frees the file's pages, which takes too long for the event loop.
+impl Drop for FileBuffer {
+    fn drop(&mut self) {
+        if let (Ok(runtime), Some(file)) = (tokio::runtime::Handle::try_current(), self.file.take()) {
+            runtime.spawn_blocking(move || drop(file));
+        }
+    }
+}
+
+impl FileBuffer {
+    fn get_file(&self) -> &File {
+        self.file.as_ref().expect("only the destructor takes the file")
+    }
 }
 
 /// Returns how many of the `byte_count` bytes at `offset` are in a file of `file_bytes`, and the offset of the
@@ -107,7 +122,7 @@ fn split_access(file_bytes: u64, offset: u64, byte_count: usize) -> (usize, u64)
 impl Buffer for FileBuffer {
     fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         let (file_count, overflow_offset) = split_access(self.allocation.lock().file_bytes, offset, output.len());
-        self.file.read_exact_at(&mut output[..file_count], offset)?;
+        self.get_file().read_exact_at(&mut output[..file_count], offset)?;
         self.overflow.read_at(overflow_offset, &mut output[file_count..])
     }
 
@@ -115,14 +130,14 @@ impl Buffer for FileBuffer {
         let end = offset + bytes.len() as u64;
         let mut allocation = self.allocation.lock();
         if end > allocation.file_bytes && allocation.can_grow {
-            match allocate_space(&self.file, end + FILE_GROWTH_BYTES) {
+            match allocate_space(self.get_file(), end + FILE_GROWTH_BYTES) {
                 Ok(()) => allocation.file_bytes = end + FILE_GROWTH_BYTES,
                 Err(_) => allocation.can_grow = false,
             }
         }
         let (file_count, overflow_offset) = split_access(allocation.file_bytes, offset, bytes.len());
         drop(allocation);
-        self.file.write_all_at(&bytes[..file_count], offset)?;
+        self.get_file().write_all_at(&bytes[..file_count], offset)?;
         self.overflow.write_at(overflow_offset, &bytes[file_count..])
     }
 }

@@ -26,6 +26,8 @@ use crate::files::{open_data_file, require_free_space};
 
 const PIECES_FILE: &str = "pieces";
 const CHECKSUM_BYTES: usize = 4;
+/// The bytes of one write, rounded up to whole slots.
+const WRITE_BYTES: usize = 64 << 10;
 
 pub struct PieceCache {
     directory: PathBuf,
@@ -114,7 +116,8 @@ impl PieceCache {
         let positions = first_position as usize..first_position as usize + data.len() / self.piece_bytes;
         let (clip, locations) = self.index.read().plan_store(role, entry, positions);
         let (mut pieces, mut buffer) = (data.chunks(self.piece_bytes), Vec::new());
-        for run in locations.chunk_by(|(slot, _), (next_slot, _)| slot + 1 == *next_slot) {
+        let runs = locations.chunk_by(|(slot, _), (next_slot, _)| slot + 1 == *next_slot);
+        for run in runs.flat_map(|run| run.chunks(WRITE_BYTES.div_ceil(self.get_slot_bytes()))) {
             buffer.clear();
             buffer.reserve_exact(run.len() * self.get_slot_bytes());
             for (&(_, seed), piece) in run.iter().zip(&mut pieces) {

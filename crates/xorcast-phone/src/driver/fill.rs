@@ -87,18 +87,18 @@ impl CacheWriter {
         result
     }
 
+    fn create_client(&self) -> Result<FillClient, FillError> {
+        let client = FillClient::new(&self.options.cluster, &self.options.token)
+            .map_err(|error| FillError::Origin(error.to_string()))?;
+        Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
+    }
+
     async fn store_ranges(&mut self, batch: &DownloadBatch, stored_count: &mut u32) -> Result<(), FillError> {
         // An eviction that failed or was interrupted leaves unused slots, which count against the quota.
         if self.driver.storage.cache.has_unused_slots() {
             self.evict_pieces(Vec::new()).await?;
         }
-        let to_fill_error = |error: &dyn std::error::Error| FillError::Origin(error.to_string());
-        let mut client = match self.client.take() {
-            Some(client) => client,
-            None => {
-                FillClient::new(&self.options.cluster, &self.options.token).map_err(|error| to_fill_error(&error))?
-            }
-        };
+        let mut client = self.client.take().map_or_else(|| self.create_client(), Ok)?;
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
         let chunk_length = CHUNK_BYTES.div_ceil(self.options.cluster.venue.geometry.piece_bytes() as usize);
@@ -108,7 +108,7 @@ impl CacheWriter {
             let chunks = pieces.get(list_range.start as usize..).unwrap_or_default().chunks(chunk_length);
             for (first_position, chunk) in list_range.clone().step_by(chunk_length).zip(chunks) {
                 let download = client.download_pieces(&entry.clip_hash, chunk, grant).await;
-                let data = download.map_err(|error| to_fill_error(&error))?.data;
+                let data = download.map_err(|error| FillError::Origin(error.to_string()))?.data;
                 let byte_count = data.len() as u64;
                 self.write_cache(move |cache| {
                     cache.require_free_space(min_free_bytes.saturating_add(byte_count))?;

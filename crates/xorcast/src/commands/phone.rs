@@ -42,6 +42,9 @@ pub struct Arguments {
     /// Change the stored consent to share. A new phone does not consent.
     #[arg(long, value_name = "BOOLEAN")]
     consent: Option<bool>,
+    /// The origin from which to try filling first. By default, phones spread evenly.
+    #[arg(long, value_name = "INDEX")]
+    fill_origin: Option<usize>,
     /// The gateway's port on 127.0.0.1. With 0, a free port.
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     gateway_port: u16,
@@ -82,6 +85,7 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<PhoneOptions> {
     };
     let quota_bytes = arguments.quota_bytes.unwrap_or(cluster.venue.typical_quota_bytes);
     Ok(PhoneOptions {
+        fill_origin: arguments.fill_origin,
         gateway_port: arguments.gateway_port,
         fill_fraction: arguments.fill_fraction,
         radio: match arguments.multicast_group {

@@ -3,6 +3,7 @@
 mod dashboard;
 mod editor;
 mod faults;
+mod phone;
 mod placement_durability;
 mod run_command;
 mod video_playback;

@@ -44,6 +44,7 @@ async fn assert_fill_completes(cluster: &LocalCluster) -> Result<()> {
 
 #[tokio::test]
 async fn fill_resumes_after_sigkill_and_a_wiped_phone_clears_its_record() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let (cluster, options) = (start_cluster(CLIP_COUNT).await?, PhoneOptions::new(PHONE, QUOTA_BYTES));
     // A report is acknowledged while the next batch downloads.
     let mut phone = cluster.start_phone(options).await?;
@@ -69,6 +70,7 @@ async fn fill_resumes_after_sigkill_and_a_wiped_phone_clears_its_record() -> Res
 
 #[tokio::test]
 async fn damage_is_retracted_in_bulk_and_repaired_at_the_next_start() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(CLIP_COUNT).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PHONE, QUOTA_BYTES)).await?;
     let stored_bytes = phone.wait_for_fill().await?;
@@ -87,6 +89,7 @@ async fn damage_is_retracted_in_bulk_and_repaired_at_the_next_start() -> Result<
 
 #[tokio::test]
 async fn write_failure_is_reported_and_only_stored_pieces_are_recorded() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     const MAX_FILE_BYTES: u64 = 5_120_000;
     let cluster = start_cluster(CLIP_COUNT).await?;
     let options = ProcessOptions {
@@ -100,7 +103,7 @@ async fn write_failure_is_reported_and_only_stored_pieces_are_recorded() -> Resu
     // The file size limit cuts a write short, as a full disk does.
     let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", MAX_FILE_BYTES / 512);
     let mut command = tokio::process::Command::new("sh");
-    command.args(["-c", &script, "sh", EXECUTABLE]).args(options.to_arguments());
+    command.args(["-c", &script, "sh", XORCAST]).args(options.to_arguments());
     command.env(TOKEN_VARIABLE, cluster.setup.issue_token(Scope::Phone(PHONE)).as_str());
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
     let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();

@@ -19,6 +19,7 @@ async fn wait_for_status(phone: &Phone, predicate: impl FnMut(&Status) -> bool) 
 
 #[tokio::test]
 async fn fill_respects_the_permission_the_free_space_and_the_quota() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(3).await?;
     let phone = Phone::start(PhoneOptions { min_free_bytes: u64::MAX, ..build_options(&cluster, 7_000_000) }).await?;
     phone.set_fill_allowed(true);
@@ -43,6 +44,7 @@ async fn fill_respects_the_permission_the_free_space_and_the_quota() -> Result<(
 
 #[tokio::test]
 async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
     let cluster = start_cluster(1).await?;
     let phone = Phone::start(PhoneOptions { radio: RadioBackEnd::None, ..build_options(&cluster, 0) }).await?;
     cluster.operator.start_match().await?;

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster};
 use xorcast_proto::{Holding, PhoneId, VenueParameters};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xorcast");
+use crate::{XORCAST, acquire_cluster_permit};
+
 const PHONE: PhoneId = PhoneId(1);
 const CLIP_BYTES: usize = 3_000_000;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,7 +24,7 @@ fn generate_clip(clip_id: &str, seed: u64) -> ClipContent {
 /// Starts a one-cell venue whose clips have the IDs and seeds 0 to `clip_count - 1`.
 async fn start_cluster(clip_count: u64) -> Result<LocalCluster> {
     let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
-    let cluster = LocalCluster::start(ClusterOptions::new(EXECUTABLE, venue)).await?;
+    let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
     cluster.operator.publish_clips((0..clip_count).map(|seed| generate_clip(&seed.to_string(), seed))).await?;
     Ok(cluster)
 }
