@@ -62,6 +62,10 @@ pub enum Command {
     ExpireRequests {
         deadline_before: Timestamp,
     },
+    /// After a restore from a backup, skips the allocation revisions and content IDs that phones may have seen since.
+    SkipIdentifiers {
+        now: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

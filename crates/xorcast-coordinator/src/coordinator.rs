@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,10 +28,9 @@ use crate::order_log::OrderLog;
 use crate::peer_server::serve_peers;
 use crate::peers::Peers;
 use crate::phone_server::serve_phones;
-use crate::raft::{self, ClusterIdentity, Proposer, RaftNode};
+use crate::raft::{ClusterIdentity, Proposer, RaftNode};
 use crate::replica_driver::drive_replica;
 use crate::threads::RuntimeThread;
-use crate::venue::SharedVenue;
 
 /// A clean shutdown waits at most this long for other replicas to take over the cells.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,7 +63,7 @@ pub enum CoordinatorError {
 /// A running replica. It has its own threads. Dropping it stops them without a handover, and waits for them.
 pub struct Coordinator {
     tasks: JoinSet<io::Result<Infallible>>,
-    _runtimes: [RuntimeThread; 5],
+    _runtimes: [RuntimeThread; 6],
     context: Arc<Context>,
 }
 
@@ -80,6 +79,7 @@ impl Coordinator {
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
         let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
         let phone_runtime = RuntimeThread::spawn("phone", worker_count)?;
+        let handshake_runtime = RuntimeThread::spawn("handshake", worker_count.div_ceil(2))?;
         let api_runtime = RuntimeThread::spawn("api", 1)?;
         let raft_runtime = RuntimeThread::spawn("raft", 1)?;
         let replica_runtime = RuntimeThread::spawn("replica", 1)?;
@@ -138,15 +138,20 @@ impl Coordinator {
         let peer_server =
             serve_peers(context.clone(), peer_listener, peer_acceptor, raft_runtime.handle.clone(), heartbeat_sender);
         tasks.spawn_on(peer_server.map(Ok), &replica_runtime.handle);
-        tasks.spawn_on(drive_replica(context.clone(), replica_inputs, heartbeats).map(Ok), &replica_runtime.handle);
-        tasks.spawn_on(serve_phones(context.clone(), phone_listener, phone_acceptor).map(Ok), &phone_runtime.handle);
+        tasks.spawn_on(
+            drive_replica(context.clone(), data_directory, replica_inputs, heartbeats),
+            &replica_runtime.handle,
+        );
+        let phone_server =
+            serve_phones(context.clone(), phone_listener, phone_acceptor, handshake_runtime.handle.clone());
+        tasks.spawn_on(phone_server.map(Ok), &phone_runtime.handle);
         tasks.spawn_on(serve_api(context.clone(), api_listener), &api_runtime.handle);
         for (cell, inputs) in cell_inputs {
             tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &planner_runtime.handle);
         }
         Ok(Self {
             tasks,
-            _runtimes: [phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
+            _runtimes: [handshake_runtime, phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
             context,
         })
     }
@@ -179,12 +184,7 @@ impl Coordinator {
     }
 }
 
-/// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
-pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
-    raft::restore_backup(backup.into(), data_directory, get_cluster_identity(config), SharedVenue::default()).await
-}
-
-fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
+pub fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
     let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
     ClusterIdentity { key_hash, replica_count: config.coordinators.len() }
 }

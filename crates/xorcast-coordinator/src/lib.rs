@@ -7,7 +7,8 @@
 //! | `replica` | heartbeats, failure detection, enrolment and placement reports |
 //! | `raft`, `raft-log` | elections, replication and log writes |
 //! | `planner` | the cell controllers |
-//! | `phone` | TLS handshakes, reads and writes of the phone connections |
+//! | `handshake` | TLS handshakes of phones |
+//! | `phone` | reads and writes of the phone connections |
 //! | `api` | the HTTP API |
 
 mod api;
@@ -23,7 +24,9 @@ mod peers;
 mod phone_server;
 mod raft;
 mod replica_driver;
+mod restore;
 mod threads;
 mod venue;
 
-pub use coordinator::{Coordinator, CoordinatorError, CoordinatorOptions, restore_backup};
+pub use coordinator::{Coordinator, CoordinatorError, CoordinatorOptions};
+pub use restore::restore_backup;

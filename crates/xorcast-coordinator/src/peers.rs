@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_net::{Address, ClusterConfig, ConfigError, Connector, MessageReader, MessageWriter, TlsIdentity};
@@ -14,6 +15,8 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = 1 << 30;
 /// Short, so that a connection attempt that a partition has stalled is soon replaced.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub type Connection = (MessageReader, MessageWriter);
 
 /// The first message of a connection, which states what it carries.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -27,12 +30,15 @@ pub struct Peers {
     pub own_index: ReplicaIndex,
     addresses: Arc<[Address]>,
     connector: Connector,
+    /// For each replica, the Raft connections without a request in progress.
+    idle_connections: Arc<[Mutex<Vec<Connection>>]>,
 }
 
 impl Peers {
     pub fn new(config: &ClusterConfig, identity: &TlsIdentity, own_index: ReplicaIndex) -> Result<Self, ConfigError> {
         let addresses = config.coordinators.iter().map(|coordinator| coordinator.peer_address.clone()).collect();
-        Ok(Self { own_index, addresses, connector: Connector::for_replica(config, identity)? })
+        let idle_connections = config.coordinators.iter().map(|_| Mutex::default()).collect();
+        Ok(Self { own_index, addresses, idle_connections, connector: Connector::for_replica(config, identity)? })
     }
 
     pub fn count_replicas(&self) -> usize {
@@ -47,8 +53,12 @@ impl Peers {
         self.list_replicas().filter(|&replica| replica != self.own_index)
     }
 
+    pub fn lock_idle_connections(&self, target: ReplicaIndex) -> MutexGuard<'_, Vec<Connection>> {
+        self.idle_connections[usize::from(target.0)].lock()
+    }
+
     /// Names `target` in the first message, so that a wrong address cannot make one replica count as two.
-    pub async fn connect(&self, target: ReplicaIndex, channel: Channel) -> io::Result<(MessageReader, MessageWriter)> {
+    pub async fn connect(&self, target: ReplicaIndex, channel: Channel) -> io::Result<Connection> {
         let handshake = self.connector.connect(&self.addresses[usize::from(target.0)], MAX_PEER_MESSAGE_BYTES);
         let (reader, mut writer) = tokio::time::timeout(CONNECT_TIMEOUT, handshake).await?.map_err(io::Error::other)?;
         writer.enqueue(&(target, channel));

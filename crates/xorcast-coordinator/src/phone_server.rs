@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use xorcast_control::{Session, SessionId};
-use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, accept_connection, get_timestamp};
-use xorcast_proto::{CoordinatorMessage, PhoneId};
+use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp};
+use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
 use crate::context::Context;
 
@@ -23,7 +24,8 @@ use crate::context::Context;
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 /// Limit on the unsent messages of one phone.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
-const MAX_MESSAGES_PER_SECOND: usize = 2000;
+/// Limit on the sum of [`get_message_cost`] over one second.
+const MAX_COST_PER_SECOND: usize = 2000;
 /// At this many handshakes in progress, further connections wait in the listen backlog.
 const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// Connections whose token has expired or been revoked are closed at this interval.
@@ -67,37 +69,46 @@ impl PhoneTable {
     }
 }
 
-/// Accepts phones once the replica is ready. Until then they wait in the listen backlog.
-pub async fn serve_phones(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) -> Infallible {
+/// Accepts phones once the replica is ready; until then they wait in the listen backlog.
+/// Handshakes run on `handshake_runtime`, so that a burst of them does not delay orders and opt-outs.
+pub async fn serve_phones(
+    context: Arc<Context>,
+    listener: TcpListener,
+    acceptor: Acceptor,
+    handshake_runtime: Handle,
+) -> Infallible {
     context.wait_until_ready().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
     let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut session: SessionId = 0;
     loop {
-        let permit = handshake_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = handshake_permits.clone().acquire_owned().await;
         let (stream, _) = accept_connection(&listener).await;
         session += 1;
-        tokio::spawn(serve_connection(context.clone(), acceptor.clone(), stream, session, permit));
+        let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());
+        handshake_runtime.spawn(async move {
+            let authorize = |claims| Ok((context.check_revocation(&claims).and(claims.require_phone())?, claims));
+            match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
+                Ok((identity, reader, writer)) => {
+                    phone_runtime.spawn(serve_connection(context, identity, session, reader, writer));
+                }
+                Err(error) => {
+                    context.metrics.failed_handshake_count.inc();
+                    tracing::debug!(%error, "a phone's handshake failed");
+                }
+            }
+            drop(permit);
+        });
     }
 }
 
 async fn serve_connection(
     context: Arc<Context>,
-    acceptor: Acceptor,
-    stream: TcpStream,
+    (phone, claims): (PhoneId, Claims),
     session_id: SessionId,
-    handshake_permit: OwnedSemaphorePermit,
+    reader: MessageReader,
+    writer: MessageWriter,
 ) {
-    let authorize =
-        |claims: Claims| context.check_revocation(&claims).and(claims.require_phone()).map(|phone| (phone, claims));
-    let ((phone, claims), reader, writer) = match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
-        Ok(connection) => connection,
-        Err(error) => {
-            context.metrics.failed_handshake_count.inc();
-            return tracing::debug!(%error, "a phone's handshake failed");
-        }
-    };
-    drop(handshake_permit);
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
     if !context.phones.insert_connection(phone, Connection { session: session_id, claims, sender: sender.clone() }) {
         return;
@@ -124,17 +135,28 @@ async fn forward_messages(
     let mut closure = std::pin::pin!(sender.wait_until_closed());
     loop {
         let window_end = Instant::now() + Duration::from_secs(1);
-        for _ in 0..MAX_MESSAGES_PER_SECOND {
+        let mut window_cost = 0;
+        while window_cost < MAX_COST_PER_SECOND {
             let message = tokio::select! {
                 biased;
                 () = &mut closure => return Ok(()),
                 message = reader.receive() => message?,
             };
             context.metrics.received_traffic.record_message(&message);
+            window_cost += get_message_cost(&message);
             session.handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
         tokio::time::sleep_until(window_end).await;
+    }
+}
+
+/// Returns the approximate work that `message` causes, relative to a progress report.
+fn get_message_cost(message: &PhoneMessage) -> usize {
+    match message {
+        PhoneMessage::Enrol { .. } => 20,
+        PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
+        _ => 1,
     }
 }
 

@@ -1,6 +1,8 @@
 //! Drives the [`Replica`] state machine. Heartbeats and timeouts take precedence over the inputs from phones.
 
 use std::convert::Infallible;
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,15 +13,18 @@ use xorcast_net::{get_timestamp, sleep_until};
 use crate::context::{Context, ReplicaView};
 use crate::leadership::rebalance_leadership;
 use crate::mailbox::MailboxReceiver;
+use crate::restore::finish_restore;
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
 
 pub async fn drive_replica(
     context: Arc<Context>,
+    data_directory: PathBuf,
     mut inputs: MailboxReceiver<ReplicaInput>,
     mut heartbeats: mpsc::Receiver<Heartbeat>,
-) -> Infallible {
+) -> io::Result<Infallible> {
+    finish_restore(&data_directory, &context.proposer).await?;
     if context.proposer.commit_barrier().await.is_none() {
         // Raft has failed, and its task reports the cause.
         std::future::pending::<()>().await;

@@ -36,7 +36,7 @@ pub(super) struct Catalog {
     clips: BTreeMap<String, ClipEntry>,
     pub(super) versions: FxHashMap<ContentId, VersionEntry>,
     free_slots: BTreeSet<Slot>,
-    next_content: ContentId,
+    pub(super) next_content: ContentId,
     /// Counts the changes that call for a new allocation.
     pub(super) revision: u64,
     /// Over the current versions.

@@ -105,6 +105,11 @@ impl VenueState {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
+            Command::SkipIdentifiers { now } => {
+                // The leader commits fewer than one allocation a second.
+                self.allocation.revision = self.allocation.revision.max(now.0 / 1_000_000);
+                self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(MAX_CLIP_COUNT as u32);
+            }
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
             }

@@ -13,11 +13,10 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xorcast_net::{MessageReader, MessageWriter};
 use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use super::types::{Batch, Snapshot, SnapshotMeta, TypeConfig, Vote, count_payload_bytes};
-use crate::peers::{Channel, Peers};
+use crate::peers::{Channel, Connection, Peers};
 
 /// Timeout of a request without log data.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,34 +51,55 @@ impl Request {
     }
 }
 
-/// A connection to one replica, opened on demand.
+/// Sends requests to one replica over pooled connections.
+#[derive(Clone)]
 pub struct PeerClient {
     peers: Peers,
     pub target: ReplicaIndex,
-    connection: Option<(MessageReader, MessageWriter)>,
 }
 
 impl PeerClient {
     pub fn new(peers: &Peers, target: ReplicaIndex) -> Self {
-        Self { peers: peers.clone(), target, connection: None }
+        Self { peers: peers.clone(), target }
     }
 
-    /// Cancel safe: a request that fails or is dropped closes the connection.
-    pub async fn send_request<T: DeserializeOwned>(&mut self, request: Request) -> io::Result<T> {
-        let exchange = async {
-            let (mut reader, mut writer) = match self.connection.take() {
-                Some(connection) => connection,
-                None => self.peers.connect(self.target, Channel::Raft).await?,
-            };
-            writer.send(&request).await?;
-            let response: Result<T, String> = reader.receive().await.map_err(io::Error::other)?;
-            self.connection = Some((reader, writer));
-            response.map_err(io::Error::other)
-        };
-        tokio::time::timeout(request.get_timeout(), exchange).await?
+    /// The exchange runs in its own task, so a caller that abandons it does not cost a new TLS handshake.
+    pub async fn send_request<T: DeserializeOwned + Send + 'static>(&self, request: Request) -> io::Result<T> {
+        let client = self.clone();
+        let task = tokio::spawn(async move {
+            let result = tokio::time::timeout(request.get_timeout(), client.send_with_retry(&request)).await;
+            result.inspect_err(|_| client.peers.lock_idle_connections(client.target).clear())?
+        });
+        task.await??.map_err(io::Error::other)
     }
 
-    async fn call_raft<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, Unreachable<TypeConfig>> {
+    /// Every request is idempotent, so it can be repeated if the replica has closed the pooled connection.
+    async fn send_with_retry<T: DeserializeOwned>(&self, request: &Request) -> io::Result<Result<T, String>> {
+        let idle_connection = self.peers.lock_idle_connections(self.target).pop();
+        if let Some(connection) = idle_connection {
+            match self.exchange_messages(connection, request).await {
+                Err(_) => self.peers.lock_idle_connections(self.target).clear(),
+                response => return response,
+            }
+        }
+        self.exchange_messages(self.peers.connect(self.target, Channel::Raft).await?, request).await
+    }
+
+    async fn exchange_messages<T: DeserializeOwned>(
+        &self,
+        (mut reader, mut writer): Connection,
+        request: &Request,
+    ) -> io::Result<T> {
+        writer.send(request).await?;
+        let response = reader.receive().await.map_err(io::Error::other)?;
+        self.peers.lock_idle_connections(self.target).push((reader, writer));
+        Ok(response)
+    }
+
+    async fn call_raft<T: DeserializeOwned + Send + 'static>(
+        &self,
+        request: Request,
+    ) -> Result<T, Unreachable<TypeConfig>> {
         self.send_request(request).await.map_err(|error| Unreachable::new(&error))
     }
 }

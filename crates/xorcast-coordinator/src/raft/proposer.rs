@@ -91,7 +91,6 @@ impl<A: Application> ProposalQueue<A> {
         response_slot: ResponseSlot<A::Response>,
     ) {
         let proposer_id = u64::from_le_bytes(generate_random_bytes());
-        let mut leader_client = PeerClient::new(peers, peers.own_index);
         let mut serial = 0;
         while let Some(first_proposal) = self.0.recv().await {
             serial += 1;
@@ -117,18 +116,13 @@ impl<A: Application> ProposalQueue<A> {
             let expires_at = get_timestamp() + BATCH_LIFETIME;
             let (sender, mut receiver) = oneshot::channel();
             *response_slot.lock() = Some(((proposer_id, serial), sender));
-            let mut replication = std::pin::pin!(replicate_batch(raft, peers, &mut leader_client, &batch, expires_at));
-            let (responses, is_request_open) = tokio::select! {
-                () = &mut replication => (receiver.await, false),
-                responses = &mut receiver => (responses, true),
+            let responses = tokio::select! {
+                () = replicate_batch(raft, peers, &batch, expires_at) => receiver.await,
+                responses = &mut receiver => responses,
             };
             let mut responses = responses.unwrap_or_default().into_iter();
             completions.into_iter().for_each(|completion| completion(responses.next()));
             barriers.into_iter().for_each(|sender| _ = sender.send(()));
-            if is_request_open {
-                // Dropping the request before its response would close the connection.
-                _ = tokio::time::timeout(RETRY_INTERVAL, replication).await;
-            }
         }
     }
 }
@@ -150,13 +144,7 @@ pub(super) async fn append_batch<A: Application>(
 
 /// Returns when a leader has confirmed the commit. A change of leader abandons the attempt in progress, so a paused
 /// leader delays the batch only until the election.
-async fn replicate_batch<A: Application>(
-    raft: &Raft<A>,
-    peers: &Peers,
-    client: &mut PeerClient,
-    batch: &Batch,
-    expires_at: Timestamp,
-) {
+async fn replicate_batch<A: Application>(raft: &Raft<A>, peers: &Peers, batch: &Batch, expires_at: Timestamp) {
     let mut server_metrics = raft.server_metrics();
     loop {
         let leader = server_metrics.borrow_and_update().current_leader.map(|node_id| ReplicaIndex(node_id as u8));
@@ -167,10 +155,8 @@ async fn replicate_batch<A: Application>(
                     append_batch(raft, batch.clone(), expires_at).await.is_ok()
                 }
                 Some(leader) => {
-                    if client.target != leader {
-                        *client = PeerClient::new(peers, leader);
-                    }
-                    client.send_request::<()>(Request::Propose { batch: batch.clone(), expires_at }).await.is_ok()
+                    let request = Request::Propose { batch: batch.clone(), expires_at };
+                    PeerClient::new(peers, leader).send_request::<()>(request).await.is_ok()
                 }
             };
             if !is_committed {

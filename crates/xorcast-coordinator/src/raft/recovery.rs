@@ -35,7 +35,7 @@ pub async fn find_floor(peers: &Peers, log_store: &LogStore) -> LogPosition {
     })
 }
 
-async fn fetch_position(mut client: PeerClient, is_required: bool) -> Option<LogPosition> {
+async fn fetch_position(client: PeerClient, is_required: bool) -> Option<LogPosition> {
     let mut last_warning_time = Instant::now();
     loop {
         match client.send_request(Request::GetPosition).await {

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use xorcast_net::{Claims, ClusterSetup, ConnectError, Rejection, Scope, Token, TokenError};
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage};
 
-use crate::scripted_phone::ScriptedPhone;
+use crate::scripted_phone::{ScriptedPhone, publish_catalog};
 use crate::{TIMEOUT, start_cluster};
 
 const PHONE: PhoneId = PhoneId(1);
@@ -63,7 +63,8 @@ async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
         wait_until_closed(phone).await?;
     }
 
-    // This phone never reads the assignments that it requests.
+    // This phone never reads the large assignments that it requests.
+publish_catalog(&cluster, 600).await?;
     let mut phone = connect_phone(PHONE).await?;
     let enrolment = PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 30_000_000 };
     timeout(TIMEOUT, async { while phone.writer.send(&enrolment).await.is_ok() {} }).await?;
