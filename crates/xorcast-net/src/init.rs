@@ -153,12 +153,17 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
     write_file().map_err(ConfigError::from_io(path))
 }
 
+/// ring has assembly code for P-256 but not for rcgen's default, P-384. Browsers do not accept Ed25519.
+fn generate_tls_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn generate_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, "xorcast CA");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)
+    CertifiedIssuer::self_signed(parameters, generate_tls_key()?)
 }
 
 /// The certificate also names the hosts of `addresses`, for browsers and curl.
@@ -176,6 +181,6 @@ fn generate_identity<'a>(
     if role == ServerRole::Coordinator {
         parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
     }
-    let key = KeyPair::generate()?;
+    let key = generate_tls_key()?;
     Ok(TlsIdentity { certificate: parameters.signed_by(&key, authority)?.pem(), private_key: key.serialize_pem() })
 }

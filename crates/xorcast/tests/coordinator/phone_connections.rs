@@ -64,7 +64,7 @@ async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
     }
 
     // This phone never reads the large assignments that it requests.
-publish_catalog(&cluster, 600).await?;
+    publish_catalog(&cluster, 600).await?;
     let mut phone = connect_phone(PHONE).await?;
     let enrolment = PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 30_000_000 };
     timeout(TIMEOUT, async { while phone.writer.send(&enrolment).await.is_ok() {} }).await?;
