@@ -1,0 +1,139 @@
+//! The promises in a small overloaded venue, under each fault and traffic mix.
+
+use rayon::prelude::*;
+use xorcast_proto::Scheme;
+use xorcast_sim::{SimulationOptions, simulate, simulate_without_files, test_fault_schedule};
+use xorcast_workload::*;
+
+/// Three cells of 150 phones, one for each replica, with more demand than the bus can carry.
+fn reduce_preset(preset: Preset) -> GeneratorOptions {
+    let options = GeneratorOptions::from_preset(preset);
+    GeneratorOptions {
+        cell_count: 3,
+        cell_size: 150,
+        clip_count: 60,
+        min_clip_mb: options.min_clip_mb / 15.0,
+        max_clip_mb: options.max_clip_mb / 15.0,
+        storage_mb: 60.0,
+        bus_mbit_s: 35.0,
+        burst_s: 30.0,
+        first_half_s: 600.0,
+        ..options
+    }
+}
+
+fn build_workload(options: &GeneratorOptions) -> Workload {
+    generate_workload(options).unwrap().apply_scale(DEFAULT_SCALE).unwrap()
+}
+
+/// Each fault lasts from 12 s to 20 s.
+fn build_faulty_workload(kinds: &[FaultKind]) -> Workload {
+    let faults = kinds.iter().map(|&kind| Fault { kind, start_s: Some(12.0), duration_s: 8.0 }).collect();
+    build_workload(&GeneratorOptions { faults, ..reduce_preset(Preset::Reference) })
+}
+
+fn assert_promises(workload: &Workload, scheme: Scheme, case: impl std::fmt::Debug) -> Report {
+    let report = simulate_without_files(workload, &SimulationOptions { scheme, ..Default::default() }).unwrap();
+    assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{case:?}:\n{report}");
+    // Refusing every request would keep the promises too.
+    let min_served_share = if scheme == Scheme::Coded { 0.4 } else { 0.01 };
+    assert!(report.figures.served_share > min_served_share, "{case:?}:\n{report}");
+    report
+}
+
+#[test]
+fn result_files_do_not_depend_on_the_thread_count() {
+    let faults = [FaultKind::LeaderPartition, FaultKind::SenderCrash, FaultKind::OriginCrash].map(Fault::from).into();
+    let workload = build_workload(&GeneratorOptions { faults, cell_count: 10, ..reduce_preset(Preset::Churn) });
+    let read_results = |thread_count| {
+        let directory = tempfile::tempdir().unwrap();
+        let options = SimulationOptions { is_tracing_frames: true, ..Default::default() };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+        pool.install(|| simulate(&workload, &options, directory.path())).unwrap();
+        ["report.json", "requests.csv", "frames.csv", "orders.csv", "origin.csv"]
+            .map(|name| std::fs::read(directory.path().join(name)).unwrap())
+    };
+    assert!(read_results(1) == read_results(4));
+}
+
+#[test]
+fn every_scheme_keeps_the_promises() {
+    Scheme::ALL.into_par_iter().for_each(|scheme| drop(assert_promises(&build_faulty_workload(&[]), scheme, scheme)));
+}
+
+#[test]
+fn every_traffic_mix_keeps_the_promises() {
+    [Preset::Uneven, Preset::Churn, Preset::Mixed, Preset::Malicious].into_par_iter().for_each(|preset| {
+        assert_promises(&build_workload(&reduce_preset(preset)), Scheme::Coded, preset);
+    });
+}
+
+#[test]
+fn faults_inside_the_envelope_make_no_request_late() {
+    let mut cases: Vec<_> = FaultKind::SERVER_FAULTS.iter().map(|&kind| vec![kind]).collect();
+    cases.extend(FaultKind::PEER_FAULTS.iter().map(|&kind| vec![kind, FaultKind::LeaderCrash]));
+    cases.push(vec![FaultKind::RollingRestart]);
+    cases.par_iter().for_each(|kinds| drop(assert_promises(&build_faulty_workload(kinds), Scheme::Coded, kinds)));
+}
+
+#[test]
+fn service_recovers_after_faults_beyond_the_envelope() {
+    FaultKind::EXCESSIVE_FAULTS.par_iter().for_each(|&kind| {
+        let (mut workload, directory) = (build_faulty_workload(&[kind]), tempfile::tempdir().unwrap());
+        let later_requests = (0..5).map(|index| EventKind::Request { phone: index, clip: index });
+        workload.events.extend(later_requests.map(|kind| Event { time_s: 60.0, kind }));
+        let report = simulate(&workload, &SimulationOptions::default(), directory.path()).unwrap();
+        for promise in Promise::ALL.into_iter().filter(|&promise| promise != Promise::Deadline) {
+            assert_eq!(report.count_violations(promise), 0, "{kind:?}:\n{report}");
+        }
+        for record in read_records::<RequestRecord>(directory.path()).unwrap().iter().rev().take(5) {
+            assert!(record.outcome == Outcome::Completed && record.finished_at_s < Some(80.0), "{kind:?}: {record:?}");
+        }
+    });
+}
+
+#[test]
+fn tolerating_every_sharers_loss_makes_no_request_late() {
+    for kind in [FaultKind::TotalCrash, FaultKind::TotalOptOut] {
+        let mut workload = build_faulty_workload(&[kind]);
+        workload.scenario.tolerated_sharer_loss = 1.0;
+        let report = simulate_without_files(&workload, &SimulationOptions::default()).unwrap();
+        assert!(report.has_passed() && report.figures.source_bytes.plain > 0, "{kind:?}:\n{report}");
+    }
+}
+
+#[test]
+fn overload_is_refused_quickly_and_serves_no_fewer_requests() {
+    let [normal, overloaded] = [Preset::Reference, Preset::Overload]
+        .map(|preset| simulate_without_files(&build_workload(&reduce_preset(preset)), &Default::default()).unwrap());
+    assert!(overloaded.has_passed() && overloaded.figures.slowest_refusal_s < 1.0, "{overloaded}");
+    assert!(overloaded.figures.served_count >= normal.figures.served_count, "{normal}\n{overloaded}");
+}
+
+#[test]
+fn unplaced_clip_is_fetched_about_once_per_cell() {
+    let workload = build_workload(&reduce_preset(Preset::Unplaced));
+    let clip = workload.clips.iter().find(|clip| clip.published_at_s.is_some()).unwrap();
+    let report = assert_promises(&workload, Scheme::Coded, Preset::Unplaced);
+    let copy_count = report.statistics["origin_bytes_by_clip"][&clip.id].as_f64().unwrap() / clip.size_bytes as f64;
+    assert!(copy_count <= 1.5 * f64::from(workload.scenario.cell_count), "{copy_count} copies");
+}
+
+#[test]
+fn demo_preset_is_mostly_served_by_xor() {
+    let report =
+        assert_promises(&build_workload(&GeneratorOptions::from_preset(Preset::Demo)), Scheme::Coded, Preset::Demo);
+    assert!(report.figures.coded_share > 0.5, "{report}");
+}
+
+#[test]
+fn fixed_random_fault_schedules_pass() {
+    // Each seed above 8 has failed before.
+    let inside = (1..=8).chain([18, 41, 91, 96, 129, 183, 241, 363]).map(|seed| (seed, true));
+    inside.chain((1..=4).map(|seed| (seed, false))).par_bridge().for_each(|(seed, is_inside_envelope)| {
+        let options = GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope);
+        if let Some(report) = test_fault_schedule(&options, is_inside_envelope).unwrap() {
+            panic!("seed {seed}, is_inside_envelope {is_inside_envelope}:\n{report}");
+        }
+    });
+}
