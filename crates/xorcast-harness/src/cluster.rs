@@ -131,6 +131,9 @@ impl LocalCluster {
             config_path,
             log_path: log_directory.join("phones.log"),
             log_filter: options.log_filter.clone(),
+            fill_origin: host
+                .and(nodes.keys().find(|id| id.get_kind() == ProcessKind::Origin))
+                .map(|id| id.get_index()),
             setup: setup.clone(),
             supervisor: supervisor.clone(),
         });

@@ -42,6 +42,8 @@ pub struct PhoneLauncher {
     /// Shared by all phones.
     pub(crate) log_path: PathBuf,
     pub(crate) log_filter: Option<String>,
+    /// The origin on this host, in a run on several hosts.
+    pub(crate) fill_origin: Option<usize>,
     pub(crate) setup: Arc<ClusterSetup>,
     pub(crate) supervisor: Arc<Supervisor>,
 }
@@ -63,6 +65,7 @@ impl PhoneLauncher {
         };
         let mut command = tokio::process::Command::new(&self.executable);
         command.args(process_options.to_arguments()).args(["--log", self.log_filter.as_deref().unwrap_or("warn")]);
+        command.args(self.fill_origin.map(|index| format!("--fill-origin={index}")));
         command.env(TOKEN_VARIABLE, self.setup.issue_token(Scope::Phone(id)).as_str());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(open_log(&self.log_path)?);
         let mut process = self.supervisor.spawn_process(ProcessKind::Phone, command).await?;
