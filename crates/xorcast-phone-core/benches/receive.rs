@@ -36,6 +36,14 @@ impl Buffer for FileBuffer {
 /// Every piece of the other clips has the same bytes, so two of them cancel. Each read costs a file read and a hash.
 struct UniformCache(FileBuffer);
 
+impl UniformCache {
+    fn new(geometry: Geometry) -> Self {
+        let file = FileBuffer(tempfile::tempfile().unwrap());
+        file.write_at(0, &vec![1; geometry.piece_bytes() as usize]).unwrap();
+        Self(file)
+    }
+}
+
 impl Storage for UniformCache {
     fn list_pieces(&self, _content: ContentId, _pieces: &mut Vec<PieceIndex>) {}
 
@@ -78,8 +86,6 @@ impl Delivery {
 
     fn create_requester(&self) -> Phone {
         let Manifest { geometry, clip_hash, .. } = self.manifest.payload;
-        let cache = UniformCache(FileBuffer(tempfile::tempfile().unwrap()));
-        cache.0.write_at(0, &vec![1; geometry.piece_bytes() as usize]).unwrap();
         let (request, cell) = (RequestId { phone: PhoneId(0), serial: RequestSerial(0) }, CellId(0));
         let config = PhoneConfig {
             phone: request.phone,
@@ -90,7 +96,7 @@ impl Delivery {
             origin_key: Arc::new(self.key.verifying_key()),
             secret: [0; 32],
         };
-        let mut phone = Phone::new(config, Arc::new(cache));
+        let mut phone = Phone::new(config, Arc::new(UniformCache::new(geometry)));
         let acceptance = self.key.sign(Acceptance { request, content: TARGET, version: 1, clip_hash, deadline: NOW });
         let accepted = Box::new(Accepted { acceptance, manifest: self.manifest.clone(), seed_piece_count: 0 });
         phone.request_clip(NOW, request.serial, String::new(), &mut Vec::new());
@@ -135,6 +141,39 @@ fn decode_and_verify(bencher: Bencher, scale: u64) {
                 }
             }
         });
+}
+
+/// The operations that no design avoids, without the state machine.
+mod roofline {
+    use super::*;
+
+    /// Each piece needs two verified reads and one write.
+    #[divan::bench(args = [50, 1], sample_count = 7, sample_size = 1)]
+    fn read_side_information_and_write(bencher: Bencher, scale: u64) {
+        let (clip_bytes, geometry) = (150_000_000 / scale, VenueParameters::reference(scale).geometry);
+        let (cache, block) = (UniformCache::new(geometry), vec![1; 64 << 10]);
+        let mut piece = vec![0; geometry.piece_bytes() as usize];
+        bencher.counter(BytesCount::new(clip_bytes)).bench_local(|| {
+            for _ in 0..2 * clip_bytes / geometry.piece_bytes() {
+                cache.read_piece(Term { content: TARGET, piece: 0 }, &mut piece);
+            }
+            let log = cache.create_buffer(clip_bytes).unwrap();
+            (0..clip_bytes).step_by(block.len()).for_each(|offset| log.write_at(offset, &block).unwrap());
+            log
+        });
+    }
+
+    /// Decodes and hashes one stripe from memory to memory.
+    #[divan::bench(sample_count = 50, sample_size = 1)]
+    fn decode_stripe(bencher: Bencher) {
+        let Delivery { manifest, frames, .. } = Delivery::new(50);
+        let parsed_frames = frames.iter().map(|frame| FrameHeader::parse(frame.bytes).unwrap());
+        let symbols = Vec::from_iter(parsed_frames.map(|(header, symbol)| (header.terms[0].piece, symbol)));
+        let (mut coder, mut output) = (Coder::default(), vec![0; manifest.payload.size_bytes as usize]);
+        bencher
+            .counter(BytesCount::of_slice(&output))
+            .bench_local(|| coder.decode_stripe(&manifest.payload, 0, symbols.iter().copied(), &mut output).unwrap());
+    }
 }
 
 fn main() {

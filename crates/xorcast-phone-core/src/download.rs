@@ -18,6 +18,9 @@ use crate::symbol_check::SymbolCheck;
 use crate::symbol_store::{Entry, Source, SymbolStore, find_span};
 use crate::{Buffer, Storage};
 
+/// Bounds the heap that a decoding job's selections take, and the time for which it delays other downloads' jobs.
+const MAX_SYMBOLS_PER_JOB: u32 = 1 << 16;
+
 pub(crate) struct Download {
     pub id: DownloadId,
     pub content: ContentId,
@@ -125,6 +128,7 @@ impl Download {
             Some(Task::VerifyClip { clip })
         } else {
             let stripes = self.undecoded_stripes.iter().filter(|&&stripe| self.store.get_stripe_deficit(stripe) == 0);
+            let stripes = stripes.take((MAX_SYMBOLS_PER_JOB / self.manifest.payload.source_piece_count) as usize);
             let selections: Vec<_> =
                 stripes.map(|&stripe| self.store.select_for_decoding(stripe)).collect::<io::Result<_>>()?;
             (!selections.is_empty()).then_some(Task::Decode { log, selections, clip })

@@ -219,6 +219,14 @@ impl SymbolStore {
         Ok(())
     }
 
+    /// Moves the last blocks from the heap to the buffer. No symbol may be appended afterwards.
+    pub fn flush_tails(&mut self) -> io::Result<()> {
+        self.list_stripes().zip(&mut self.stripes).try_for_each(|(index, stripe)| {
+            let tail = std::mem::take(&mut stripe.tail);
+            self.log.write_symbols(index, stripe.entries.len() - tail.len() / self.log.symbol_bytes, &tail)
+        })
+    }
+
     /// Reads a symbol that came from an origin or a peer. Returns `None` if it is absent or unreadable.
     pub fn read_symbol(&self, stripe_index: StripeIndex, piece: PieceIndex, output: &mut [u8]) -> Option<Validity> {
         let stripe = &self.stripes[usize::from(stripe_index)];

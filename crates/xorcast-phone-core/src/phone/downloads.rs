@@ -53,10 +53,10 @@ impl Phone {
             if self.accepted_requests.iter().any(|request| request.content == content) {
                 continue;
             }
-            let download = self.downloads.remove(index);
+            let mut download = self.downloads.remove(index);
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
             self.update_subscriptions(outputs);
-            if download.has_granted_pieces {
+            if download.has_granted_pieces && download.store.flush_tails().is_ok() {
                 self.retained.retain_store(content, download.store, now + self.config.deadline);
             }
         }

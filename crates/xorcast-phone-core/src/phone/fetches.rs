@@ -83,8 +83,7 @@ impl Fetch {
     }
 
     fn list_remaining_pieces(&self) -> &[PieceIndex] {
-        let (FetchQuery::Symbols { pieces, .. } | FetchQuery::SymbolHashes { pieces, .. }) = &self.query;
-        &pieces[self.received_count..]
+        &self.query.pieces()[self.received_count..]
     }
 
     /// Returns the pieces of a chunk of `length` items, or `None` if the chunk is not the next one or has a wrong length.

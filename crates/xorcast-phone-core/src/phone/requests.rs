@@ -162,7 +162,7 @@ impl Phone {
         accepted: Accepted,
         outputs: &mut Vec<Output>,
     ) {
-        let Acceptance { request: id, content, .. } = accepted.acceptance.payload;
+        let Acceptance { request: id, content, clip_hash, .. } = accepted.acceptance.payload;
         let (serial, is_from_planner) = (id.serial, self.link.get_planner() == Some(replica));
         let Some(undecided) = self.take_undecided_request(serial) else {
             match self.find_accepted_request(serial) {
@@ -175,6 +175,14 @@ impl Phone {
             }
             return;
         };
+        // A coordinator that was restored from a backup can assign a content ID to a second clip.
+        if self
+            .find_download(content)
+            .is_some_and(|index| self.downloads[index].manifest.payload.clip_hash != clip_hash)
+        {
+            self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
+            return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
+        }
         let (deadline, size_bytes) =
             (undecided.requested_at + self.config.deadline, accepted.manifest.payload.size_bytes);
         let request = AcceptedRequest {

@@ -108,3 +108,15 @@ fn altered_manifest_and_full_disk_fail_without_an_acceptance() {
     assert!(matches!(fixture.log.events[..], [(1, Failed(InvalidManifest(_))), (2, Failed(Storage(_)))]));
     assert!(fixture.has_sent_cancellation(0, 1) && fixture.has_sent_cancellation(0, 2));
 }
+
+#[test]
+fn reused_content_id_never_delivers_the_earlier_clip() {
+    let (mut fixture, earlier, later) = (Fixture::new(), Clip::new(1, 4), Clip::new(1, 3));
+    fixture.start_download(1, &earlier);
+    fixture.start_download(2, &later);
+    fixture.deliver_pieces(PEER, &earlier, 0..4);
+    assert_eq!(get_refusal(&fixture, 2), Some(RefusalReason::Unavailable));
+    fixture.start_download(3, &later);
+    fixture.deliver_pieces(PEER, &later, 0..3);
+    assert_eq!(fixture.verify_completion(3, &later), [0.0, 0.0, 0.0, 3.0]);
+}
