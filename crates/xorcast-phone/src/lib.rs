@@ -15,6 +15,7 @@
 //! # }
 //! ```
 
+mod buffer;
 pub mod cache;
 pub mod console;
 mod driver;
@@ -26,13 +27,13 @@ mod request;
 mod settings;
 mod storage;
 
+pub use buffer::create_buffer;
 pub use cache::damage_cache;
 pub use driver::RadioBackEnd;
 pub use error::{FillError, RequestError, StartError};
 pub use phone::{Phone, PhoneOptions, PlacementRecord, Status};
 pub use request::{Clip, ClipRequest};
 pub use settings::SharingLimits;
-pub use storage::create_buffer;
 pub use xorcast_net::{ClusterConfig, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::unix::pipe;
+use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use xorcast_net::{CONFIG_FILE, wait_for_shutdown_signal};
 use xorcast_phone::console::{Console, TOKEN_VARIABLE};
@@ -69,12 +70,24 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().thread_keep_alive(THREAD_KEEP_ALIVE).build()?;
+    let mut builder = Builder::new_current_thread();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    enable_heap_trimming(&mut builder);
+    let runtime = builder.enable_all().thread_keep_alive(THREAD_KEEP_ALIVE).build()?;
     let result = runtime.block_on(run_phone(&arguments));
     // A read from a terminal cannot be cancelled.
     runtime.shutdown_background();
     result
+}
+
+/// Returns free heap to the kernel whenever a fill or a download has ended (journal/phone-process.md).
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "glibc's allocator has only a C interface")]
+fn enable_heap_trimming(builder: &mut Builder) {
+    // SAFETY: no other thread has started. Only the main arena can be trimmed completely.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
+    builder.on_thread_stop(|| _ = unsafe { libc::malloc_trim(0) });
 }
 
 fn build_options(arguments: &Arguments) -> anyhow::Result<PhoneOptions> {
