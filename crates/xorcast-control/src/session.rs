@@ -101,7 +101,7 @@ impl Session {
 
 fn validate_holding(holding: &Holding) -> Result<(), SessionError> {
     check_limit("prefix_length", holding.prefix_length as usize, u16::MAX.into())?;
-    check_limit("the retracted piece count", holding.retracted.len(), holding.prefix_length as usize)?;
+    check_limit("the retracted piece count", holding.retracted.len(), MAX_PIECE_COUNT)?;
     let is_ascending = holding.retracted.is_sorted_by(|earlier, later| earlier < later);
     if is_ascending { Ok(()) } else { Err(SessionError::UnsortedRetractions) }
 }

@@ -79,6 +79,9 @@ impl VenueState {
                 if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
                     self.purge_versions();
                 }
+                if phase == Phase::Live {
+                    self.allocation.update.allocation.reset_download_limit();
+                }
             }
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
             Command::Publish(ref publications) => {

@@ -48,7 +48,7 @@ impl PhoneEntry {
             retracted_count -= self.retracted.remove(&slot).map_or(0, |pieces| pieces.len());
             if retracted_count + retracted.len() > MAX_RETRACTED_PIECES_PER_PHONE {
                 prefix_length = 0;
-            } else if !retracted.is_empty() {
+            } else if prefix_length > 0 && !retracted.is_empty() {
                 retracted_count += retracted.len();
                 self.retracted.insert(slot, retracted.to_vec());
             }

@@ -95,13 +95,14 @@ fn count_holders(
 ) -> Vec<Supply> {
     let mut supplies =
         vec![Supply { whole_holder_count: 0, holder_counts: vec![0; layout.placed_piece_count as usize] }; cell_count];
-    let mut pieces = Vec::new();
+    let (mut pieces, mut lengths) = (Vec::new(), Vec::new());
     for (&role, phones) in phones_by_role {
         pieces.clear();
-        for phone in phones {
+        // A separate loop lets the cache misses overlap.
+        lengths.extend(phones.iter().map(|phone| phone.get_prefix_length(slot).min(layout.placed_piece_count)));
+        for (phone, length) in phones.iter().zip(lengths.drain(..)) {
             let supply = &mut supplies[phone.ticket_cell.0 as usize];
-            let (length, retracted) =
-                (phone.get_prefix_length(slot).min(layout.placed_piece_count), phone.get_retracted(slot));
+            let retracted = phone.get_retracted(slot);
             if length >= layout.source_piece_count + retracted.len() as u32 {
                 supply.whole_holder_count += 1;
                 continue;
@@ -110,9 +111,11 @@ fn count_holders(
                 pieces.clear();
                 list_pieces(layout, role, length, &mut pieces);
             }
-            for &piece in pieces.iter().take(length as usize).filter(|piece| retracted.binary_search(piece).is_err()) {
-                let count = &mut supply.holder_counts[usize::from(piece)];
-                *count = count.saturating_add(1);
+            let holder_counts = supply.holder_counts.as_mut_slice();
+            for piece in &pieces[..pieces.len().min(length as usize)] {
+                let count = &mut holder_counts[usize::from(*piece)];
+                *count =
+                    count.saturating_add(u8::from(retracted.is_empty() || retracted.binary_search(piece).is_err()));
             }
         }
     }
