@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use divan::Bencher;
 use divan::counter::ItemsCount;
+use rustix::time::{ClockId, clock_gettime};
 use xorcast_net::{ClusterSetup, Scope, Topology};
 use xorcast_proto::{CellId, ContentId, FrameHeader, PhoneId, RoundTag, Term, Timestamp, VenueParameters};
 use xorcast_radio::*;
@@ -57,7 +58,14 @@ fn state_machine(bencher: Bencher) {
     });
 }
 
-/// A round of 300 orders through the server at an unlimited rate. One thread runs the server and all 372 clients.
+/// Returns the CPU time of the other threads, and of this one.
+fn read_cpu_clocks() -> (Duration, Duration) {
+    let read_clock = |clock| Duration::try_from(clock_gettime(clock)).unwrap();
+    let thread_time = read_clock(ClockId::ThreadCPUTime);
+    (read_clock(ClockId::ProcessCPUTime) - thread_time, thread_time)
+}
+
+/// A round of 300 orders through the server at an unlimited rate. One thread runs it, and another its 372 clients.
 /// The argument is the number of frames in an order: 1 at scale 50, and 50 at scale 1.
 #[divan::bench(args = [1, 50], sample_count = 30, sample_size = 1)]
 fn server_and_clients(bencher: Bencher, stripe_count: u16) {
@@ -66,7 +74,9 @@ fn server_and_clients(bencher: Bencher, stripe_count: u16) {
     let venue = VenueParameters { bus_mbit_s: 1e7, bus_loss: 0.0, ..VenueParameters::reference(1) };
     let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(1, 1, 1).unwrap()).unwrap();
     let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None };
-    tokio::spawn(BusServer::bind(setup.config.clone(), options).unwrap().serve(std::future::pending()));
+    let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let server = server_runtime.block_on(async { BusServer::bind(setup.config.clone(), options).unwrap() });
+    server_runtime.spawn(server.serve(std::future::pending()));
     let connect_phone = |phone: u32| {
         let token = setup.issue_token(Scope::Phone(PhoneId(phone.into())));
         let mut radio = Radio::connect_to_bus(&setup.config, token, CellId(0));
@@ -87,11 +97,9 @@ fn server_and_clients(bencher: Bencher, stripe_count: u16) {
             async move { while completion_sender.send(radio.receive_events().await.iter().count()).is_ok() {} },
         );
     }
-    let get_cpu_time =
-        || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
     let mut cpu_times = Vec::new();
     bencher.counter(ItemsCount::new(frame_count)).bench_local(|| {
-        let started_at = get_cpu_time();
+        let (server_start, clients_start) = read_cpu_clocks();
         runtime.block_on(async {
             senders.iter().for_each(|(radio, command)| radio.send_command(command.clone()));
             let mut missing_count = frame_count * 3 * REQUESTERS_PER_CLIP as usize;
@@ -99,11 +107,12 @@ fn server_and_clients(bencher: Bencher, stripe_count: u16) {
                 missing_count -= completions.recv().await.unwrap();
             }
         });
-        cpu_times.push((get_cpu_time() - started_at) / frame_count as u32);
+        let (server_end, clients_end) = read_cpu_clocks();
+        cpu_times.push([server_end - server_start, clients_end - clients_start].map(|time| time / frame_count as u32));
     });
     // The elapsed time includes the server's batching delay.
     cpu_times.sort();
-    eprintln!("median CPU time per frame: {:?}", cpu_times[cpu_times.len() / 2]);
+    eprintln!("CPU time per frame [server, clients]: {:?}", cpu_times[cpu_times.len() / 2]);
 }
 
 /// The roofline's unit: one write and one read of this many bytes on a loopback TCP connection.

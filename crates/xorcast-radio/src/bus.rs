@@ -175,6 +175,20 @@ impl Bus {
         overflow_time.or_else(|| self.queue.front().map(|batch| to_timestamp(self.plan_step(batch).0)))
     }
 
+    /// Returns about when the next confirmation is due, if no frame is dropped and turnaround takes no time.
+    pub(crate) fn estimate_next_confirmation(&self) -> Option<Timestamp> {
+        let mut end_ns = self.idle_since_ns;
+        self.queue.iter().find_map(|batch| {
+            let airtime_ns = self.compute_airtime_ns((batch.frames.byte_count() - batch.offset) as u32);
+            end_ns = end_ns.max(batch.queued_at_ns).saturating_add(airtime_ns);
+            batch.confirmation.map(|_| to_timestamp(end_ns))
+        })
+    }
+
+    fn compute_airtime_ns(&self, byte_count: u32) -> u64 {
+        (f64::from(byte_count) * 8000.0 / self.config.mbit_s).ceil() as u64
+    }
+
     /// Delivers every frame that has ended by `now`, and drops those that have expired.
     pub fn advance(&mut self, now: Timestamp, sink: &mut impl BusSink) {
         for (time, sender, id) in self.overflows.drain(..) {
@@ -228,7 +242,7 @@ impl Bus {
         }
         let header_bytes = (frame.bytes.len() - payload.len()) as u32;
         let charged_bytes = header_bytes + self.config.nominal_payload_bytes.unwrap_or(payload.len() as u32);
-        let airtime_ns = (f64::from(charged_bytes) * 8000.0 / self.config.mbit_s).ceil() as u64;
+        let airtime_ns = self.compute_airtime_ns(charged_bytes);
         (start_ns.saturating_add(airtime_ns), Step::Send { frame, header, charged_bytes, start_ns, next_offset })
     }
 

@@ -1,6 +1,5 @@
 //! Runs one cell's bus in real time, and batches each receiver's events into few writes.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -12,10 +11,13 @@ use xorcast_proto::{CellId, PhoneId, Timestamp};
 use crate::event_batch::append_event;
 use crate::{Bus, BusConfig, BusSink, CellStatistics, FrameRecord, RadioCommand, RadioEvent, Station};
 
-/// The shortest interval between two runs of the timer. It bounds the delay of a confirmation.
-const TICK_INTERVAL: Duration = Duration::from_millis(1);
-/// A receiver's frames are written when the oldest has waited this long or when they fill [`CHUNK_BYTES`].
-const MAX_FRAME_DELAY: Duration = Duration::from_millis(15);
+/// The shortest sleep of the timer, which otherwise wakes only to flush or to deliver a confirmation.
+const MIN_SLEEP: Duration = Duration::from_micros(200);
+/// Each receiver's frames are written at this interval, or when they fill [`CHUNK_BYTES`]. The planner expects
+/// receivers to have a round's frames 60 ms after its end.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(40);
+/// At high rates the timer also wakes after this many bits of airtime, so that chunks are written while in cache.
+const MAX_BITS_PER_WAKEUP: f64 = 4e6;
 const CHUNK_BYTES: usize = 120 << 10;
 
 /// Chunks of event records on their way to one connection.
@@ -28,8 +30,6 @@ pub(super) struct Logs {
 
 struct Outbox {
     records: Vec<u8>,
-    /// When the first of `records` was appended.
-    started_at: Timestamp,
     previous_chunk_bytes: usize,
     connection: ChunkSender,
     /// Frame bytes that the phone has sent and that are not in the log.
@@ -54,25 +54,22 @@ impl Outbox {
 
 struct Outboxes {
     by_phone: FxHashMap<PhoneId, Outbox>,
-    /// The outboxes in order of `started_at`. An entry is stale if its outbox has been flushed since.
-    flush_queue: VecDeque<(Timestamp, PhoneId)>,
+    /// Includes every phone whose outbox is not empty.
+    unflushed_phones: Vec<PhoneId>,
     statistics: CellStatistics,
     logs: Arc<Logs>,
 }
 
 impl BusSink for Outboxes {
-    fn deliver_event(&mut self, time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>) {
+    fn deliver_event(&mut self, _time: Timestamp, receiver: PhoneId, event: RadioEvent<'_>) {
         let Some(outbox) = self.by_phone.get_mut(&receiver) else { return };
-        let is_first = outbox.records.is_empty();
-        if is_first {
+        if outbox.records.is_empty() {
+            self.unflushed_phones.push(receiver);
             outbox.records.reserve(outbox.previous_chunk_bytes.next_power_of_two());
         }
         append_event(&mut outbox.records, event);
         if outbox.records.len() >= CHUNK_BYTES || !matches!(event, RadioEvent::Frame { .. }) {
             outbox.flush_records(&mut self.statistics);
-        } else if is_first {
-            outbox.started_at = time;
-            self.flush_queue.push_back((time, receiver));
         }
     }
 
@@ -100,15 +97,12 @@ impl Outboxes {
         }
     }
 
-    /// Returns when the next outbox is due.
-    fn flush_due_outboxes(&mut self, now: Timestamp) -> Option<Timestamp> {
-        while let Some((time, phone)) = self.flush_queue.pop_front_if(|(time, _)| *time + MAX_FRAME_DELAY <= now) {
-            let outbox = self.by_phone.get_mut(&phone);
-            if let Some(outbox) = outbox.filter(|outbox| outbox.started_at == time && !outbox.records.is_empty()) {
+    fn flush_outboxes(&mut self) {
+        for phone in self.unflushed_phones.drain(..) {
+            if let Some(outbox) = self.by_phone.get_mut(&phone).filter(|outbox| !outbox.records.is_empty()) {
                 outbox.flush_records(&mut self.statistics);
             }
         }
-        self.flush_queue.front().map(|&(time, _)| time + MAX_FRAME_DELAY)
     }
 }
 
@@ -123,14 +117,16 @@ pub(super) struct Cell {
     pub id: CellId,
     state: Mutex<CellState>,
     timer_wakeup: Notify,
+    max_sleep: Duration,
 }
 
 impl Cell {
     pub fn new(id: CellId, config: BusConfig, logs: Arc<Logs>) -> Self {
         let statistics = CellStatistics { cell: id, ..CellStatistics::default() };
-        let outboxes = Outboxes { by_phone: FxHashMap::default(), flush_queue: VecDeque::new(), statistics, logs };
+        let outboxes = Outboxes { by_phone: FxHashMap::default(), unflushed_phones: Vec::new(), statistics, logs };
         let state = Mutex::new(CellState { bus: Bus::new(config), outboxes, is_bus_idle: true });
-        Self { id, state, timer_wakeup: Notify::new() }
+        let max_sleep = Duration::from_micros((MAX_BITS_PER_WAKEUP / config.mbit_s) as u64);
+        Self { id, state, timer_wakeup: Notify::new(), max_sleep }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, CellState> {
@@ -146,13 +142,18 @@ impl Cell {
     }
 
     pub async fn run_timer(&self) {
+        let mut next_flush_at = Timestamp::default();
         loop {
             let timeout = {
                 let (mut state, now) = self.lock_current_state();
-                let bus_timeout = state.bus.next_timeout();
-                state.is_bus_idle = bus_timeout.is_none();
-                let timeout = bus_timeout.into_iter().chain(state.outboxes.flush_due_outboxes(now)).min();
-                timeout.map(|timeout| timeout.max(now + TICK_INTERVAL))
+                if now >= next_flush_at {
+                    state.outboxes.flush_outboxes();
+                    next_flush_at = now + FLUSH_INTERVAL;
+                }
+                state.is_bus_idle = state.bus.next_timeout().is_none();
+                let has_work = !state.is_bus_idle || !state.outboxes.unflushed_phones.is_empty();
+                let confirmation_at = state.bus.estimate_next_confirmation().unwrap_or(next_flush_at);
+                has_work.then(|| confirmation_at.min(next_flush_at).min(now + self.max_sleep).max(now + MIN_SLEEP))
             };
             tokio::select! {
                 () = sleep_until(timeout) => {}
@@ -168,12 +169,12 @@ impl Cell {
     }
 
     pub fn handle_command(&self, phone: PhoneId, command: RadioCommand) {
-        if !matches!(command, RadioCommand::Transmit { .. }) {
+        let RadioCommand::Transmit { confirmation, .. } = command else {
             return self.update_bus(|bus, now| bus.handle_command(now, phone, command));
-        }
+        };
         let mut state = self.lock_state();
         state.bus.handle_command(get_timestamp(), phone, command);
-        if std::mem::take(&mut state.is_bus_idle) {
+        if std::mem::take(&mut state.is_bus_idle) || confirmation.is_some() {
             self.timer_wakeup.notify_one();
         }
     }
@@ -183,8 +184,7 @@ impl Cell {
         let (mut state, now) = self.lock_current_state();
         state.bus.detach_phone(now, phone);
         state.bus.attach_phone(phone, Station::default());
-        let outbox =
-            Outbox { records: Vec::new(), started_at: now, previous_chunk_bytes: 0, connection, sent_bytes: 0 };
+        let outbox = Outbox { records: Vec::new(), previous_chunk_bytes: 0, connection, sent_bytes: 0 };
         state.outboxes.remove_outbox(phone);
         state.outboxes.by_phone.insert(phone, outbox);
     }
