@@ -1,28 +1,40 @@
-//! Times the planner on reference cells: `cargo bench -p xorcast-planner -- [CELL_COUNT] [DEMAND] [EFFORT] [SCHEME]`.
+//! Runs and times the planner on reference cells: `cargo bench -p xorcast-planner --bench search -- [KEY=VALUE]...`.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
 
 use rayon::prelude::*;
 use support::{MockCell, create_reference_parameters};
-use xorcast_proto::{MAX_TERMS, VenueParameters};
+use xorcast_planner::Tuning;
+use xorcast_proto::{Geometry, MAX_TERMS, VenueParameters};
 
-fn parse_argument<T: std::str::FromStr<Err: std::fmt::Debug>>(index: usize, default: T) -> T {
-    let mut arguments = std::env::args().filter(|argument| argument != "--bench");
-    arguments.nth(index).map_or(default, |argument| argument.parse().expect("invalid argument"))
+fn parse_option<T: std::str::FromStr<Err: std::fmt::Debug>>(key: &str, default: T) -> T {
+    let value = std::env::args().find_map(|argument| Some(argument.strip_prefix(key)?.strip_prefix('=')?.parse()));
+    value.map_or(default, |value| value.unwrap_or_else(|error| panic!("invalid value of {key}: {error:?}")))
+}
+
+fn run_cell(seed: u64) -> MockCell {
+    let default = Tuning::default();
+    let tuning = Tuning {
+        xor_credit: parse_option("xor_credit", default.xor_credit),
+        reserved_share: parse_option("reserved_share", default.reserved_share),
+        max_group_size: parse_option("max_group_size", default.max_group_size),
+        is_paced: parse_option("is_paced", default.is_paced),
+        uses_spare_origin: parse_option("uses_spare_origin", default.uses_spare_origin),
+    };
+    let geometry = Geometry { symbol_bytes: parse_option("piece_bytes", 1344), stripe_count: 1 };
+    let scheme = parse_option("scheme", Default::default());
+    let parameters = VenueParameters { scheme, geometry, ..create_reference_parameters() };
+    let mut cell = MockCell::new(parameters, tuning, 600, geometry.count_source_pieces(3_000_000).unwrap(), seed);
+    cell.offers_seeds = parse_option("offers_seeds", true);
+    cell.planner.set_search_effort(parse_option("effort", 1.0));
+    cell.run_for(90.0, parse_option("demand", 1.0));
+    cell.run_for(21.0, 0.0);
+    cell
 }
 
 fn main() {
-    let run_cell = |seed| {
-        let parameters =
-            VenueParameters { scheme: parse_argument(4, Default::default()), ..create_reference_parameters() };
-        let mut cell = MockCell::new(parameters, 600, 2233, seed);
-        cell.planner.set_search_effort(parse_argument(3, 1.0));
-        cell.run_for(90.0, parse_argument(2, 1.0));
-        cell.run_for(21.0, 0.0);
-        cell
-    };
-    let cells: Vec<MockCell> = (0..parse_argument(1, 8_u64)).into_par_iter().map(run_cell).collect();
+    let cells: Vec<MockCell> = (0..parse_option("cells", 8_u64)).into_par_iter().map(run_cell).collect();
     let sum = |count: &dyn Fn(&MockCell) -> f64| cells.iter().map(count).sum::<f64>();
     let request_count = sum(&|cell| cell.request_count as f64);
     let served = cells.iter().flat_map(|cell| &cell.finished).filter(|download| download.is_served());

@@ -9,13 +9,14 @@ use xorcast_proto::Timestamp;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::request::RequestSlot;
-use crate::tune;
 use crate::weights::estimate_price;
 
 /// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
 const ACTIVATION_LIMIT: f64 = 1.03;
 /// Requests that resume this soon after a takeover were in the cell before, so they are no inflow.
 const TAKEOVER_TIME: Duration = Duration::from_secs(1);
+/// A request that overflows the bus from below this occupancy is large for the bus, and the origin takes the excess.
+const BOOKING_OCCUPANCY_LIMIT: f64 = 0.8;
 /// Time constant of the inflow estimate.
 const INFLOW_MEMORY_S: f64 = 6.0;
 
@@ -67,12 +68,10 @@ impl Admission {
             return Ok(None);
         }
         self.decay_inflow(now);
-        let bus_rate = (clock.get_transmission_rate() - tune!("INFLOW", 1.0) * self.inflow_count / INFLOW_MEMORY_S)
-            .max(0.0)
-            * tune!("CREDIT", 1.0);
+        let bus_rate = (clock.get_transmission_rate() - self.inflow_count / INFLOW_MEMORY_S).max(0.0);
 
         // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
-        let limit = self.pricing.get_occupancy_limit(estimate_cost(cell, slot), tune!("RES", 0.3), tune!("FREEQ", 0.5));
+        let limit = self.pricing.get_occupancy_limit(estimate_cost(cell, slot), cell.tuning.reserved_share);
         demands[position] = Demand { time_left_s: demand.time_left_s, delivery_ratio: 1.0, ..Demand::default() };
         let before = measure_from(cell, &demands, position, bus_rate);
         if before.bus.max(before.outage) > limit {
@@ -81,7 +80,7 @@ impl Admission {
         demands[position] = demand;
         let mut after = measure_from(cell, &demands, position, bus_rate);
         let usable_time_s = get_usable_time_s(demand.time_left_s).max(0.0);
-        if after.bus > 1.0 && tune!("BOOK", 1.0) > 0.0 {
+        if after.bus > 1.0 && before.bus <= BOOKING_OCCUPANCY_LIMIT {
             let excess = if bus_rate > 0.0 { (after.bus - 1.0) * bus_rate * usable_time_s } else { f64::INFINITY };
             cell.requests[slot].booked_count =
                 (excess * demand.delivery_ratio + 1.0).min(demand.piece_count).ceil() as u32;
@@ -106,8 +105,7 @@ impl Admission {
 pub fn is_still_feasible(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
     let (position, demands) = list_demands(now, cell, clock, slot);
     demands[position].piece_count == 0.0
-        || measure_from(cell, &demands, position, clock.get_transmission_rate() * tune!("CREDIT", 1.0)).get_maximum()
-            <= ACTIVATION_LIMIT
+        || measure_from(cell, &demands, position, clock.get_transmission_rate()).get_maximum() <= ACTIVATION_LIMIT
 }
 
 /// Returns the position of `slot` among the cell's demands, and those demands.

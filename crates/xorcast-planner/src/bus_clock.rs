@@ -47,6 +47,7 @@ pub struct BusClock {
     symbol_bytes: f64,
     stripe_count: f64,
     turnaround_s: f64,
+    xor_credit: f64,
     one_way_delay: Duration,
     /// Estimated rate as a share of the configured rate.
     speed: f64,
@@ -59,13 +60,14 @@ pub struct BusClock {
 }
 
 impl BusClock {
-    pub fn new(parameters: &VenueParameters, now: Timestamp) -> Self {
+    pub fn new(parameters: &VenueParameters, xor_credit: f64, now: Timestamp) -> Self {
         Self {
             configured_bytes_per_s: to_bytes_per_second(parameters.bus_mbit_s).max(1.0),
             symbol_bytes: parameters.geometry.symbol_bytes.into(),
             stripe_count: parameters.geometry.stripe_count.into(),
             turnaround_s: parameters.bus_turnaround_us * 1e-6,
             one_way_delay: parameters.control_rtt() / 2,
+            xor_credit,
             speed: 1.0,
             turnaround_share: 0.5,
             free_at: now,
@@ -92,7 +94,7 @@ impl BusClock {
 
     /// Returns plain transmissions per second.
     pub fn get_transmission_rate(&self) -> f64 {
-        1.0 / (self.get_airtime_s(1) + self.turnaround_s * self.turnaround_share)
+        self.xor_credit / (self.get_airtime_s(1) + self.turnaround_s * self.turnaround_share)
     }
 
     pub fn next_index(&self) -> RoundIndex {

@@ -9,7 +9,7 @@ use crate::bits;
 use crate::clip::{Clip, ClipSlot, count_held_pieces};
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
-use crate::{PlacementView, RequestSpec};
+use crate::{PlacementView, RequestSpec, Tuning};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
 const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
@@ -17,6 +17,7 @@ const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
 #[derive(Debug)]
 pub struct Cell {
     pub parameters: VenueParameters,
+    pub tuning: Tuning,
     pub envelope: Envelope,
     pub phones: PhoneTable,
     pub clips: Slab<Clip>,
@@ -29,9 +30,10 @@ pub struct Cell {
 }
 
 impl Cell {
-    pub fn new(parameters: &VenueParameters) -> Self {
+    pub fn new(parameters: &VenueParameters, tuning: Tuning) -> Self {
         let mut cell = Self {
             parameters: parameters.clone(),
+            tuning,
             envelope: Envelope::new(parameters, false),
             phones: PhoneTable::default(),
             clips: Slab::new(),

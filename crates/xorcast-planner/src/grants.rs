@@ -14,7 +14,7 @@ use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
 use crate::request::RequestSlot;
 use crate::weights::estimate_price;
-use crate::{PlannerOutput, bits, tune};
+use crate::{PlannerOutput, bits};
 
 /// A request's open rescue pieces last at least this long at the cell's share of the origin.
 const RESCUE_SHARE_WINDOW_S: f64 = 0.6;
@@ -22,6 +22,8 @@ const RESCUE_SHARE_WINDOW_S: f64 = 0.6;
 const RESCUE_WINDOW_S: f64 = 1.0;
 /// A cell's open spare pieces last this long at its share of the origin.
 const SPARE_WINDOW_S: f64 = 0.4;
+/// Among requests of nearly equal price, the one that lags most gets the spare grant.
+const SPARE_PACE_EXPONENT: f64 = 0.05;
 const SPARE_LIFETIME: Duration = Duration::from_millis(1200);
 /// The bus leaves granted pieces to the origin for this long.
 const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
@@ -207,7 +209,7 @@ impl GrantLedger {
             let count = cell.count_unshared_pieces(slot) - self.count_open_pieces(cell, slot, |_| true);
             let pace = count / f64::from(clip.source_piece_count) / demand.time_left_s;
             let value = estimate_price(cell, clip) / demand.delivery_ratio / (1.0 + clip.expected_overlap)
-                * pace.powf(tune!("SPACE", 0.05));
+                * pace.powf(SPARE_PACE_EXPONENT);
             let is_eligible = request.is_reporting(now) && request.grant_allowance > 0 && demand.shortfall == 0.0;
             (is_eligible && count >= 8.0 && demand.time_left_s > 2.0).then_some((value, slot, count))
         };

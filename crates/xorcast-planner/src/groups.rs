@@ -6,7 +6,6 @@
 use crate::cell::Cell;
 use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
-use crate::tune;
 
 pub const MAX_GROUP_SIZE: usize = 6;
 /// Candidates per term when only the existence of a transmission matters.
@@ -57,7 +56,7 @@ impl GroupPool {
         let mut frontier = std::collections::VecDeque::from([(Group::default().with_member(slot), 0..partners.len())]);
         let mut extensions = partners;
         let mut test_count = 0;
-        let max_size = tune!("SIZE", 6.0) as usize;
+        let max_size = cell.tuning.max_group_size.min(MAX_GROUP_SIZE);
         while let Some((base, range)) = frontier.pop_front().filter(|_| test_count < test_limit) {
             test_count += range.len();
             let start = extensions.len();

@@ -12,9 +12,7 @@ pub trait PlacementView {
     fn get_layout(&self, content: ContentId) -> Option<Layout>;
 
     /// Returns the share of all requests that the forecast gives `content`.
-    fn get_forecast_share(&self, _content: ContentId) -> f64 {
-        0.0
-    }
+    fn get_forecast_share(&self, content: ContentId) -> f64;
 
     /// Returns the committed record of `phone` for `content`, if any.
     /// The planner calls this for every phone of its cell when a clip gets its first requester.

@@ -17,17 +17,9 @@ mod phones;
 mod planner;
 mod request;
 mod round;
+mod tuning;
 mod weights;
 
 pub use interface::*;
 pub use planner::Planner;
-
-macro_rules! tune {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("T_", $name)).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-pub(crate) use tune;
+pub use tuning::Tuning;

@@ -120,7 +120,12 @@ impl Matcher {
     /// Takes one transmission from the loaded group. Senders in `preferred` come first, which saves orders.
     pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
         let (scarcest, others) = self.terms[..self.term_count].split_first_mut()?;
-        while let Some(piece) = scarcest.pieces.pop() {
+        while !scarcest.pieces.is_empty() {
+            bits::assign(&mut self.phone_set, &self.senders);
+            bits::intersect(&mut self.phone_set, preferred);
+            let has_preferred_holder =
+                |&piece: &PieceIndex| bits::intersects(cell.clips[scarcest.clip].holders(piece), &self.phone_set);
+            let piece = scarcest.pieces.swap_remove(scarcest.pieces.iter().position(has_preferred_holder).unwrap_or(0));
             bits::assign(&mut self.phone_set, cell.clips[scarcest.clip].holders(piece));
             bits::intersect(&mut self.phone_set, &self.senders);
             while let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) {

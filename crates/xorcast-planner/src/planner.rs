@@ -19,12 +19,18 @@ use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
 use crate::weights::Weights;
-use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, bits, tune};
+use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning, bits};
 
 /// A cell refuses new requests above this many open ones.
 const MAX_OPEN_REQUESTS: usize = 2048;
 /// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
+const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
+/// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
+const SPARE_BACKLOG_SHARE: f64 = 0.25;
+/// Sets of requests that the search tests for one arrival at full effort.
+const MAX_TESTED_SETS: f64 = 6000.0;
 /// This many sampled senders that are silent within `SILENCE_WINDOW` make the planner probe every sharer.
 const PROBE_SILENT_COUNT: usize = 3;
 const SILENCE_WINDOW: Duration = Duration::from_millis(600);
@@ -55,13 +61,23 @@ pub struct Planner {
 
 impl Planner {
     pub fn new(parameters: &VenueParameters, cell: CellId, epoch: Epoch, now: Timestamp) -> Self {
+        Self::with_tuning(parameters, Tuning::default(), cell, epoch, now)
+    }
+
+    pub fn with_tuning(
+        parameters: &VenueParameters,
+        tuning: Tuning,
+        cell: CellId,
+        epoch: Epoch,
+        now: Timestamp,
+    ) -> Self {
         let mut random =
             fastrand::Rng::with_seed(epoch.counter << 20 ^ u64::from(cell.0) << 4 ^ u64::from(epoch.replica.0));
         Self {
             cell_id: cell,
             epoch,
-            cell: Cell::new(parameters),
-            clock: BusClock::new(parameters, now),
+            cell: Cell::new(parameters, tuning),
+            clock: BusClock::new(parameters, tuning.xor_credit, now),
             pool: GroupPool::default(),
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
@@ -187,7 +203,9 @@ impl Planner {
             PhoneMessage::Progress(ref progress) => {
                 let Some(slot) = self.cell.find_request(RequestId { phone, serial: progress.serial }) else { return };
                 self.handle_progress(now, slot, progress);
-                let is_piece_set_requested = self.cell.requests[slot].is_piece_set_needed;
+                let request = &self.cell.requests[slot];
+                let is_piece_set_requested =
+                    request.is_piece_set_needed || now - request.piece_set_reported_at > PIECE_SET_INTERVAL;
                 let message = CoordinatorMessage::ProgressAck {
                     epoch: self.epoch,
                     serial: progress.serial,
@@ -345,7 +363,7 @@ impl Planner {
     ) {
         let first_output = outputs.len();
         self.ledger.issue_rescue_grants(now, &mut self.cell, demands, self.clock.get_transmission_rate(), outputs);
-        if backlog_share > tune!("SPARE", 0.35) {
+        if backlog_share > SPARE_BACKLOG_SHARE && self.cell.tuning.uses_spare_origin {
             self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
         }
         for output in &outputs[first_output..] {
@@ -361,7 +379,7 @@ impl Planner {
 
     /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
     fn search_groups(&mut self) {
-        let test_limit = 1 + (tune!("TESTS", 8000.0) * self.search_effort) as usize;
+        let test_limit = 1 + (MAX_TESTED_SETS * self.search_effort) as usize;
         let mut test_count = 0;
         for position in 0..self.cell.queue.len() {
             let slot = self.cell.queue[position];

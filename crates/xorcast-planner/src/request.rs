@@ -69,6 +69,7 @@ pub struct Request {
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
     pub reported_at: Timestamp,
+    pub piece_set_reported_at: Timestamp,
     /// Pieces that have arrived for open grants.
     pub open_fetch_piece_count: u32,
     /// Pieces that admission has assigned to the origin and that have not been fetched yet.
@@ -112,6 +113,7 @@ impl Request {
             delivery_ratio,
             samples: ReceptionSamples::default(),
             reported_at: now,
+            piece_set_reported_at: now,
             open_fetch_piece_count: 0,
             booked_count: 0,
             is_piece_set_needed: false,
@@ -207,6 +209,7 @@ impl Request {
         self.samples.heard = (self.samples.heard * SAMPLE_DECAY + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
 
         if let Some(pieces) = &progress.pieces {
+            self.piece_set_reported_at = now;
             self.restore_lost_pieces(pieces);
         }
     }

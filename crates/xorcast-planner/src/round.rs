@@ -13,9 +13,16 @@ use crate::guard::{Obligation, find_obligation};
 use crate::matcher::{Match, Matcher};
 use crate::phones::PhoneSlot;
 use crate::request::RequestSlot;
-use crate::tune;
 use crate::weights::Weights;
 
+/// Transmissions that are taken from one choice before the weights are compared again.
+const BATCH_LIMIT: usize = 16;
+/// A choice whose value has fallen below this share of its heap key is ranked again.
+const STALE_KEY_RATIO: f32 = 0.97;
+/// Groups worth less than this share of the best plain multicast are not ranked.
+const MIN_RELATIVE_VALUE: f32 = 0.7;
+/// Plain multicast is possible at any time, whereas an XOR needs its partners to be present, so it counts for less.
+const PLAIN_DISCOUNT: f32 = 0.75;
 /// Candidates per term when transmissions are taken from a group.
 const CANDIDATE_LIMIT: usize = 96;
 
@@ -93,14 +100,14 @@ impl<'a> RoundPlanner<'a> {
             (leader_count, limit) = (obligation.exclusive_counts.len(), obligation.transmission_count);
         }
         let mut heap = self.rank_choices(leader_count, &exclusive_counts);
-        let batch = tune!("BATCH", 16.0) as usize;
+        let batch = BATCH_LIMIT;
         let mut added_count = 0;
         while let Some((key, choice)) = heap.pop().filter(|_| added_count < limit && self.get_free_airtime_s() > 0.0) {
             let value = self.evaluate(choice);
             if value <= 0.0 {
                 continue;
             }
-            if value < f32::from_bits(key) * tune!("STALE", 0.97) as f32 {
+            if value < f32::from_bits(key) * STALE_KEY_RATIO {
                 heap.push((value.to_bits(), choice));
                 continue;
             }
@@ -123,7 +130,7 @@ impl<'a> RoundPlanner<'a> {
         let mut choices: Vec<_> =
             plain_choices.map(|choice| (self.evaluate(choice).max(0.0).to_bits(), choice)).collect();
         let best_plain_value = f32::from_bits(choices.iter().map(|&(key, _)| key).max().unwrap_or(0));
-        let threshold = best_plain_value * tune!("THRESH", 0.5) as f32;
+        let threshold = best_plain_value * MIN_RELATIVE_VALUE;
         for (index, group) in self.pool.groups().iter().enumerate() {
             let value = group.sum_weights(self.weights.values());
             if value > threshold && group.members().any(|slot| exclusive_counts[slot] > 0) {
@@ -144,7 +151,7 @@ impl<'a> RoundPlanner<'a> {
                 let requesters = &self.cell.clips[self.cell.requests[slot as usize].clip].requesters;
                 let total: f32 = requesters.iter().map(|&other| self.weights.get_value(other).max(0.0)).sum();
                 // The most urgent requester of a clip leads, because the leader's lacking pieces are sent.
-                total * 0.999 + own_value * 0.001
+                (total * 0.999 + own_value * 0.001) * PLAIN_DISCOUNT
             }
         }
     }

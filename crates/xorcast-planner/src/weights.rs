@@ -6,11 +6,23 @@
 
 use xorcast_admission::Demand;
 use xorcast_admission::time_budget::FAULT_GAP_S;
+use xorcast_proto::timing::PROGRESS_INTERVAL;
 
 use crate::cell::Cell;
 use crate::clip::Clip;
 use crate::request::RequestSlot;
-use crate::tune;
+
+/// A cell paces its requests when its plain schedule is longer than this share of the deadline.
+const PACING_BACKLOG_SHARE: f64 = 0.2;
+/// The price is `(1 + PRICE_SLOPE * partners per piece) ^ -PRICE_EXPONENT`: 0.53 with one partner, 0.30 with five.
+const PRICE_SLOPE: f64 = 4.0;
+const PRICE_EXPONENT: f64 = 0.4;
+/// With this many holders besides the partner, an XOR of the piece nearly always has a sender.
+const SUFFICIENT_SENDER_COUNT: f64 = 4.0;
+/// Receivers per transmission that each further requester of a clip adds.
+const MULTICAST_GAIN: f64 = 0.7;
+/// Limit on the urgency, which would otherwise grow without bound at the deadline.
+const MAX_URGENCY: f32 = 4.0;
 
 /// Returns the expected transmissions per piece for a sole requester of `clip`.
 pub fn estimate_price(cell: &Cell, clip: &Clip) -> f64 {
@@ -18,9 +30,9 @@ pub fn estimate_price(cell: &Cell, clip: &Clip) -> f64 {
         return 1.0;
     }
     // An XOR needs the piece on a partner and on another phone that sends it.
-    let replicated_share = (clip.mean_holder_count - 1.0).clamp(0.0, tune!("REPL", 4.0)) / tune!("REPL", 4.0);
+    let replicated_share = (clip.mean_holder_count - 1.0).clamp(0.0, SUFFICIENT_SENDER_COUNT) / SUFFICIENT_SENDER_COUNT;
     let partner_count = cell.requests.len() as f64 * clip.cached_fraction * replicated_share;
-    (1.0 + tune!("PA", 4.0) * partner_count).powf(-tune!("PB", 0.4))
+    (1.0 + PRICE_SLOPE * partner_count).powf(-PRICE_EXPONENT)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,26 +54,27 @@ pub struct Weights {
 
 impl Weights {
     /// `unplanned_counts` parallels `cell.queue` and `demands`: the pieces that the bus should still deliver.
-    pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], occupancy: f64) -> Self {
+    pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], backlog_share: f64) -> Self {
         let slot_count = cell.queue.iter().max().map_or(0, |slot| slot + 1);
         let mut weights = Self {
             paces: vec![Pace::default(); slot_count],
             values: vec![0.0; slot_count + 1],
-            is_paced: occupancy > tune!("PACED", 0.25) && cell.is_multicast(),
+            is_paced: backlog_share > PACING_BACKLOG_SHARE && cell.tuning.is_paced && cell.is_multicast(),
         };
         let mut rank = 0.0;
         for ((&slot, demand), &unplanned_count) in cell.queue.iter().zip(demands).zip(unplanned_counts) {
             let clip = &cell.clips[cell.requests[slot].clip];
             let price = if weights.is_paced {
-                1.0 / (1.0 / estimate_price(cell, clip) + tune!("MULTI", 0.7) * (clip.requesters.len() - 1) as f64)
+                1.0 / (1.0 / estimate_price(cell, clip) + MULTICAST_GAIN * (clip.requesters.len() - 1) as f64)
             } else {
                 rank += f64::from(unplanned_count > 0.0);
                 1.0 + 1.0 / rank.max(1.0)
             };
-            let time_share = (demand.time_left_s - FAULT_GAP_S - 0.2).max(0.02) / cell.parameters.deadline_s;
+            let time_share = (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02)
+                / cell.parameters.deadline_s;
             weights.paces[slot] = Pace {
                 price: price as f32,
-                even_piece_count: (f64::from(clip.source_piece_count) * time_share.powf(tune!("SHAPE", 1.0))) as f32,
+                even_piece_count: (f64::from(clip.source_piece_count) * time_share) as f32,
                 unplanned_count: unplanned_count as f32,
                 delivery_ratio: demand.delivery_ratio as f32,
             };
@@ -95,11 +108,7 @@ impl Weights {
         self.values[slot + 1] = if pace.unplanned_count <= 0.0 {
             f32::NEG_INFINITY
         } else if self.is_paced {
-            let soft = tune!("SOFT", 0.0) as f32;
-            pace.price
-                * ((pace.unplanned_count + soft) / (pace.even_piece_count + soft))
-                    .min(4.0)
-                    .powf(tune!("GAMMA", 1.0) as f32)
+            pace.price * (pace.unplanned_count / pace.even_piece_count).min(MAX_URGENCY)
         } else {
             pace.price
         };

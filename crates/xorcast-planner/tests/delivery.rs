@@ -23,7 +23,7 @@ fn create_parameters() -> VenueParameters {
 }
 
 fn create_cell(parameters: VenueParameters, seed: u64) -> MockCell {
-    MockCell::new(parameters, 120, SOURCE_PIECE_COUNT, seed)
+    MockCell::new(parameters, Default::default(), 120, SOURCE_PIECE_COUNT, seed)
 }
 
 #[track_caller]

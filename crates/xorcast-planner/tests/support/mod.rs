@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use xorcast_placement::{ClipForecast, allocate, list_pieces};
-use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec};
+use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
 use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL};
 use xorcast_proto::*;
 
@@ -100,6 +100,7 @@ pub struct MockCell {
     pub phones: Vec<MockPhone>,
     pub open: Vec<Download>,
     pub finished: Vec<Download>,
+    pub offers_seeds: bool,
     pub request_count: u64,
     pub order_count: u64,
     pub origin_piece_count: usize,
@@ -122,7 +123,13 @@ pub fn create_reference_parameters() -> VenueParameters {
 }
 
 impl MockCell {
-    pub fn new(parameters: VenueParameters, clip_count: u32, source_piece_count: u32, seed: u64) -> Self {
+    pub fn new(
+        parameters: VenueParameters,
+        tuning: Tuning,
+        clip_count: u32,
+        source_piece_count: u32,
+        seed: u64,
+    ) -> Self {
         let weights: Vec<f64> = (1..=clip_count).map(|rank| f64::from(rank).powf(-0.8)).collect();
         let forecast: Vec<f64> = weights.iter().map(|weight| weight / weights.iter().sum::<f64>()).collect();
         let create_forecast = |(index, &forecast_weight)| ClipForecast {
@@ -155,12 +162,19 @@ impl MockCell {
             renewed_at: START,
         };
         let mut cell = Self {
-            planner: Planner::new(&parameters, CellId(0), Epoch { counter: seed, replica: ReplicaIndex(0) }, START),
+            planner: Planner::with_tuning(
+                &parameters,
+                tuning,
+                CellId(0),
+                Epoch { counter: seed, replica: ReplicaIndex(0) },
+                START,
+            ),
             parameters,
             placement,
             phones: vec![phone; phone_count],
             open: Vec::new(),
             finished: Vec::new(),
+            offers_seeds: true,
             request_count: 0,
             order_count: 0,
             origin_piece_count: 0,
@@ -296,7 +310,9 @@ impl MockCell {
             if download.progress.deficit == 0 && !is_lying {
                 download.finished_at = Some(self.now);
                 self.planner.close(id);
-                self.offer_seed(id.phone, download.spec.content);
+                if self.offers_seeds {
+                    self.offer_seed(id.phone, download.spec.content);
+                }
                 self.finished.push(download);
                 continue;
             }
