@@ -48,6 +48,9 @@ pub async fn restore_backup(
     }
     let snapshot = decode_snapshot(backup)?;
     let log_id = snapshot.meta.last_log_id.ok_or_else(|| io::Error::other("the backup has no log ID"))?;
+    identity
+        .check_replica_count(snapshot.meta.last_membership.membership().voter_ids().count())
+        .map_err(io::Error::other)?;
     let mut log_store = LogStore::open(directory, identity)?;
     let mut machine = StateMachine::open(directory, Arc::new(application)).await?;
     machine.install_snapshot(&snapshot.meta, snapshot.snapshot).await?;

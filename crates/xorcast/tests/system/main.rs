@@ -3,6 +3,7 @@
 mod dashboard;
 mod editor;
 mod faults;
+mod match_week;
 mod phone;
 mod placement_durability;
 mod run_command;

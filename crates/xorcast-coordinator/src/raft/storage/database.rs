@@ -36,6 +36,15 @@ pub struct ClusterIdentity {
     pub replica_count: usize,
 }
 
+impl ClusterIdentity {
+    pub fn check_replica_count(&self, stored_count: usize) -> Result<(), String> {
+        match self.replica_count {
+            count if count == stored_count => Ok(()),
+            count => Err(format!("it belongs to a cluster of {stored_count} replicas; the configuration has {count}")),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct LogContent {
     pub vote: Option<Vote>,
@@ -133,13 +142,7 @@ fn check_identity(stored: ClusterIdentity, expected: ClusterIdentity) -> Result<
     if stored.key_hash != expected.key_hash {
         return Err("it belongs to a cluster with another coordinator key".to_owned());
     }
-    if stored.replica_count != expected.replica_count {
-        let (stored_count, expected_count) = (stored.replica_count, expected.replica_count);
-        return Err(format!(
-            "it belongs to a cluster of {stored_count} replicas; the configuration has {expected_count}"
-        ));
-    }
-    Ok(())
+    expected.check_replica_count(stored.replica_count)
 }
 
 fn read_value<T: DeserializeOwned>(table: &MetadataTable, key: &str) -> DatabaseResult<Option<T>> {

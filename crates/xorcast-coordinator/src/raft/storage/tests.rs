@@ -174,3 +174,22 @@ async fn earlier_copy_of_the_directory_is_not_current() {
         }
     }
 }
+
+#[tokio::test]
+async fn damaged_entry_is_never_read_as_another_command() {
+    let directory = tempdir().unwrap();
+    let entry = create_entry(0, u64::MAX / 3, 42);
+    let mut log_store = open_log(&directory);
+    log_store.blocking_append([entry.clone()]).await.unwrap();
+    log_store.mark_current().await.unwrap();
+    drop(log_store);
+
+    let (path, encoding) = (directory.path().join(DATABASE_FILE), xorcast_proto::wire::encode_message(&entry));
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(encoding.len()).position(|window| window == encoding).unwrap();
+    bytes[offset + encoding.len() - 1] = 43;
+    fs::write(&path, &bytes).unwrap();
+    assert_error(LogStore::open(directory.path(), IDENTITY), "corrupted");
+    fs::write(&path, &bytes[..offset]).unwrap();
+    assert_error(LogStore::open(directory.path(), IDENTITY), "cannot open");
+}
