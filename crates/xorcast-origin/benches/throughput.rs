@@ -9,7 +9,7 @@ use cluster::{Cluster, TestClip};
 use divan::Bencher;
 use divan::counter::BytesCount;
 use tokio::runtime::Runtime;
-use xorcast_origin_client::FetchEvent;
+use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_proto::{OriginResponse, PieceIndex, VenueParameters};
 
 fn main() {
@@ -28,6 +28,10 @@ impl Fixture {
     fn new(scale: u64, piece_count: u16) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let venue = VenueParameters { origin_mbit_s: 1e7, ..VenueParameters::reference(scale) };
+        Self::with_runtime(runtime, venue, scale, piece_count)
+    }
+
+    fn with_runtime(runtime: Runtime, venue: VenueParameters, scale: u64, piece_count: u16) -> Self {
         let byte_count = usize::from(piece_count) * venue.geometry.piece_bytes() as usize;
         let cluster = runtime.block_on(Cluster::start_venue(venue, 1));
         let clip = runtime.block_on(cluster.upload_clip(150_000_000 / scale as usize));
@@ -53,14 +57,7 @@ fn fetch_pieces<const SCALE: u64>(bencher: Bencher, piece_count: u16) {
     bencher.bench_local_values(|request| {
         runtime.block_on(async {
             client.send_request(0, request);
-            let mut missing_bytes = *byte_count;
-            while missing_bytes > 0 {
-                if let FetchEvent::Response { response: OriginResponse::Symbols { data, .. }, .. } =
-                    client.receive_event().await
-                {
-                    missing_bytes -= data.len();
-                }
-            }
+            receive_symbols(&mut client, *byte_count).await;
         });
     });
 }
@@ -71,4 +68,27 @@ fn fetch_from_new_segment<const SCALE: u64>(bencher: Bencher) {
     let Fixture { cluster, clip, runtime, .. } = &Fixture::new(SCALE, 1);
     let mut pieces = (3000..).step_by(600);
     bencher.bench_local(|| runtime.block_on(cluster.fetch_pieces(0, clip, pieces.next().as_slice())).unwrap());
+}
+
+/// 32 phones fetch 50 MB each under the reference cap of 10 Gbit/s, with 8 threads for the origin and the phones.
+#[divan::bench(sample_count = 5, sample_size = 1)]
+fn fetch_at_reference_cap(bencher: Bencher) {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_all().build().unwrap();
+    let fixture = Fixture::with_runtime(runtime, VenueParameters::reference(1), 1, 750);
+    let spawn_fetch = |_| {
+        let (mut client, byte_count) = (fixture.cluster.create_fetch_client(), fixture.byte_count);
+        client.send_request(0, fixture.cluster.build_fetch(&fixture.clip, &fixture.pieces));
+        fixture.runtime.spawn(async move { receive_symbols(&mut client, byte_count).await })
+    };
+    let fetch_all = || fixture.runtime.block_on(futures_util::future::try_join_all((0..32).map(spawn_fetch))).unwrap();
+    bencher.counter(BytesCount::new(32 * fixture.byte_count)).bench_local(fetch_all);
+}
+
+async fn receive_symbols(client: &mut FetchClient, mut missing_bytes: usize) {
+    while missing_bytes > 0 {
+        match client.receive_event().await {
+            FetchEvent::Response { response: OriginResponse::Symbols { data, .. }, .. } => missing_bytes -= data.len(),
+            event => assert_eq!(event, FetchEvent::Response { origin_index: 0, response: OriginResponse::Keepalive }),
+        }
+    }
 }

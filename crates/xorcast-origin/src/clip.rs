@@ -18,6 +18,8 @@ use crate::store::{Store, StoreError};
 
 /// Each parallel job allocates its own work buffers.
 const MIN_STRIPES_PER_JOB: usize = 5;
+/// Waking other threads costs more than it saves on less data.
+const MIN_HASHED_BYTES_PER_JOB: usize = 4 << 20;
 
 pub struct StoredClip {
     manifest: Manifest,
@@ -34,7 +36,8 @@ struct Segment {
 
 impl Segment {
     fn new(manifest: &Manifest, first_piece: usize, data: Bytes) -> Self {
-        let pieces = data.par_chunks(manifest.geometry.piece_bytes() as usize).enumerate().with_min_len(64);
+        let piece_bytes = manifest.geometry.piece_bytes() as usize;
+        let pieces = data.par_chunks(piece_bytes).enumerate().with_min_len(MIN_HASHED_BYTES_PER_JOB / piece_bytes);
         let digests = pieces
             .map(|(offset, bytes)| digest_piece(&manifest.clip_hash, (first_piece + offset) as PieceIndex, bytes));
         Self { first_piece, digests: digests.collect(), data }
