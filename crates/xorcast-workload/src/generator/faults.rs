@@ -43,7 +43,7 @@ pub enum FaultKind {
     FollowerPartitionOutbound,
     /// Every replica crashes in turn, 9 s apart, for 3 s.
     RollingRestart,
-    /// One origin of two crashes.
+    /// Of two origins, the one that holds the cap lease crashes.
     OriginCrash,
     /// A tenth of the sharers crash, spread over 10 s.
     SenderCrash,
@@ -154,7 +154,7 @@ impl Generator<'_> {
             FaultKind::FollowerPartition => partition(Follower, Both),
             FaultKind::FollowerPartitionInbound => partition(Follower, Inbound),
             FaultKind::FollowerPartitionOutbound => partition(Follower, Outbound),
-            FaultKind::OriginCrash => (OriginCrash { origin: self.rng.u8(..scenario.origin_count) }, OriginRecover),
+            FaultKind::OriginCrash => (OriginCrash { origin: 0 }, OriginRecover),
             FaultKind::QuorumLoss => {
                 self.add_event(start_s, CoordinatorCrash { target: Index(0) });
                 (CoordinatorCrash { target: Index(1) }, recover)
