@@ -75,6 +75,7 @@ fn fetch_from_new_segment<const SCALE: u64>(bencher: Bencher) {
 fn fetch_at_reference_cap(bencher: Bencher) {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(8).enable_all().build().unwrap();
     let fixture = Fixture::with_runtime(runtime, VenueParameters::reference(1), 1, 750);
+    let _runtime_guard = fixture.runtime.enter();
     let spawn_fetch = |_| {
         let (mut client, byte_count) = (fixture.cluster.create_fetch_client(), fixture.byte_count);
         client.send_request(0, fixture.cluster.build_fetch(&fixture.clip, &fixture.pieces));

@@ -77,18 +77,12 @@ fn run_with_gfni(operation: Operation, blocks: &mut [Block], row_width: usize) {
         })
     });
     let table = &*MATRICES;
+    let prepare = |constant| look_up_constant(table, constant);
     let multiply = |matrices: &[__m256i; 4], [low, high]: Vectors| {
         let apply = |bytes, index: usize| _mm256_gf2p8affine_epi64_epi8::<0>(bytes, matrices[index]);
         add_vectors([apply(low, 0), apply(low, 1)], [apply(high, 2), apply(high, 3)])
     };
-    run_generic(
-        operation,
-        blocks,
-        row_width,
-        |constant| look_up_constant(table, constant),
-        multiply,
-        |a, b| add_vectors(a, b),
-    );
+    run_generic(operation, blocks, row_width, prepare, multiply, |a, b| add_vectors(a, b));
 }
 
 #[target_feature(enable = "avx2")]
@@ -98,6 +92,7 @@ fn run_with_avx2(operation: Operation, blocks: &mut [Block], row_width: usize) {
         build_table(|multiply, vector, byte| multiply((byte % 16) << (4 * (vector / 2))).to_le_bytes()[vector % 2])
     });
     let table = &*SHUFFLES;
+    let prepare = |constant| look_up_constant(table, constant);
     let multiply = |shuffles: &[__m256i; 8], [low, high]: Vectors| {
         let apply = |bytes, index: usize| {
             let nibbles = _mm256_and_si256(bytes, _mm256_set1_epi8(15));
@@ -106,14 +101,7 @@ fn run_with_avx2(operation: Operation, blocks: &mut [Block], row_width: usize) {
         let from_low = add_vectors(apply(low, 0), apply(_mm256_srli_epi64::<4>(low), 2));
         add_vectors(from_low, add_vectors(apply(high, 4), apply(_mm256_srli_epi64::<4>(high), 6)))
     };
-    run_generic(
-        operation,
-        blocks,
-        row_width,
-        |constant| look_up_constant(table, constant),
-        multiply,
-        |a, b| add_vectors(a, b),
-    );
+    run_generic(operation, blocks, row_width, prepare, multiply, |a, b| add_vectors(a, b));
 }
 
 /// Visits the butterfly groups depth first, so that the lower levels run in the L1 cache. It has no closure or
