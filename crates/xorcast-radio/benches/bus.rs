@@ -65,13 +65,14 @@ fn read_cpu_clocks() -> (Duration, Duration) {
     (read_clock(ClockId::ProcessCPUTime) - thread_time, thread_time)
 }
 
-/// A round of 300 orders through the server at an unlimited rate. One thread runs it, and another its 372 clients.
-/// The argument is the number of frames in an order: 1 at scale 50, and 50 at scale 1.
-#[divan::bench(args = [1, 50], sample_count = 30, sample_size = 1)]
-fn server_and_clients(bencher: Bencher, stripe_count: u16) {
+/// A round of 300 orders (102 ms of airtime) through the server. One thread runs it, and another its 372 clients.
+/// The argument is the scale: an order has 1 frame at scale 50, and 50 frames at scale 1.
+#[divan::bench(args = [50, 1], sample_count = 30, sample_size = 1)]
+fn server_and_clients(bencher: Bencher, scale: u64) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let venue = VenueParameters { bus_mbit_s: 1e7, bus_loss: 0.0, ..VenueParameters::reference(1) };
+    let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(scale) };
+    let stripe_count = venue.geometry.stripe_count;
     let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(1, 1, 1).unwrap()).unwrap();
     let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None };
     let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
