@@ -87,6 +87,7 @@ pub struct OwnershipView {
     /// This replica is ready, is not shutting down, and is not cut off from a leader that others reach.
     pub is_available: bool,
     /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
+    /// One that has phones takes precedence over one that has none.
     pub peer_planner: Option<PlannerSummary>,
 }
 

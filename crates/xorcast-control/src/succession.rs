@@ -30,4 +30,12 @@ mod tests {
             assert!(cell_counts.iter().all(|&count| count == 60 / (replica_count - 1)), "{cell_counts:?}");
         }
     }
+
+    #[test]
+    fn owners_and_standbys_of_40_cells_spread_evenly_over_5_replicas() {
+        let mut cell_counts = [0; 5];
+        let replicas = (0..40).flat_map(|cell| list_successors(CellId(cell), 5).take(2));
+        replicas.for_each(|replica| cell_counts[usize::from(replica.0)] += 1);
+        assert_eq!(cell_counts, [16; 5]);
+    }
 }

@@ -256,7 +256,7 @@ impl CellController {
     fn publish_summary(&mut self, outputs: &mut Vec<Output>) {
         let summary = self.tenure.as_ref().map(|tenure| PlannerSummary {
             epoch: tenure.epoch,
-            phone_count: tenure.phones.len() as u32,
+            phone_count: if tenure.warm_up.is_some() { self.sessions.len() } else { tenure.phones.len() } as u32,
             has_open_requests: !tenure.active_requests.is_empty(),
             is_leaving: self.ownership.is_leaving(),
         });

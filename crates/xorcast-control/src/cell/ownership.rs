@@ -194,7 +194,9 @@ impl Ownership {
     pub(super) fn poll_decision(&mut self, now: Timestamp, phone_count: usize) -> Option<Decision> {
         self.unresponsive_reports.remove_expired(now);
         if let Some(own_epoch) = self.own_epoch {
-            if self.view.peer_planner.is_some_and(|planner| planner.epoch > own_epoch) {
+            // Phones need not connect to every replica, and a planner without phones yields whatever its epoch.
+            let own_rank = (phone_count > 0, own_epoch);
+            if self.view.peer_planner.is_some_and(|planner| (planner.phone_count > 0, planner.epoch) > own_rank) {
                 return Some(self.resign_cell(now));
             }
             if self.superseded_reports.intervals.len() >= REPORTER_QUORUM.min(phone_count / 2 + 1) {
@@ -210,7 +212,10 @@ impl Ownership {
             return None;
         }
         match self.view.peer_planner {
-            Some(planner) if !planner.is_leaving => self.poll_move_back(now, planner),
+            Some(planner) if phone_count == 0 && planner.phone_count > 0 => None,
+            Some(planner) if !planner.is_leaving && (phone_count == 0 || planner.phone_count > 0) => {
+                self.poll_move_back(now, planner)
+            }
             _ => (now >= self.view_distrusted_until).then(|| self.claim_cell(now)),
         }
     }

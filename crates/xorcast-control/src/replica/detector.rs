@@ -116,7 +116,7 @@ impl FailureDetector {
             let view = OwnershipView {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
                 is_available,
-                peer_planner: peer_planners.max_by_key(|planner| planner.epoch),
+                peer_planner: peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch)),
             };
             if std::mem::replace(&mut self.views[index], view) != view {
                 outputs.push(Output::Cell { cell, input: CellInput::Ownership(view) });

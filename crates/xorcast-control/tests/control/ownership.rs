@@ -208,3 +208,25 @@ fn planner_reads_its_input_before_it_plans_after_a_short_stall() {
     cluster.advance_ms(200);
     assert!(!cluster.has_received(|message| matches!(message, CoordinatorMessage::Order(_))));
 }
+
+#[test]
+fn replica_without_the_phones_never_displaces_one_that_has_them() {
+    let mut cluster = Cluster::start();
+    for session in std::mem::take(&mut cluster.nodes[2].sessions).into_values() {
+        cluster.close_session(session, 2);
+    }
+    cluster.nodes[1].replica.set_available(false);
+    cluster.cut_links.extend([(0, 1), (0, 2)]);
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_planners(0), [0, 2]);
+    cluster.cut_links.clear();
+    cluster.nodes[0].replica.set_available(false);
+    cluster.advance_ms(5000);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 2));
+
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(600);
+    cluster.nodes[1].replica.set_available(true);
+    cluster.advance_ms(300);
+    assert_eq!(cluster.list_planners(0), [1]);
+}
