@@ -2,8 +2,9 @@
 //!
 //! A background thread does the writing. A crash loses the lines of the last [`FLUSH_INTERVAL`].
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -39,10 +40,7 @@ impl Shared {
 
 impl RecordLog {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut file = OpenOptions::new()
-            .create(true)
-            .append(true)
-            .open(path)
+        let mut file = open_at_line_end(path)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display())))?;
         let shared = Arc::new(Shared::default());
         let (thread_shared, path) = (shared.clone(), path.to_owned());
@@ -77,5 +75,32 @@ impl Drop for RecordLog {
             // A panic of the thread has been printed already.
             let _ = thread.join();
         }
+    }
+}
+
+/// Opens `path` for appending, and removes the incomplete last line that a crash can leave.
+fn open_at_line_end(path: &Path) -> io::Result<File> {
+    let file = OpenOptions::new().create(true).read(true).append(true).open(path)?;
+    let file_bytes = file.metadata()?.len();
+    let (mut length, mut last_byte) = (file_bytes, [0]);
+    while length > 0 && file.read_exact_at(&mut last_byte, length - 1).map(|()| last_byte != *b"\n")? {
+        length -= 1;
+    }
+    if length < file_bytes {
+        file.set_len(length)?;
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reopening_removes_an_incomplete_line() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "1,2\n3,").unwrap();
+        RecordLog::open(file.path()).unwrap().append(format_args!("5,6"));
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "1,2\n5,6\n");
     }
 }

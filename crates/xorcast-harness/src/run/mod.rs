@@ -133,7 +133,7 @@ impl Run {
         };
         let prepare_host = |share: HostShare| -> Result<HostShare> {
             records::create_directory(&options.work_directory)?;
-            preflight::check_resources(&workload, &options, &share)?;
+            preflight::check_resources(&workload, &options.work_directory, &share)?;
             options.output_directory.as_deref().map(records::prepare_output).transpose()?;
             Ok(share)
         };

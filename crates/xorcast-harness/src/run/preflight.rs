@@ -3,10 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use xorcast_proto::Scheme;
+
 use xorcast_workload::{EventKind, Workload};
 
-use super::RunOptions;
 use super::share::HostShare;
 
 /// An origin stores the primary pieces of a clip: two to three times its size.
@@ -19,8 +18,8 @@ const SERVER_BYTES: f64 = 50e6;
 const FILES_PER_PHONE: usize = 4;
 const SPARE_FILES: usize = 128;
 
-pub fn check_resources(workload: &Workload, options: &RunOptions, share: &HostShare) -> Result<()> {
-    check_disk_space(&options.work_directory, estimate_disk_bytes(workload, options.scheme, share))?;
+pub fn check_resources(workload: &Workload, work_directory: &Path, share: &HostShare) -> Result<()> {
+    check_disk_space(work_directory, estimate_disk_bytes(workload, share))?;
     let proxy_files = if has_partitions(workload) { 2 * usize::from(workload.scenario.coordinator_count) } else { 0 };
     let harness_files = share.phones.len() * (FILES_PER_PHONE + proxy_files);
     let server_files = if share.coordinator_count + share.origin_count > 0 { workload.phones.len() } else { 0 };
@@ -37,7 +36,7 @@ pub fn has_partitions(workload: &Workload) -> bool {
     workload.events.iter().any(|event| matches!(event.kind, EventKind::CoordinatorPartition { .. }))
 }
 
-fn estimate_disk_bytes(workload: &Workload, scheme: Scheme, share: &HostShare) -> f64 {
+fn estimate_disk_bytes(workload: &Workload, share: &HostShare) -> f64 {
     let get_size = |clip: usize| workload.clips[clip].size_bytes as f64;
     let library_bytes: f64 = (0..workload.clips.len()).map(get_size).sum();
     let (mut version_bytes, mut requested_bytes) = (library_bytes, 0.0);
@@ -50,8 +49,7 @@ fn estimate_disk_bytes(workload: &Workload, scheme: Scheme, share: &HostShare) -
             _ => {}
         }
     }
-    let max_cache_bytes = if scheme == Scheme::Origin { 0.0 } else { library_bytes };
-    let get_cache_bytes = |&phone: &usize| (workload.phones[phone].storage_bytes as f64).min(max_cache_bytes);
+    let get_cache_bytes = |&phone: &usize| (workload.phones[phone].storage_bytes as f64).min(library_bytes);
     share.phones.keys().map(get_cache_bytes).sum::<f64>()
         + requested_bytes * DOWNLOAD_EXPANSION
         + version_bytes * ORIGIN_EXPANSION * share.origin_count as f64

@@ -1,0 +1,26 @@
+# The baseline
+
+The tag `baseline` is commit d2ece98, the first with the demo, a reference cell on real processes and the video playback test. The figures are from a release build of b2d9b3d, shortly before it, on a shared 32-core VM. Other jobs kept the load average between 60 and 170, so compare CPU times only in alternating runs.
+
+| Run | Served | Coded | Longest wait | Promises |
+| --- | --- | --- | --- | --- |
+| `taskset -c 0,1 xorcast demo` (88 s) | 100% | 70.7% | 18.21 s | all pass |
+| One reference cell, seed 1 (248 s) | 84.0% | 74.1% | 18.58 s | all pass |
+
+```sh
+xorcast workload generate --preset reference --cells 1 --output cell
+xorcast run cell --output results --trace-frames
+```
+
+CPU seconds of the reference cell, from `statistics.stages` in report.json:
+
+| Stage | Phones | Coordinators | Origin | Radio | Total | Per served request |
+| --- | --- | --- | --- | --- | --- | --- |
+| Placement (117 s) | 390.5 | 28.6 | 132.0 | 0.4 | 551.4 | 1.75 |
+| Halftime (111 s) | 87.3 | 34.6 | 2.0 | 10.5 | 134.4 | 0.43 |
+
+An idle phone had 2.6 MB of private memory.
+
+## A failed run
+
+The first demo on two cores ran at a load average of 166, with compilers competing for the same two cores. It served 53%, 13 requests were late (at most 22.4 s), and a planner issued one order to a phone that had opted out; the phone sent no frame. The same executable passed when the load had fallen. CPU starvation of all replicas, the radio and the phones at once is outside the fault envelope, but the order showed that a planner must read its queued messages before it plans.

@@ -1,0 +1,21 @@
+# TLS, tokens and framing
+
+## Problem
+
+Each of 40,000 phones keeps a connection to every replica, and opens one to an origin only when it needs pieces. Handshake CPU is therefore on the path of every rescue and every restart, and per-connection memory is multiplied by 40,000.
+
+## Decisions
+
+| Question | Choice | Reason |
+| --- | --- | --- |
+| TLS provider | ring | It is a smaller C build than aws-lc, also for phones. It has no post-quantum key exchange; the hybrid key share would add about 1 kB in each direction to every handshake. The two were not benchmarked. |
+| Server identity | The certificate names a role | Host names would need new certificates for a replaced replica and for the harness's proxies. One shared name would let an origin's key impersonate a coordinator. |
+| Client identity | Signed tokens with an ID | An origin verifies them without the coordinator, and the same token works over HTTPS. Only revocations are replicated. |
+| Session resumption | Off | Phones reconnect mostly after a server's restart, when its session cache is empty. |
+| Buffers | Freed after each large message | An assignment of 600 entries would otherwise stay allocated on every connection. |
+| Half-open connections | TCP keepalive after 8 s | A phone sends nothing to its standby replicas, so it would never notice that one had lost power. At 4 s, three connections would use about 75 of an idle phone's 100 bytes per second (computed). |
+| Emulated round trip | Half in each direction, below TLS | Handshakes then cost their three round trips, as in a venue. Delaying only one direction would save a timer per message, but orders would arrive at once. |
+
+## Wrong guess: the default key type
+
+The first version assumed that `rcgen::KeyPair::generate` makes P-256 keys. It makes P-384 keys, for which ring has only portable C. In profiles of a run, that arithmetic took about 9% of all CPU time and 17% of halftime's. Keys are now P-256. Browsers, which open the dashboard, do not accept Ed25519 certificates.
