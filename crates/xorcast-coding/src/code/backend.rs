@@ -13,11 +13,35 @@ pub(super) type Block = [u8; 64];
 #[derive(Clone, Copy)]
 pub(super) enum Operation<'a> {
     /// Turns polynomial coefficients into the values at `first_point + row`. Only `row_count` rows are computed.
-    Evaluate { first_point: usize, row_count: usize },
+    Evaluate {
+        first_point: usize,
+        row_count: usize,
+    },
     /// The inverse of `Evaluate`. Rows from `row_count` on must be zero.
-    Interpolate { first_point: usize, row_count: usize },
+    Interpolate {
+        first_point: usize,
+        row_count: usize,
+    },
     /// Multiplies each listed row by its factor.
     Scale(&'a [(usize, Factor)]),
+    Add(&'a [Block]),
+    /// Adds the formal derivative to the polynomial whose coefficients the rows hold.
+    AddDerivative,
+}
+
+/// Inlined, so that it uses the vector width of the calling kernel.
+#[inline(always)]
+pub(super) fn add_blocks(targets: &mut [Block], sources: &[Block]) {
+    let sources = &sources[..targets.len()];
+    crate::xor_into(targets.as_flattened_mut(), sources.as_flattened());
+}
+
+#[inline(always)]
+pub(super) fn add_derivative(blocks: &mut [Block], row_width: usize) {
+    for row in 1..blocks.len() / row_width {
+        let (head, tail) = blocks.split_at_mut(row * row_width);
+        add_blocks(&mut head[(row & (row - 1)) * row_width..], tail);
+    }
 }
 
 /// An implementation of the field arithmetic that this processor supports. All give the same bytes.
@@ -52,6 +76,8 @@ impl Backend {
         let (engine, size) = (DefaultEngine::new(), blocks.len() / row_width);
         let rows = &mut ShardsRefMut::new(size, row_width, blocks);
         match operation {
+            Operation::Add(sources) => add_blocks(blocks, sources),
+            Operation::AddDerivative => add_derivative(blocks, row_width),
             Operation::Evaluate { first_point, row_count } => engine.fft(rows, 0, size, row_count, first_point),
             Operation::Interpolate { first_point, row_count } => engine.ifft(rows, 0, size, row_count, first_point),
             Operation::Scale(factors) => factors.iter().for_each(|&(row, factor)| engine.mul(&mut rows[row], factor.0)),

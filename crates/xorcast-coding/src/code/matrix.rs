@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use super::backend::{Backend, Block, Operation};
-use crate::xor_into;
 
 const BLOCK_BYTES: usize = size_of::<Block>();
 /// The target size of a matrix. See journal/reed-solomon.md.
@@ -41,18 +40,8 @@ impl Matrix {
         self.row_width = other.row_width;
     }
 
-    pub fn add_matrix(&mut self, other: &Self) {
-        xor_into(bytemuck::cast_slice_mut(&mut self.lines), bytemuck::cast_slice(&other.lines));
-    }
-
-    /// Adds the formal derivative to the polynomial whose coefficients the rows hold.
-    pub fn add_derivative(&mut self) {
-        let (row_count, row_bytes) = (self.lines.len() / self.row_width, self.row_width * BLOCK_BYTES);
-        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut self.lines);
-        for row in 1..row_count {
-            let ((head, tail), byte_count) = (bytes.split_at_mut(row * row_bytes), row_bytes << row.trailing_zeros());
-            xor_into(&mut head[row * row_bytes - byte_count..], &tail[..byte_count]);
-        }
+    pub fn as_blocks(&self) -> &[Block] {
+        bytemuck::cast_slice(&self.lines)
     }
 
     pub fn apply(&mut self, backend: Backend, operation: Operation) {

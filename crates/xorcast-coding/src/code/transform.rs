@@ -114,10 +114,10 @@ impl Coder {
                 );
                 if index == 0 {
                     // This leaves `Q_0` in the sum, which is harmless: it is zero at the unknown points.
-                    term.add_derivative();
+                    term.apply(backend, Operation::AddDerivative);
                     std::mem::swap(sum, term);
                 } else {
-                    sum.add_matrix(term);
+                    sum.apply(backend, Operation::Add(term.as_blocks()));
                 }
             }
             sum.apply(backend, Operation::Evaluate { first_point: 0, row_count: last_missing_row + 1 });

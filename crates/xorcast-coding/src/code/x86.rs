@@ -6,27 +6,40 @@
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
 
-use bytemuck::cast;
+use bytemuck::{Pod, cast};
 use reed_solomon_simd::engine::{GF_MODULUS, tables};
 
-use super::backend::{Block, Operation};
+use super::backend::{Block, Operation, add_blocks, add_derivative};
 
 /// A value exists only if the processor has the instructions.
 #[derive(Clone, Copy, Debug)]
-pub struct Kernel {
-    has_gfni: bool,
+pub struct Kernel(InstructionSet);
+
+#[derive(Clone, Copy, Debug)]
+enum InstructionSet {
+    Gfni512,
+    Gfni256,
+    Avx2,
 }
 
 impl Kernel {
     pub(super) fn list_supported() -> impl Iterator<Item = Self> {
-        let kernels = [Self { has_gfni: true }, Self { has_gfni: false }].into_iter();
-        kernels
-            .filter(|kernel| is_x86_feature_detected!("avx2") && (!kernel.has_gfni || is_x86_feature_detected!("gfni")))
+        let (has_avx2, has_gfni) = (is_x86_feature_detected!("avx2"), is_x86_feature_detected!("gfni"));
+        let candidates = [
+            (InstructionSet::Gfni512, has_gfni && is_x86_feature_detected!("avx512bw")),
+            (InstructionSet::Gfni256, has_gfni && has_avx2),
+            (InstructionSet::Avx2, has_avx2),
+        ];
+        candidates.into_iter().filter_map(|(instructions, is_supported)| is_supported.then_some(Self(instructions)))
     }
 
     #[allow(unsafe_code)]
     pub(super) fn run_operation(self, operation: Operation, blocks: &mut [Block], row_width: usize) {
-        let run = if self.has_gfni { run_with_gfni } else { run_with_avx2 };
+        let run = match self.0 {
+            InstructionSet::Gfni512 => run_with_gfni512,
+            InstructionSet::Gfni256 => run_with_gfni256,
+            InstructionSet::Avx2 => run_with_avx2,
+        };
         // SAFETY: `list_supported` has detected the function's target features.
         unsafe { run(operation, blocks, row_width) }
     }
@@ -67,20 +80,31 @@ fn add_vectors(a: Vectors, b: Vectors) -> Vectors {
     [_mm256_xor_si256(a[0], b[0]), _mm256_xor_si256(a[1], b[1])]
 }
 
+/// Each vector repeats an 8x8 bit matrix between bytes: low to low, high to high, high to low, and low to high.
+static MATRICES: LazyLock<NibbleTable<4>> = LazyLock::new(|| {
+    build_table(|multiply, vector, byte| {
+        let (first_input_bit, output_bit) = ([0, 8, 8, 0][vector], 8 * (vector % 2) + 7 - byte % 8);
+        (0..8).map(|bit| (multiply(1 << (first_input_bit + bit)) >> output_bit & 1) << bit).sum::<u16>() as u8
+    })
+});
+
+#[target_feature(enable = "avx512bw,gfni")]
+fn run_with_gfni512(operation: Operation, blocks: &mut [Block], row_width: usize) {
+    let (table, add) = (&*MATRICES, |a, b| _mm512_xor_si512(a, b));
+    let multiply = |[direct, crossed]: &[__m512i; 2], block| {
+        let swapped = _mm512_shuffle_i64x2::<0b01_00_11_10>(block, block);
+        add(_mm512_gf2p8affine_epi64_epi8::<0>(block, *direct), _mm512_gf2p8affine_epi64_epi8::<0>(swapped, *crossed))
+    };
+    run_generic(operation, blocks, row_width, |constant| cast(look_up_constant(table, constant)), multiply, add);
+}
+
 #[target_feature(enable = "avx2,gfni")]
-fn run_with_gfni(operation: Operation, blocks: &mut [Block], row_width: usize) {
-    /// Vector `2 * i + j` repeats the 8x8 bit matrix from input byte `i` to output byte `j`.
-    static MATRICES: LazyLock<NibbleTable<4>> = LazyLock::new(|| {
-        build_table(|multiply, vector, byte| {
-            let output_bit = 8 * (vector % 2) + 7 - byte % 8;
-            (0..8).map(|bit| (multiply(1 << (8 * (vector / 2) + bit)) >> output_bit & 1) << bit).sum::<u16>() as u8
-        })
-    });
+fn run_with_gfni256(operation: Operation, blocks: &mut [Block], row_width: usize) {
     let table = &*MATRICES;
     let prepare = |constant| look_up_constant(table, constant);
     let multiply = |matrices: &[__m256i; 4], [low, high]: Vectors| {
         let apply = |bytes, index: usize| _mm256_gf2p8affine_epi64_epi8::<0>(bytes, matrices[index]);
-        add_vectors([apply(low, 0), apply(low, 1)], [apply(high, 2), apply(high, 3)])
+        add_vectors([apply(low, 0), apply(high, 1)], [apply(high, 2), apply(low, 3)])
     };
     run_generic(operation, blocks, row_width, prepare, multiply, |a, b| add_vectors(a, b));
 }
@@ -107,13 +131,13 @@ fn run_with_avx2(operation: Operation, blocks: &mut [Block], row_width: usize) {
 /// Visits the butterfly groups depth first, so that the lower levels run in the L1 cache. It has no closure or
 /// recursion of its own, because those would not inherit the caller's target features.
 #[inline(always)]
-fn run_generic<M>(
+fn run_generic<M, V: Pod>(
     operation: Operation,
     blocks: &mut [Block],
     row_width: usize,
     prepare: impl Fn(u16) -> M,
-    multiply: impl Fn(&M, Vectors) -> Vectors,
-    add: impl Fn(Vectors, Vectors) -> Vectors,
+    multiply: impl Fn(&M, V) -> V,
+    add: impl Fn(V, V) -> V,
 ) {
     let (exp, skew) = (&*tables::get_exp_log().exp, tables::get_skew());
     match operation {
@@ -141,6 +165,8 @@ fn run_generic<M>(
                 }
             }
         }
+        Operation::Add(sources) => add_blocks(blocks, sources),
+        Operation::AddDerivative => add_derivative(blocks, row_width),
         Operation::Scale(factors) => {
             for &(row, factor) in factors {
                 let multiplier = prepare(exp[usize::from(factor.0)]);
