@@ -1,5 +1,7 @@
 //! How a request's time is divided between delivery and reserves.
 
+use std::time::Duration;
+
 use xorcast_proto::Timestamp;
 use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
 
@@ -10,10 +12,16 @@ const FAULT_SPACING_S: f64 = 9.0;
 /// Time to detect a radio outage and to start the grants that replace the radio.
 pub const OUTAGE_DETECTION_S: f64 = 1.0;
 
+/// The fixed reserves include control round trips of up to this length.
+const INCLUDED_RTT: Duration = Duration::from_millis(100);
+/// Round trips that a takeover and the correction of the last losses take.
+const RESERVED_RTT_COUNT: u32 = 4;
+
 /// Returns when the last symbol must have arrived. The remainder covers one decoding, a repair and a second decoding.
-pub fn get_delivery_deadline(deadline: Timestamp, clip_bytes: u64) -> Timestamp {
+pub fn get_delivery_deadline(deadline: Timestamp, clip_bytes: u64, control_rtt: Duration) -> Timestamp {
     let decode_time = estimate_decode_time(clip_bytes);
-    deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time.mul_f64(1.5))
+    let network_time = control_rtt.saturating_sub(INCLUDED_RTT) * RESERVED_RTT_COUNT;
+    deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time.mul_f64(1.5) + network_time)
 }
 
 /// Returns the part of `time_left_s` that remains for transmission after the faults of the envelope.

@@ -87,7 +87,7 @@ impl Cell {
         }
         self.clips[clip].list_held_pieces(phone, &mut pieces);
         let clip_bytes = u64::from(spec.source_piece_count) * self.parameters.geometry.piece_bytes();
-        let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes);
+        let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes, self.parameters.control_rtt());
         let request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
