@@ -16,7 +16,6 @@ mod interface;
 mod replica;
 mod session;
 mod state;
-mod succession;
 
 pub use cell::*;
 pub use command::*;
@@ -24,5 +23,5 @@ pub use interface::*;
 pub use replica::*;
 pub use session::*;
 pub use state::*;
-pub use succession::*;
 pub use xorcast_api::{Forecast, Phase, Publication};
+pub use xorcast_proto::list_successors;

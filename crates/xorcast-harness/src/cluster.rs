@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     pub executable: PathBuf,
     pub venue: VenueParameters,
     pub coordinator_count: usize,
+    /// See [`xorcast_net::ClusterConfig::replicas_per_phone`].
+    pub replicas_per_phone: Option<usize>,
     pub origin_count: usize,
     /// The cluster's files are in a new subdirectory of this one, which is removed at the end.
     pub work_directory: PathBuf,
@@ -53,6 +55,7 @@ impl ClusterOptions {
             executable: executable.into(),
             venue,
             coordinator_count: 3,
+            replicas_per_phone: None,
             origin_count: 1,
             work_directory: get_default_work_directory(),
             log_directory: None,
@@ -89,7 +92,8 @@ impl LocalCluster {
     pub async fn start(options: ClusterOptions) -> Result<Self> {
         let topology =
             Topology::allocate_loopback(options.coordinator_count, options.origin_count, options.venue.cell_count)?;
-        let setup = ClusterSetup::generate(options.venue.clone(), topology)?;
+        let mut setup = ClusterSetup::generate(options.venue.clone(), topology)?;
+        setup.config.replicas_per_phone = options.replicas_per_phone;
         let directory = tempfile::Builder::new().prefix("xorcast-").tempdir_in(&options.work_directory)?.keep();
         Self::start_nodes(options, setup, directory, None).await
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::{CellId, VenueParameters};
+use xorcast_proto::{CellId, ReplicaIndex, VenueParameters, list_successors};
 
 use crate::{Address, InvalidSetting, validate_config};
 
@@ -20,6 +20,11 @@ pub struct ClusterConfig {
     /// Makes phones add `venue.control_rtt_ms` to their connections. For tests on a network without that latency.
     #[serde(default)]
     pub emulate_control_rtt: bool,
+    /// A phone connects to only this many replicas: its cell's default planner and first standbys. It saves the
+    /// replicas' file descriptors, so set it when the phones outnumber those. It is off by default because a cell
+    /// refuses requests while all of these replicas are down (journal/phone-process.md).
+    #[serde(default)]
+    pub replicas_per_phone: Option<usize>,
     pub venue: VenueParameters,
     /// Indexed by `ReplicaIndex`.
     pub coordinators: Vec<CoordinatorConfig>,
@@ -118,6 +123,11 @@ impl ClusterConfig {
 
     pub fn find_radio(&self, cell: CellId) -> Option<&RadioConfig> {
         self.radios.iter().find(|radio| radio.cells.contains(&cell.0))
+    }
+
+    /// Lists the replicas to which a phone in `cell` connects.
+    pub fn list_phone_replicas(&self, cell: CellId) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        list_successors(cell, self.coordinators.len() as u8).take(self.replicas_per_phone.unwrap_or(usize::MAX))
     }
 
     /// Returns the round trip time that a phone adds to its connections: zero without `emulate_control_rtt`.

@@ -108,7 +108,15 @@ impl ClusterSetup {
             token_key: coordinator.token_key.verifying_key(),
             ca_certificate: authority.pem(),
         };
-        let config = ClusterConfig { emulate_control_rtt: false, venue, coordinators, origins, radios, trust };
+        let config = ClusterConfig {
+            emulate_control_rtt: false,
+            replicas_per_phone: None,
+            venue,
+            coordinators,
+            origins,
+            radios,
+            trust,
+        };
         validate_config(&config)?;
         Ok(Self { config, coordinator, origin })
     }

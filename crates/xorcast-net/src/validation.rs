@@ -65,6 +65,10 @@ pub fn validate_config(config: &ClusterConfig) -> Result<(), InvalidSetting> {
     {
         check_setting((1..=max).contains(&count), key, format_args!("a list of {count}"), format_args!("1 to {max}"))?;
     }
+    if let Some(count) = config.replicas_per_phone {
+        let is_valid = (2..=config.coordinators.len()).contains(&count);
+        check_setting(is_valid, "replicas_per_phone", count, "2 to the number of coordinators")?;
+    }
 
     let coordinator_addresses =
         config.coordinators.iter().flat_map(|node| [&node.phone_address, &node.peer_address, &node.api_address]);

@@ -1,6 +1,7 @@
 //! Messages between a phone and the coordinator replicas.
 //!
 //! A phone keeps one authenticated, ordered connection to every replica, so a takeover needs no handshake.
+//! With `replicas_per_phone`, "every replica" means that many of its cell's [`crate::list_successors`].
 //! "The planner" is the replica that announced the highest epoch for the phone's current cell.
 
 use std::sync::Arc;

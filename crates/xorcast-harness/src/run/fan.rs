@@ -243,8 +243,8 @@ impl Fan {
         match event {
             Event::Ready { gateway_url } => observations.gateway_url = Some(gateway_url),
             Event::Connectivity { replica_count, has_radio } => {
-                let coordinator_count = self.context.workload.scenario.coordinator_count;
-                observations.is_connected = has_radio && replica_count == usize::from(coordinator_count);
+                let replicas = self.context.launcher.setup.config.list_phone_replicas(xorcast_proto::CellId(0));
+                observations.is_connected = has_radio && replica_count == replicas.count();
             }
             Event::FillProgress { stored_bytes, is_complete, .. } => {
                 (observations.stored_bytes, observations.is_filled) = (stored_bytes, is_complete);

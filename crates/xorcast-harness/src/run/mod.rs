@@ -57,6 +57,8 @@ pub struct RunOptions {
     pub log_filter: Option<String>,
     /// `None` runs everything on this host.
     pub host: Option<HostOptions>,
+    /// On several hosts, the cluster configuration sets this instead.
+    pub replicas_per_phone: Option<usize>,
     pub progress: watch::Sender<Progress>,
 }
 
@@ -70,6 +72,7 @@ impl RunOptions {
             trace_frames: false,
             log_filter: None,
             host: None,
+            replicas_per_phone: None,
             progress: watch::Sender::default(),
         }
     }
@@ -121,6 +124,7 @@ impl Run {
         let scenario = &workload.scenario;
         let cluster_options = ClusterOptions {
             coordinator_count: scenario.coordinator_count.into(),
+            replicas_per_phone: options.replicas_per_phone,
             origin_count: scenario.origin_count.into(),
             work_directory: options.work_directory.clone(),
             log_directory: options.output_directory.as_ref().map(|directory| directory.join(records::LOG_DIRECTORY)),
@@ -139,7 +143,10 @@ impl Run {
         };
         let mut statistics = Statistics::default();
         let (share, cluster) = match &options.host {
-            None => (prepare_host(HostShare::for_single_host(&workload))?, LocalCluster::start(cluster_options).await?),
+            None => (
+                prepare_host(HostShare::for_single_host(&workload, options.replicas_per_phone))?,
+                LocalCluster::start(cluster_options).await?,
+            ),
             Some(host) => {
                 let setup = host.load_setup(&workload, &cluster_options.venue)?;
                 let share = prepare_host(HostShare::for_host(&workload, &setup.config, &host.host)?)?;

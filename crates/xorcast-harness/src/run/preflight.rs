@@ -22,7 +22,10 @@ pub fn check_resources(workload: &Workload, work_directory: &Path, share: &HostS
     check_disk_space(work_directory, estimate_disk_bytes(workload, share))?;
     let proxy_files = if has_partitions(workload) { 2 * usize::from(workload.scenario.coordinator_count) } else { 0 };
     let harness_files = share.phones.len() * (FILES_PER_PHONE + proxy_files);
-    let server_files = if share.coordinator_count + share.origin_count > 0 { workload.phones.len() } else { 0 };
+    let coordinator_files = if share.coordinator_count > 0 { count_replica_connections(workload, share) } else { 0 };
+    // A phone connects to an origin only to fetch.
+    let origin_files = if share.origin_count > 0 { workload.list_requests().count() } else { 0 };
+    let server_files = coordinator_files.max(origin_files).min(workload.phones.len());
     let required_files = (harness_files.max(server_files) + SPARE_FILES) as u64;
     let file_limit = xorcast_net::raise_file_limit();
     ensure!(
@@ -30,6 +33,19 @@ pub fn check_resources(workload: &Workload, work_directory: &Path, share: &HostS
         "the run needs {required_files} open files, but the hard limit is {file_limit}; raise it with `ulimit -n`"
     );
     Ok(())
+}
+
+/// Returns the phone connections of the busiest replica at the start of the replay.
+fn count_replica_connections(workload: &Workload, share: &HostShare) -> usize {
+    let replica_count = workload.scenario.coordinator_count;
+    let mut counts = vec![0; replica_count.into()];
+    for phone in &workload.phones {
+        let replicas = xorcast_proto::list_successors(phone.cell.unwrap_or(phone.ticket_cell), replica_count);
+        replicas
+            .take(share.replicas_per_phone.unwrap_or(usize::MAX))
+            .for_each(|replica| counts[usize::from(replica.0)] += 1);
+    }
+    counts.into_iter().max().unwrap_or(0)
 }
 
 pub fn has_partitions(workload: &Workload) -> bool {

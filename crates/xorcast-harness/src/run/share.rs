@@ -54,16 +54,18 @@ pub struct HostShare {
     pub is_operator: bool,
     pub coordinator_count: usize,
     pub origin_count: usize,
+    pub replicas_per_phone: Option<usize>,
     /// The index of each phone on this host, with the indexes of its events.
     pub phones: BTreeMap<usize, Vec<usize>>,
 }
 
 impl HostShare {
-    pub fn for_single_host(workload: &Workload) -> Self {
+    pub fn for_single_host(workload: &Workload, replicas_per_phone: Option<usize>) -> Self {
         Self {
             is_operator: true,
             coordinator_count: workload.scenario.coordinator_count.into(),
             origin_count: workload.scenario.origin_count.into(),
+            replicas_per_phone,
             phones: group_events(workload, 0..workload.phones.len()),
         }
     }
@@ -81,6 +83,7 @@ impl HostShare {
             is_operator: config.origins[0].http_address.host == host,
             coordinator_count: config.coordinators.iter().filter(|node| node.api_address.host == host).count(),
             origin_count: config.origins.iter().filter(|node| node.http_address.host == host).count(),
+            replicas_per_phone: config.replicas_per_phone,
             phones: group_events(workload, phones.into_iter()),
         })
     }

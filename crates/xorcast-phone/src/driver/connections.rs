@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
-use xorcast_net::{Address, ConnectError, Connector, MessageReader, MessageSender, ReceiveError};
+use xorcast_net::{Address, ClusterConfig, ConnectError, Connector, MessageReader, MessageSender, ReceiveError};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
-use xorcast_proto::{OriginRequest, ReplicaIndex};
+use xorcast_proto::{CellId, OriginRequest, ReplicaIndex};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(400);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
+/// A connection stays open this long after the phone has left its cell, so that the old planner learns of the move.
+const LINGER_DURATION: Duration = Duration::from_secs(1);
 
 /// Returns about an eighth of the outage so far, with jitter.
 fn draw_reconnect_delay(outage: Duration) -> Duration {
@@ -21,15 +23,32 @@ fn draw_reconnect_delay(outage: Duration) -> Duration {
 }
 
 impl super::Driver {
-    pub(super) async fn run_replica_connection(
+    /// Keeps a connection to `replica` while the phone is in a cell that needs it.
+    pub(super) async fn run_replica_link(
         self: Arc<Self>,
         replica: ReplicaIndex,
         connector: Connector,
-        address: Address,
+        cluster: Arc<ClusterConfig>,
     ) {
+        let is_needed = |&cell: &CellId| cluster.list_phone_replicas(cell).any(|listed| listed == replica);
+        let (address, mut cell) = (&cluster.coordinators[usize::from(replica.0)].phone_address, self.cell.subscribe());
+        while cell.wait_for(is_needed).await.is_ok() {
+            let wait_until_unneeded = async {
+                while cell.wait_for(|cell| !is_needed(cell)).await.is_ok()
+                    && tokio::time::timeout(LINGER_DURATION, cell.wait_for(is_needed)).await.is_ok()
+                {}
+            };
+            tokio::select! {
+                () = self.maintain_replica_connection(replica, &connector, address) => {}
+                () = wait_until_unneeded => self.set_replica_sender(replica, None),
+            }
+        }
+    }
+
+    async fn maintain_replica_connection(&self, replica: ReplicaIndex, connector: &Connector, address: &Address) {
         let mut disconnected_at = Instant::now();
         loop {
-            match connector.connect(&address, MAX_MESSAGE_BYTES).await {
+            match connector.connect(address, MAX_MESSAGE_BYTES).await {
                 Ok((reader, writer)) => {
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     self.set_replica_sender(replica, Some(sender.clone()));

@@ -37,6 +37,8 @@ pub(crate) struct Driver {
     pub status: watch::Sender<Status>,
     /// The cell of the multicast radio.
     pub access_point_cell: watch::Sender<Option<CellId>>,
+    /// The cell whose planner serves the phone.
+    cell: watch::Sender<CellId>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
@@ -77,15 +79,16 @@ impl Driver {
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
             runtime: tokio::runtime::Handle::current(),
+            cell: watch::Sender::new(options.ticket_cell),
             storage,
             gateway,
         });
         driver.apply_settings(|current| *current = settings);
 
         let connector = Connector::for_phone(cluster, ServerRole::Coordinator, token.clone())?;
-        for (index, coordinator) in (0..).zip(&cluster.coordinators) {
-            let address = coordinator.phone_address.clone();
-            tasks.spawn(driver.clone().run_replica_connection(ReplicaIndex(index), connector.clone(), address));
+        let shared_cluster = Arc::new(cluster.clone());
+        for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
+            tasks.spawn(driver.clone().run_replica_link(replica, connector.clone(), shared_cluster.clone()));
         }
         tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
         if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {

@@ -53,10 +53,11 @@ impl Driver {
     fn handle_radio_events(&self, events: &EventBatch) {
         self.update_delivery(|delivery, now, outputs| {
             for event in events.iter() {
+                delivery.handle_radio_event(now, event, outputs);
                 if let RadioEvent::Cell(cell) = event {
                     self.update_status(|status| status.radio_cell = cell);
+                    self.cell.send_replace(delivery.get_cell());
                 }
-                delivery.handle_radio_event(now, event, outputs);
             }
         });
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use xorcast_net::{Address, ClusterSetup, RadioConfig, Topology};
+use xorcast_net::{Address, ClusterSetup, RadioConfig, Topology, validate_config};
 use xorcast_proto::{Geometry, VenueParameters};
 
 #[derive(clap::Args)]
@@ -15,6 +15,9 @@ pub struct Arguments {
     /// Host of each coordinator replica, normally 3 or 5.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1,127.0.0.1,127.0.0.1")]
     coordinators: Vec<String>,
+    /// Connect each phone to only this many replicas, at least 2, to save their open files [default: all].
+    #[arg(long, value_name = "COUNT")]
+    replicas_per_phone: Option<usize>,
     /// Host of each origin.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1,127.0.0.1")]
     origins: Vec<String>,
@@ -43,7 +46,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         geometry: Geometry::for_clip_size(arguments.typical_clip_bytes),
         ..VenueParameters::reference(1)
     };
-    let setup = ClusterSetup::generate(venue, build_topology(&arguments)?)?;
+    let mut setup = ClusterSetup::generate(venue, build_topology(&arguments)?)?;
+    setup.config.replicas_per_phone = arguments.replicas_per_phone;
+    validate_config(&setup.config)?;
     let config_path = setup.write_directory(&arguments.directory)?;
     println!("Wrote {} (public). Review its [venue] table before the first start.", config_path.display());
     println!("Wrote {} (private). Give each host only its role's file.", arguments.directory.join("secrets").display());

@@ -49,7 +49,7 @@ struct Results {
 }
 
 /// The workload, the records and the logs stay in the target directory, under the test's name.
-fn run_workload(workload: Workload) -> Results {
+fn run_workload(workload: Workload, replicas_per_phone: Option<usize>) -> Results {
     let name = std::thread::current().name().unwrap().replace("::", "-");
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(&name);
     if directory.exists() {
@@ -57,7 +57,7 @@ fn run_workload(workload: Workload) -> Results {
     }
     workload.save(&directory.join("workload")).unwrap();
     let workload = workload.apply_scale(SCALE).unwrap();
-    let defaults = RunOptions::new(XORCAST);
+    let defaults = RunOptions { replicas_per_phone, ..RunOptions::new(XORCAST) };
     let options = RunOptions { output_directory: Some(directory.clone()), trace_frames: true, ..defaults };
     let execute = async {
         let _permit = acquire_cluster_permit().await;
@@ -94,16 +94,19 @@ impl Results {
 }
 
 /// Every promise holds, and not because admission refuses everything.
-fn check_inside_envelope(workload: Workload) {
-    let results = run_workload(workload);
+fn check_all_promises(results: Results) {
     assert!(results.report.has_passed());
     assert!(results.report.figures.served_share > 0.4);
     results.check_load_and_recovery();
 }
 
+fn check_inside_envelope(workload: Workload) {
+    check_all_promises(run_workload(workload, None));
+}
+
 /// Requests can be late; every other promise holds.
 fn check_beyond_envelope(workload: Workload) {
-    let results = run_workload(workload);
+    let results = run_workload(workload, None);
     for promise in Promise::ALL.into_iter().filter(|promise| *promise != Promise::Deadline) {
         assert_eq!(results.report.count_violations(promise), 0, "{promise:?}");
     }
@@ -136,6 +139,16 @@ mod compact {
             ..get_compact_venue()
         };
         check_inside_envelope(build_workload(venue, "origin-crash@10+8"));
+    }
+
+    /// Five cells, so that the leader plans one.
+    #[test]
+    fn leader_crash_and_moves_with_two_replicas_per_phone_break_no_promise() {
+        let venue =
+            GeneratorOptions { cell_count: 5, moving_share: 0.2, origin_mbit_s: Some(80.0), ..get_compact_venue() };
+        let mut workload = build_workload(venue, "leader-crash@8+8");
+        workload.scenario.coordinator_count = 5;
+        check_all_promises(run_workload(workload, Some(2)));
     }
 
     #[test]

@@ -65,3 +65,22 @@ async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
     assert_eq!(get_range(&current_url).await?.status(), 404);
     Ok(())
 }
+
+#[tokio::test]
+async fn phone_connects_only_to_the_replicas_of_its_current_cell() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters { cell_count: 5, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let options =
+        ClusterOptions { coordinator_count: 5, replicas_per_phone: Some(2), ..ClusterOptions::new(XORCAST, venue) };
+    let cluster = LocalCluster::start(options).await?;
+    cluster.operator.publish_clips([generate_clip("0", 0)]).await?;
+    let (phone, mut radios) = (Phone::start(build_options(&cluster, 0)).await?, cluster.connect_radios().await?);
+    // Consecutive cells of this list have no replica in common.
+    for cell in [0, 2, 4, 2, 0].map(|cell| Some(CellId(cell))) {
+        radios.set_phone_cells(&[(PHONE, cell)]).await?;
+        wait_for_status(&phone, |status| status.radio_cell == cell).await?;
+        phone.fetch_clip("0", TIMEOUT).await?;
+        wait_for_status(&phone, |status| status.connected_replica_count == 2).await?;
+    }
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! The fixed order in which replicas take over a cell.
 
-use xorcast_proto::{CellId, ReplicaIndex};
+use crate::{CellId, ReplicaIndex};
 
 /// Lists all replicas, the cell's default planner first.
 ///
