@@ -70,7 +70,9 @@ alternating runs (`fetch_from_new_segment`):
 | 4 | 380, 597, 429 | 485, 397, 324 |
 
 At scale 50 both take 15 to 22 ms, with a new TLS connection. At full size the delay is a large part of the time between a
-phone's final fetch and its deadline. Encoding that segment at publishing would remove it, for 25% of the catalog's size.
+phone's final fetch and its deadline. When a cell loses its radio, about 100 such encodings would also queue at once. Encoding
+only on demand was therefore wrong for large clips. From 10 MB, the origin now encodes the primary pieces in the background,
+which takes 2.8 times a typical clip's size on disk.
 
 ## Not tried
 

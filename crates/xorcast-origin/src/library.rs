@@ -18,7 +18,7 @@ use crate::store::{Store, StoreError};
 use crate::{lock_mutex, run_blocking};
 
 /// Beyond this, the least recently used clip is closed. A clip has at most 17 memory mappings, and Linux allows 65,530.
-const MAX_OPEN_CLIPS: usize = 3000;
+pub const MAX_OPEN_CLIPS: usize = 3000;
 /// Each load holds up to five times its clip's size in memory.
 const MAX_CONCURRENT_LOADS: usize = 4;
 /// Fetches of a clip are rejected for this long after it has failed to load.

@@ -1,20 +1,23 @@
 //! Keeps the store equal to the catalog: copies missing clips from other origins, and deletes unreferenced ones.
+//! It also encodes large clips in advance.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
-use xorcast_api::ApiClient;
+use xorcast_api::{ApiClient, Clip};
 use xorcast_coding::format_hash;
-use xorcast_proto::Hash;
+use xorcast_proto::{Hash, PieceIndex, count_primary_pieces};
 
-use crate::library::Library;
+use crate::library::{Library, MAX_OPEN_CLIPS};
 use crate::server::Context;
 use crate::store::StoreError;
 use crate::{lock_mutex, run_blocking};
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
+/// Encoding on demand delays a fetch by about 3 ms per MB of the clip. Smaller clips save the disk space instead.
+const MIN_PRE_ENCODED_BYTES: u64 = 10_000_000;
 const RECONCILE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Deletes a clip that has been absent from the catalog for the whole retention time. That time covers requests that
@@ -51,18 +54,39 @@ impl GarbageCollector {
 /// Sets `is_caught_up` after the first attempt, even a failed one: a clip that is still missing is copied on demand.
 pub async fn maintain_store(context: Arc<Context>, api: ApiClient, is_caught_up: watch::Sender<bool>) {
     loop {
+        let mut catalog = Vec::new();
         match tokio::time::timeout(CATALOG_TIMEOUT, api.list_clips()).await {
             Ok(Ok(clips)) => {
                 if let Err(error) = reconcile_store(&context, clips.iter().map(|clip| clip.clip_hash).collect()).await {
                     tracing::error!(%error, "cannot bring the store up to date with the catalog");
                 }
+                catalog = clips;
             }
             Ok(Err(error)) => tracing::warn!(%error, "cannot read the catalog"),
             Err(_) => tracing::warn!("the catalog has not arrived within {CATALOG_TIMEOUT:?}"),
         }
         is_caught_up.send_replace(true);
-        tokio::time::sleep(RECONCILE_INTERVAL).await;
+        let next_reconcile = Instant::now() + RECONCILE_INTERVAL;
+        pre_encode_clips(&context, catalog, next_reconcile).await;
+        tokio::time::sleep_until(next_reconcile.into()).await;
     }
+}
+
+/// Encodes the pieces that fetches use, most popular clip first, until `deadline` or until the disk is nearly full.
+async fn pre_encode_clips(context: &Context, mut clips: Vec<Clip>, deadline: Instant) {
+    let (library, geometry) = (&context.library, context.config.venue.geometry);
+    clips.retain(|clip| clip.size_bytes >= MIN_PRE_ENCODED_BYTES);
+    clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight));
+    let mut unencoded_count = clips.len() as i64;
+    for clip in clips.iter().take(MAX_OPEN_CLIPS) {
+        if Instant::now() >= deadline || library.store.count_free_bytes() < 4 * geometry.max_clip_bytes() {
+            break;
+        }
+        let piece_count = geometry.count_source_pieces(clip.size_bytes).map_or(0, count_primary_pieces);
+        let pieces: Vec<_> = (0..piece_count).map(|piece| piece as PieceIndex).collect();
+        unencoded_count -= i64::from(library.load_pieces(clip.clip_hash, &pieces).await.is_ok());
+    }
+    context.metrics.unencoded_clips.set(unencoded_count);
 }
 
 async fn reconcile_store(context: &Arc<Context>, catalog: FxHashSet<Hash>) -> Result<(), StoreError> {

@@ -40,6 +40,8 @@ define_metrics! {
     stored_clips: Gauge,
     /// Clips of the catalog that this origin could not copy from another.
     missing_clips: Gauge,
+    /// Large clips of the catalog whose recovery pieces are not encoded yet.
+    unencoded_clips: Gauge,
 }
 
 impl Metrics {

@@ -128,6 +128,12 @@ impl Store {
         fs::remove_file(&path).map_err(StoreError::from_io(&path))
     }
 
+    /// Returns 0 if the file system does not report its free space.
+    pub fn count_free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.temporary_directory)
+            .map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize))
+    }
+
     /// Moves recomputable `data` to an unlinked file, so that the kernel can page it out. If the disk is full, the
     /// data stays on the heap.
     pub fn cache_data(&self, data: Vec<u8>) -> Result<Bytes, StoreError> {

@@ -23,7 +23,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct MockState {
     /// `None` for a replica that is not ready.
     pub policies: [Option<OriginPolicy>; 3],
-    pub catalog: Vec<Hash>,
+    pub catalog: Vec<Clip>,
 }
 
 pub struct Cluster {
@@ -41,6 +41,19 @@ pub struct TestClip {
 }
 
 impl TestClip {
+    pub fn to_catalog_entry(&self) -> Clip {
+        Clip {
+            clip_id: format_hash(&self.hash),
+            clip_hash: self.hash,
+            size_bytes: self.manifest.size_bytes,
+            version: 1,
+            content: ContentId(1),
+            forecast_weight: 1.0,
+            stored_fraction: 0.0,
+            holder_count: 0,
+        }
+    }
+
     pub fn encode_pieces(&self, pieces: &[PieceIndex]) -> Vec<u8> {
         let code = Coder::default().encode_pieces(&self.manifest, &self.content, 0..self.manifest.code_piece_count);
         let code: Vec<_> = code.chunks(self.manifest.geometry.piece_bytes() as usize).collect();
@@ -63,24 +76,10 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
 fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
     let (policy_state, catalog_state) = (state.clone(), state.clone());
     let voter = Arc::new(Mutex::new(LeaseVoter::new(get_timestamp())));
-    let describe_clip = |&clip_hash: &Hash| {
-        let (version, content, size_bytes, forecast_weight, stored_fraction, holder_count) = Default::default();
-        Clip {
-            clip_id: format_hash(&clip_hash),
-            version,
-            content,
-            size_bytes,
-            clip_hash,
-            forecast_weight,
-            stored_fraction,
-            holder_count,
-        }
-    };
     let get_policy = async move || {
         policy_state.lock().unwrap().policies[index].clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
-    let list_clips =
-        async move || Json(Vec::from_iter(catalog_state.lock().unwrap().catalog.iter().map(describe_clip)));
+    let list_clips = async move || Json(catalog_state.lock().unwrap().catalog.clone());
     let vote = async move |Json(request)| Json(voter.lock().unwrap().handle_request(get_timestamp(), request));
     Router::new()
         .route("/v1/origin-policy", get(get_policy))

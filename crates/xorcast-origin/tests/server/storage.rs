@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use xorcast_api::Clip;
+use xorcast_net::Scope;
 use xorcast_origin::{OriginServer, StartError, StoreError};
 use xorcast_proto::FetchRejection;
 
@@ -69,7 +71,7 @@ async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
     let (kept, replaced) = (cluster.upload_clip(1000).await, cluster.upload_clip(2000).await);
     cluster.stop_origin(1).await;
     let missed = cluster.upload_clip(3000).await;
-    cluster.state.lock().unwrap().catalog = vec![kept.hash, missed.hash];
+    cluster.state.lock().unwrap().catalog = vec![kept.to_catalog_entry(), missed.to_catalog_entry()];
     cluster.retention = Duration::ZERO;
     cluster.start_origin(1).await;
     wait_until(async || cluster.get_clip_path(1, &missed).exists()).await;
@@ -78,6 +80,19 @@ async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
     for clip in [kept, missed] {
         cluster.assert_pieces_are_served(1, &clip, &[0, 50]).await;
     }
+}
+
+#[tokio::test]
+async fn large_clips_are_encoded_before_any_fetch() {
+    let mut cluster = Cluster::start(1).await;
+    let stored = cluster.upload_clip(10_000_000).await.to_catalog_entry();
+    let absent = Clip { clip_hash: [0; 32], ..stored.clone() };
+    cluster.stop_origin(0).await;
+    cluster.state.lock().unwrap().catalog = vec![absent, stored];
+    cluster.start_origin(0).await;
+    let (client, url) = (cluster.create_http_client(Scope::Viewer), cluster.format_url(0, "/metrics"));
+    let get_metrics = async || client.get(&url).send().await.unwrap().text().await.unwrap();
+    wait_until(async || get_metrics().await.contains("xorcast_origin_unencoded_clips 1\n")).await;
 }
 
 #[tokio::test]
