@@ -14,7 +14,7 @@ const MAX_QUEUED_REQUESTS: usize = 2048;
 /// With this many unread responses, the connections stop reading.
 const MAX_QUEUED_RESPONSES: usize = 16;
 /// A connection is closed after this long without a response.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum FetchEvent {

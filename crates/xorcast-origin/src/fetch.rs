@@ -16,7 +16,7 @@ use crate::server::Context;
 /// Further connections are closed at once.
 const MAX_CONNECTIONS: usize = 200_000;
 /// A connection is closed when it has had nothing to write, or has not completed a write, for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) {
     let mut connections = JoinSet::new();
