@@ -43,6 +43,8 @@ CPU seconds in the halftime of the demo preset at scale 20; each pair of version
 
 We had expected the longer delay to save 30% of the phones' wakeups; it saved 2% of their CPU. The timer was the server's
 largest cost. The two together raised the median wait from 7.5 to 7.8 s, and every request was still served.
+Flushing every 20 ms did not recover that: the median waits were 7.3, 10.7 and 8.1 s against 7.3, 11.7 and 7.8 s, with
+the load average rising to 200.
 
 A pool of write buffers was tried and removed. With an unlimited bus rate, page faults and `madvise` took more time than
 the writes, but at the real rate the pool gained nothing at scale 1 (6.4, 7.3, 7.3 µs against 5.4, 5.8, 7.8), and about
