@@ -87,7 +87,7 @@ fn sum_squared_errors(venues: &BTreeMap<&str, Vec<(Setup, f64)>>, calibration: C
     for trials in venues.values() {
         let compute_error = |(setup, served_share): &(Setup, f64)| {
             let model = CellModel::new(&setup.parameters, &setup.catalog, calibration);
-            model.estimate_bursts(&setup.policy, [setup.conditions])[0].served_share - served_share
+            model.estimate_served_shares(&setup.policy, [setup.conditions])[0] - served_share
         };
         let errors: Vec<_> = trials.iter().map(compute_error).collect();
         let bias = errors.iter().sum::<f64>() / errors.len() as f64;

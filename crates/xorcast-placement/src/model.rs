@@ -31,13 +31,6 @@ pub struct BurstConditions {
     pub popularity_exponent: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct BurstEstimate {
-    pub served_share: f64,
-    /// Share of the requested pieces that no sharer holds.
-    pub shortfall_share: f64,
-}
-
 /// The requests for one class of clips.
 struct Flow {
     request_count: f64,
@@ -85,23 +78,23 @@ impl<'a> CellModel<'a> {
         }
     }
 
-    /// Returns the outcome of `policy` under each of `conditions`.
-    pub fn estimate_bursts<const N: usize>(
+    /// Returns the served share of `policy` under each of `conditions`.
+    pub fn estimate_served_shares<const N: usize>(
         &self,
         policy: &AllocationPolicy,
         conditions: [BurstConditions; N],
-    ) -> [BurstEstimate; N] {
+    ) -> [f64; N] {
         let classes = self.catalog.list_classes(policy.get_rank_limits());
         let storage = policy.divide_storage(self.parameters, &classes);
-        conditions.map(|conditions| self.estimate_burst(&classes, &storage, conditions))
+        conditions.map(|conditions| self.estimate_served_share(&classes, &storage, conditions))
     }
 
-    fn estimate_burst(
+    fn estimate_served_share(
         &self,
         classes: &[ClipClass],
         storage: &[ClassStorage],
         conditions: BurstConditions,
-    ) -> BurstEstimate {
+    ) -> f64 {
         let (parameters, calibration) = (self.parameters, &self.calibration);
         let phone_count = f64::from(parameters.phones_per_cell);
         let request_count = (phone_count * parameters.forecast_request_share * conditions.demand_factor).max(1.0);
@@ -114,9 +107,6 @@ impl<'a> CellModel<'a> {
             self.build_flow(class, storage, count_per_weight * get_weight(class), conditions.refusal_share)
         };
         let flows: Vec<_> = classes.iter().zip(storage).map(build_flow).collect();
-        let shortfall_share = (classes.iter().zip(&flows))
-            .map(|(class, flow)| class.request_share * flow.shortfall / class.source_piece_count)
-            .sum();
 
         // Two requests of a burst overlap if they are less than one window apart.
         let window_share = (self.window_s / parameters.forecast_burst_s).min(1.0);
@@ -147,7 +137,7 @@ impl<'a> CellModel<'a> {
             accepted_counts =
                 self.admit_flows(&mut acceptances, &flows, &(0..flows.len()).map(estimate_airtime).collect::<Vec<_>>());
         }
-        BurstEstimate { served_share: accepted_counts.iter().sum::<f64>() / request_count, shortfall_share }
+        accepted_counts.iter().sum::<f64>() / request_count
     }
 
     fn build_flow(&self, class: &ClipClass, storage: &ClassStorage, request_count: f64, refusal_share: f64) -> Flow {

@@ -2,7 +2,7 @@
 
 use xorcast_proto::{Scheme, VenueParameters};
 
-use crate::policy::{MAX_CODE_EXPANSION, uses_xor};
+use crate::policy::{MAX_CODE_EXPANSION, get_surviving_share, uses_xor};
 use crate::{AllocationPolicy, BurstConditions, Calibration, CellModel, RankedCatalog};
 
 /// A burst that the objective includes.
@@ -14,17 +14,21 @@ struct ObjectiveTerm {
     popularity_exponent: f64,
 }
 
-/// A burst as forecast; one with more refusals and an inexact forecast; and a surge, which also ranks the policies
-/// that serve the whole forecast.
-const OBJECTIVE_TERMS: [ObjectiveTerm; 3] = [
-    ObjectiveTerm { weight: 0.65, sharer_factor: 0.85, demand_factor: 1.0, popularity_exponent: 1.0 },
-    ObjectiveTerm { weight: 0.25, sharer_factor: 0.6, demand_factor: 1.0, popularity_exponent: 0.7 },
+/// A burst near the forecast; one with more refusals and an inexact forecast; a surge, which also ranks the policies
+/// that serve the whole forecast; and a quiet burst, which keeps the tail servable.
+const OBJECTIVE_TERMS: [ObjectiveTerm; 4] = [
+    ObjectiveTerm { weight: 0.5, sharer_factor: 0.85, demand_factor: 1.0, popularity_exponent: 1.0 },
+    ObjectiveTerm { weight: 0.2, sharer_factor: 0.6, demand_factor: 1.0, popularity_exponent: 0.7 },
     ObjectiveTerm { weight: 0.1, sharer_factor: 1.0, demand_factor: 2.0, popularity_exponent: 1.0 },
+    ObjectiveTerm { weight: 0.2, sharer_factor: 0.85, demand_factor: 0.25, popularity_exponent: 1.0 },
 ];
-/// Served share that is worth as much as a unit of shortfall share. Shortfalls load the origin in a quiet cell too.
-const SHORTFALL_PENALTY: f64 = 0.1;
+
 /// Coded clips must remove this share of the refusals of the best policy without them, to allow for model error.
-const CODING_MARGIN: f64 = 0.02;
+const CODING_MARGIN: f64 = 0.07;
+/// The forecast sharers of a cell hold at least this many times `k` pieces of every clip, unless that costs more than
+/// `MAX_COVERAGE_COST` of the served share. A quiet cell then needs no origin.
+const COVERAGE_FACTOR: f64 = 1.2;
+const MAX_COVERAGE_COST: f64 = 0.008;
 const MIN_CODE_EXPANSION: f64 = 1.2;
 
 /// The search multiplies each coordinate by these factors in turn.
@@ -34,14 +38,15 @@ const MAX_SWEEPS_PER_STEP: usize = 8;
 /// Returns the best policy that the search finds for `parameters.scheme`.
 pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) -> AllocationPolicy {
     let clip_count = catalog.clips.len();
+    let covering_copy_count = COVERAGE_FACTOR / (1.0 - parameters.forecast_refusal_share).max(0.1);
     let whole_only = AllocationPolicy {
         whole_rank_limit: 0,
         coded_rank_limit: 0,
         tail_start_rank: 0,
         priority_exponent: 0.65,
         code_expansion: MIN_CODE_EXPANSION,
-        tail_copies_per_cell: 1.2 / (1.0 - parameters.forecast_refusal_share).max(0.1),
-        copies_per_cell: 2.0 / (1.0 - parameters.forecast_refusal_share).max(0.1),
+        tail_copies_per_cell: covering_copy_count,
+        copies_per_cell: 2.0 * covering_copy_count,
     };
     if parameters.scheme == Scheme::Origin || clip_count == 0 {
         return whole_only;
@@ -62,8 +67,10 @@ pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) ->
 
 struct PolicySearch<'a> {
     model: CellModel<'a>,
-    conditions: [BurstConditions; 3],
+    conditions: [BurstConditions; OBJECTIVE_TERMS.len()],
     clip_count: usize,
+    /// More copies than a sharer loss needs would code the spread tier too, which is a poor local optimum.
+    max_copy_count: f64,
 }
 
 impl<'a> PolicySearch<'a> {
@@ -73,18 +80,20 @@ impl<'a> PolicySearch<'a> {
             refusal_share: 1.0 - term.sharer_factor * (1.0 - parameters.forecast_refusal_share),
             popularity_exponent: term.popularity_exponent,
         });
+        // Without an erasure code, a cell needs every piece instead of any `k`.
+        let surviving_copy_count = if parameters.scheme == Scheme::Random { 4.0 } else { 1.2 };
+        let max_copy_count = (surviving_copy_count / get_surviving_share(parameters)).max(MAX_CODE_EXPANSION);
         Self {
             model: CellModel::new(parameters, catalog, Calibration::FITTED),
             conditions,
             clip_count: catalog.clips.len(),
+            max_copy_count,
         }
     }
 
     fn score_policy(&self, policy: &AllocationPolicy) -> f64 {
-        let estimates = self.model.estimate_bursts(policy, self.conditions);
-        let served_shares =
-            estimates.iter().zip(OBJECTIVE_TERMS).map(|(estimate, term)| estimate.served_share * term.weight);
-        served_shares.sum::<f64>() - SHORTFALL_PENALTY * estimates[0].shortfall_share
+        let served_shares = self.model.estimate_served_shares(policy, self.conditions);
+        served_shares.iter().zip(OBJECTIVE_TERMS).map(|(share, term)| share * term.weight).sum()
     }
 
     fn find_best_policy<const N: usize>(&self, starts: [AllocationPolicy; N]) -> (f64, AllocationPolicy) {
@@ -92,9 +101,9 @@ impl<'a> PolicySearch<'a> {
         results.reduce(|best, result| if result.0 > best.0 { result } else { best }).expect("`starts` is not empty")
     }
 
-    /// Coordinate ascent with shrinking multiplicative steps.
-    fn find_local_optimum(&self, mut best: AllocationPolicy) -> (f64, AllocationPolicy) {
-        let mut best_score = self.score_policy(&best);
+    /// Coordinate ascent with shrinking multiplicative steps. It keeps the tail copies of `start` if they cost little.
+    fn find_local_optimum(&self, start: AllocationPolicy) -> (f64, AllocationPolicy) {
+        let (mut best, mut best_score) = (start, self.score_policy(&start));
         let coordinates = if best.coded_rank_limit == 0 { &Coordinate::ALL[..3] } else { &Coordinate::ALL[..] };
         for step_factor in STEP_FACTORS {
             for _ in 0..MAX_SWEEPS_PER_STEP {
@@ -102,7 +111,9 @@ impl<'a> PolicySearch<'a> {
                 for coordinate in coordinates {
                     for factor in [step_factor, step_factor.recip()] {
                         let candidate = coordinate.scale_policy(best, factor, self.clip_count);
-                        let score = if candidate == best { best_score } else { self.score_policy(&candidate) };
+                        let is_skipped = candidate == best
+                            || candidate.copies_per_cell > self.max_copy_count.max(best.copies_per_cell);
+                        let score = if is_skipped { best_score } else { self.score_policy(&candidate) };
                         if score > best_score + 1e-6 {
                             (best, best_score) = (candidate, score);
                             break;
@@ -114,7 +125,12 @@ impl<'a> PolicySearch<'a> {
                 }
             }
         }
-        (best_score, best)
+        let covering = AllocationPolicy {
+            copies_per_cell: best.copies_per_cell.max(start.tail_copies_per_cell),
+            tail_copies_per_cell: best.tail_copies_per_cell.max(start.tail_copies_per_cell),
+            ..best
+        };
+        (best_score, if self.score_policy(&covering) > best_score - MAX_COVERAGE_COST { covering } else { best })
     }
 }
 
