@@ -1,0 +1,50 @@
+# The simulator
+
+## Problem
+
+A real run of one reference cell takes 1,000 processes and about four minutes. Fault tests need thousands of schedules,
+tuning needs dozens of variants, and the promises must also hold in 40 cells, which share one origin and one log. A
+simulator with its own scheduler would answer none of this, because the bugs are in the product's scheduler. The targets
+were the reference venue in under 60 s and 8 GB on 32 cores, and identical results for the same seed.
+
+## Decisions
+
+Only the chosen options were built. The reasons against the others are estimates.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Parallelism | Windows of one network delay (20 ms) with a barrier. A cell, its phones and its three controllers are one task. | One event queue: the work is over 300 CPU-seconds. Asynchronous cells: two planners affect each other through the origin only after 80 ms, but all read one replicated state, which would need a version for each time. |
+| Payloads | 4 real bytes per symbol, charged at nominal size | Full payloads: 39 GB of completed clips at scale 50. No payloads: a wrong XOR, a lying sender or a stale piece would go unnoticed. |
+| Caches | Prefix lengths over one shared encoding, indexed at the first read | Explicit piece lists: 900 million entries. |
+| Raft | One log with commit and election delays and quorum rules | openraft in virtual time: its simulation runtime does not compile with our version. Real-process tests cover it. |
+| Partitions | Messages are held back and arrive after the heal | Dropping them is simpler, but is not what TCP does, and would have hidden the first bug below. |
+| Crashes | Silence | Closed connections, as after SIGKILL on one host, make detection easier than in a venue. |
+
+## Agreement with real processes
+
+One reference cell, seed 1, at the baseline: `simulate` served 84.3% with a coded share of 74.1% in 6 s, and `run` served
+84.0% with 74.1%. Nothing in the simulator was calibrated on `run`.
+
+## What the fault schedules found
+
+Every named fault inside the envelope passed at once in two reference cells. That was misleading: the faults lasted 25 s,
+longer than any request, and 1,000 phones hold almost every piece. Random schedules in cells of 150 phones, with short
+faults and an origin share of one clip in 11 s, failed 10 times in 200.
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 18, 170 and probably 41, 64, 124, 158, 183 | Up to 83 late; waits up to 140 s | A partitioned planner saw no sharers and granted every deficit from the origin: 6,379 pieces in seed 18. Phones obeyed those grants after the heal, and the origin queue blocked repairs. | Phones obey only their planner's grants; a planner that hears no phone stops. |
+| 129 | 4 late; the origin sent 2.9 copies of a new clip | The first requester had opted out and fetched for itself, while admission had charged one copy for all requesters. | New clips are relayed through sharers. |
+| 96 | 2 late with an idle bus | A grant of 256 pieces took 5 to 10 s, and its pieces could be relayed only after the last had arrived. | Small grants. |
+| 113 | A replica rejected a phone's placement report | A scrub ended between the shrinking of a holding and its eviction, and retracted pieces outside the prefix. | The phone retracts only within its prefix. |
+
+The first guess for seed 18 was the lying senders, because most failing seeds had some. They only made the origin queue
+matter. A second batch of 500 had at least 8 failures, nearly all on unplaced clips; after the fixes, seeds 1 to 1,000 passed.
+
+Three faults in the generator were wrong themselves:
+
+- `mass-crash` killed about half of the open requests with their phones, which lowered the load when it should peak.
+  Surviving phones now make those requests. With that change, `total-crash` went from no late request to 11 in one cell.
+- `origin-crash` chose an origin at random, and so killed the idle standby half of the time.
+- A schedule beyond the envelope could wipe two of three disks. Only a backup recovers from that, so those schedules
+  crash replicas without wiping them.
