@@ -179,7 +179,7 @@ pub enum CloseOutcome {
     Cancelled,
 }
 
-/// Useful symbol bytes of one request, by source.
+/// Useful symbol bytes of one request, by source. Padding is not useful, so they add up to the clip's size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceBytes {
     pub cache: u64,
@@ -188,6 +188,21 @@ pub struct SourceBytes {
     pub xor: u64,
     /// From all other frames.
     pub plain: u64,
+}
+
+impl SourceBytes {
+    /// Returns counts in the same proportions whose sum is `total_bytes`, unless all are 0.
+    pub fn scale_to_total(self, total_bytes: u64) -> Self {
+        let counts = [self.cache, self.origin, self.xor, self.plain].map(u128::from);
+        let (mut remaining_count, mut remaining_bytes) = (counts.iter().sum::<u128>(), total_bytes);
+        let [cache, origin, xor, plain] = counts.map(|count| {
+            let byte_count = (count * u128::from(remaining_bytes) / remaining_count.max(1)) as u64;
+            remaining_count -= count;
+            remaining_bytes -= byte_count;
+            byte_count
+        });
+        Self { cache, origin, xor, plain }
+    }
 }
 
 /// An offer to transmit. The phone checks it against its own consent.

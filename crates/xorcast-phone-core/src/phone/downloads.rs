@@ -256,11 +256,10 @@ impl Phone {
     }
 
     fn complete_download(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let Download { content, mut source_bytes, seed_piece_count, ref manifest, ref clip, .. } =
-            self.downloads[index];
+        let Download { content, source_bytes, seed_piece_count, ref manifest, ref clip, .. } = self.downloads[index];
         let (manifest, buffer) = (manifest.clone(), clip.clone());
-        let SourceBytes { cache, origin, xor, plain } = source_bytes;
-        let shared_bytes = SourceBytes { cache: cache + origin + xor + plain, ..SourceBytes::default() };
+        let mut source_bytes = source_bytes.scale_to_total(manifest.payload.size_bytes);
+        let shared_bytes = SourceBytes { cache: manifest.payload.size_bytes, ..SourceBytes::default() };
         let build_event = |request: &super::AcceptedRequest| {
             let clip = request.describe_clip(manifest.payload.size_bytes);
             let source_bytes = std::mem::replace(&mut source_bytes, shared_bytes);

@@ -386,7 +386,9 @@ impl Fixture {
         completed.buffer.read_at(0, &mut bytes).unwrap();
         assert!(bytes == clip.bytes, "request {serial} has wrong bytes");
         let SourceBytes { cache, origin, xor, plain } = completed.source_bytes;
-        assert_eq!(cache + origin + xor + plain, u64::from(clip.manifest.payload.source_piece_count) * PIECE_BYTES);
-        [cache, origin, xor, plain].map(|byte_count| byte_count as f64 / PIECE_BYTES as f64)
+        assert_eq!(cache + origin + xor + plain, bytes.len() as u64);
+        let stripe_count = f64::from(GEOMETRY.stripe_count);
+        let symbols_per_byte = f64::from(clip.manifest.payload.source_piece_count) * stripe_count / bytes.len() as f64;
+        [cache, origin, xor, plain].map(|byte_count| (byte_count as f64 * symbols_per_byte).round() / stripe_count)
     }
 }
