@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use xorcast_control::{CellController, CellInput, Output};
 use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
@@ -16,6 +17,9 @@ use crate::metrics::Metrics;
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
 /// The search effort falls after a round that ends this long after it was due, and rises below half of this.
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
+/// No round is planned while the phone threads lag by more than this, because an opt-out could be unread.
+const MAX_INPUT_LAG: Duration = Duration::from_millis(200);
+const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Fails only if the order log cannot be written.
 pub async fn drive_cell(
@@ -23,36 +27,40 @@ pub async fn drive_cell(
     cell: CellId,
     mut inputs: MailboxReceiver<CellInput>,
 ) -> io::Result<Infallible> {
+    context.wait_until_ready().await;
     let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
     let (mut batch, mut outputs) = (Vec::new(), Vec::new());
     let (mut search_effort, mut statistics_due_at) = (1.0, get_timestamp());
     loop {
         let wakeup_time = controller.next_timeout().map_or(statistics_due_at, |time| time.min(statistics_due_at));
-        // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
         tokio::select! {
             biased;
-            _ = inputs.recv_many(&mut batch, usize::MAX) => {}
+            input = inputs.recv() => batch.extend(input),
             () = sleep_until(wakeup_time) => {}
         }
-        let now = {
+        let (now, is_lagging) = {
             let state = context.venue.read_state();
+            // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
+            let polled_at = *context.phones_polled_at.lock();
+            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
             let input_time = get_timestamp();
             for (input, _) in batch.drain(..) {
                 controller.handle_input(input_time, &state, input, &mut outputs);
             }
             let now = get_timestamp();
-            if let Some(due_at) = controller.next_timeout().filter(|&due_at| due_at <= now) {
-                controller.handle_timeout(now, &state, &mut outputs);
+            let is_lagging = now - polled_at > MAX_INPUT_LAG;
+            if let Some(due_at) = controller.next_timeout().filter(|&due_at| due_at <= now && !is_lagging) {
                 // An input can make a round due in the past; that is no sign of a CPU shortage.
-                let due_at = due_at.max(wakeup_time.min(input_time));
-                if let Some(delay) = record_round(&context.metrics, &outputs, due_at, now) {
+                let timer = RoundTimer::start(due_at.max(wakeup_time.min(input_time)), now);
+                controller.handle_timeout(now, &state, &mut outputs);
+                if let Some(delay) = timer.record_round(&context.metrics, &outputs) {
                     context.metrics.reduced_effort_count.inc_by((search_effort < 1.0).into());
                     search_effort = adjust_search_effort(search_effort, delay);
                     controller.set_search_effort(search_effort);
                 }
             }
             context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
-            now
+            (now, is_lagging)
         };
         if let Some(order_log) = &context.order_log {
             let describe_error = |error| io::Error::other(format!("cannot write the order log: {error}"));
@@ -63,24 +71,41 @@ pub async fn drive_cell(
             statistics_due_at = now + STATISTICS_INTERVAL;
             *context.cells[cell.0 as usize].statistics.lock() = controller.get_statistics();
         }
-        if !inputs.is_empty() || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp()) {
+        if is_lagging {
+            tokio::time::sleep(INPUT_LAG_POLL_INTERVAL).await;
+        } else if !inputs.is_empty() || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp()) {
             tokio::task::yield_now().await;
         }
     }
 }
 
-/// If `outputs` has orders, records the round that has just ended and returns its delay since `due_at`.
-fn record_round(metrics: &Metrics, outputs: &[Output], due_at: Timestamp, started_at: Timestamp) -> Option<Duration> {
-    let ended_at = get_timestamp();
-    let is_order = |output: &&Output| matches!(output, Output::Phone { message: CoordinatorMessage::Order(_), .. });
-    let order_count = outputs.iter().filter(is_order).count();
-    if order_count == 0 {
-        return None;
+struct RoundTimer {
+    due_at: Timestamp,
+    started_at: Timestamp,
+    initial_cpu_time: Duration,
+}
+
+impl RoundTimer {
+    fn start(due_at: Timestamp, now: Timestamp) -> Self {
+        Self { due_at, started_at: now, initial_cpu_time: get_thread_cpu_time() }
     }
-    metrics.order_count.inc_by(order_count as u64);
-    metrics.round_planning_seconds.observe(ended_at.seconds_since(started_at));
-    metrics.round_delay_seconds.observe(ended_at.seconds_since(due_at));
-    Some(ended_at - due_at)
+
+    /// If `outputs` has orders, records the round that has just ended and returns the time since it was due.
+    fn record_round(self, metrics: &Metrics, outputs: &[Output]) -> Option<Duration> {
+        let is_order = |output: &&Output| matches!(output, Output::Phone { message: CoordinatorMessage::Order(_), .. });
+        let (order_count, ended_at) = (outputs.iter().filter(is_order).count(), get_timestamp());
+        (order_count > 0).then(|| {
+            metrics.order_count.inc_by(order_count as u64);
+            metrics.round_cpu_seconds.observe((get_thread_cpu_time() - self.initial_cpu_time).as_secs_f64());
+            metrics.round_planning_seconds.observe(ended_at.seconds_since(self.started_at));
+            metrics.round_delay_seconds.observe(ended_at.seconds_since(self.due_at));
+            ended_at - self.due_at
+        })
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
 use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, TokenError};
 use xorcast_origin_core::LeaseVoter;
-use xorcast_proto::{CellId, ReplicaIndex};
+use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
 use crate::leadership::PeerLink;
 use crate::mailbox::Mailbox;
@@ -42,6 +42,8 @@ pub struct Context {
     pub raft: RaftNode<SharedVenue>,
     pub proposer: Proposer<SharedVenue>,
     pub phones: PhoneTable,
+    /// The phone threads have polled their sockets since this time.
+    pub phones_polled_at: Mutex<Timestamp>,
     pub cells: Vec<CellHandle>,
     pub replica_mailbox: Mailbox<ReplicaInput>,
     pub replica_view: watch::Sender<ReplicaView>,

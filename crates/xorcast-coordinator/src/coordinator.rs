@@ -114,6 +114,7 @@ impl Coordinator {
             raft: RaftNode::open(&data_directory, get_cluster_identity(&config), peers.clone())?,
             proposer,
             phones: Default::default(),
+            phones_polled_at: Mutex::default(),
             cells,
             replica_mailbox,
             replica_view: watch::Sender::default(),

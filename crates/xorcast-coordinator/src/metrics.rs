@@ -5,8 +5,8 @@ use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
 use xorcast_net::LENGTH_PREFIX_BYTES;
 
-const DURATION_BUCKETS_S: [f64; 16] =
-    [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
+const DURATION_BUCKETS_S: [f64; 17] =
+    [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
 
 /// Header, content type and authentication tag of a TLS 1.3 record.
 const TLS_RECORD_OVERHEAD_BYTES: usize = 22;
@@ -30,6 +30,7 @@ impl Traffic {
 pub struct Metrics {
     pub commit_seconds: Histogram,
     pub round_planning_seconds: Histogram,
+    pub round_cpu_seconds: Histogram,
     pub round_delay_seconds: Histogram,
     pub reduced_effort_count: Counter,
     pub cell_busy_seconds: Counter<f64>,
@@ -44,6 +45,7 @@ impl Default for Metrics {
         Self {
             commit_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_planning_seconds: Histogram::new(DURATION_BUCKETS_S),
+            round_cpu_seconds: Histogram::new(DURATION_BUCKETS_S),
             round_delay_seconds: Histogram::new(DURATION_BUCKETS_S),
             reduced_effort_count: Counter::default(),
             cell_busy_seconds: Counter::default(),

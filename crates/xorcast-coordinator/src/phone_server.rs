@@ -31,6 +31,8 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// Connections whose token has expired or been revoked are closed at this interval.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+const POLL_TIME_INTERVAL: Duration = Duration::from_millis(25);
+
 struct Connection {
     session: SessionId,
     claims: Claims,
@@ -79,6 +81,7 @@ pub async fn serve_phones(
 ) -> Infallible {
     context.wait_until_ready().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
+    tokio::spawn(record_poll_times(context.clone()));
     let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut session: SessionId = 0;
     loop {
@@ -157,6 +160,15 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
         PhoneMessage::Enrol { .. } => 20,
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
         _ => 1,
+    }
+}
+
+/// Publishes each tick one interval later, when the tasks that were runnable at that tick have run.
+async fn record_poll_times(context: Arc<Context>) {
+    loop {
+        let tick_time = get_timestamp();
+        tokio::time::sleep(POLL_TIME_INTERVAL).await;
+        *context.phones_polled_at.lock() = tick_time;
     }
 }
 

@@ -77,6 +77,7 @@ impl MetricWriter<'_> {
     fn write_driver_metrics(&mut self, metrics: &Metrics) -> fmt::Result {
         self.write_metric("commit_seconds", "Time from a proposal to its response", &metrics.commit_seconds)?;
         self.write_metric("round_planning_seconds", "Time to plan a round", &metrics.round_planning_seconds)?;
+        self.write_metric("round_cpu_seconds", "CPU time to plan a round", &metrics.round_cpu_seconds)?;
         self.write_metric("round_delay_seconds", "Time from due to planned", &metrics.round_delay_seconds)?;
         self.write_metric("reduced_effort_rounds", "Rounds with a reduced search", &metrics.reduced_effort_count)?;
         self.write_metric("cell_busy_seconds", "Time in cell controllers", &metrics.cell_busy_seconds)?;

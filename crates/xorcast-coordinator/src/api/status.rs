@@ -53,7 +53,14 @@ pub async fn get_placement_progress(State(context): ContextState) -> JsonResult<
 }
 
 pub async fn get_cell_readiness(State(context): ContextState) -> JsonResult<xorcast_api::Readiness> {
-    query_state(context, |context, state| state.get_readiness(&context.config.venue)).await
+    // The query takes seconds of CPU time in a large venue, so only one runs at a time.
+    static QUERY_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let guard = QUERY_LOCK.lock().await;
+    query_state(context, move |context, state| {
+        let _guard = guard;
+        state.get_readiness(&context.config.venue)
+    })
+    .await
 }
 
 pub async fn get_phone_placement(

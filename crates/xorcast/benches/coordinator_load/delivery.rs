@@ -37,7 +37,7 @@ pub async fn measure_delivery(cluster: &mut LocalCluster) -> Result<()> {
     sleep(Duration::from_secs(4)).await;
     measure_interval(cluster, "idle", Duration::from_secs(10)).await?;
     sleep(Duration::from_secs(25)).await;
-    measure_interval(cluster, "peak", Duration::from_secs(30)).await
+    measure_interval(cluster, "peak", Duration::from_secs(65)).await
 }
 
 async fn connect_cell(setup: Arc<ClusterSetup>, cell: CellId) -> Result<(CellModel, Inbox)> {
@@ -91,6 +91,8 @@ async fn measure_interval(cluster: &LocalCluster, description: &str, duration: D
         ("transmissions/s", get_rate("transmissions")),
         ("µs per transmission", 1e6 * get_rate("round_planning_seconds_sum") / get_rate("transmissions")),
         ("ms bound on p99 round planning", get_p99_bound_ms("round_planning_seconds")),
+        ("CPU µs per transmission", 1e6 * get_rate("round_cpu_seconds_sum") / get_rate("transmissions")),
+        ("ms bound on p99 round CPU", get_p99_bound_ms("round_cpu_seconds")),
         ("ms bound on p99 round delay", get_p99_bound_ms("round_delay_seconds")),
         ("% of rounds with reduced effort", 100.0 * get_rate("reduced") / get_rate("round_planning_seconds_count")),
         ("ms bound on p99 commit", get_p99_bound_ms("commit_seconds")),

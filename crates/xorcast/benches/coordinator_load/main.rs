@@ -52,7 +52,7 @@ fn write_launcher(directory: &Path) -> Result<PathBuf> {
     let (path, executable) = (directory.join("xorcast"), env!("CARGO_BIN_EXE_xorcast"));
     let format_case = |index| {
         let cores = format!("{}-{}", 4 * index, 4 * index + 3);
-        format!("*'coordinator '*'--index {index}'*) exec taskset -c {cores} '{executable}' \"$@\";;\n")
+        format!("*'coordinator '*'--index={index}'*) exec taskset -c {cores} '{executable}' \"$@\";;\n")
     };
     let cases: String = (0..3).map(format_case).collect();
     std::fs::write(&path, format!("#!/bin/sh\ncase \"$*\" in\n{cases}esac\nexec '{executable}' \"$@\"\n"))?;

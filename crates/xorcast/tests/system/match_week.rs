@@ -38,13 +38,13 @@ fn run_script(directory: &Path, script: &str) -> String {
     output
 }
 
-/// Ignores the width of spaces. In `expected`, one `…` matches any text.
+/// Ignores the width of spaces. In `expected`, `…` matches any text.
 fn matches_line(expected: &str, actual: &str) -> bool {
-    let [expected, actual] = [expected, actual].map(|line| line.split_whitespace().collect::<Vec<_>>().join(" "));
-    match expected.split_once('…') {
-        Some((prefix, suffix)) => actual.starts_with(prefix) && actual.ends_with(suffix),
-        None => actual == expected,
-    }
+    let [expected, actual] =
+        [expected, actual].map(|line| line.split_whitespace().collect::<Vec<_>>().join(" ") + "\n");
+    let mut parts = expected.split('…');
+    let remainder = actual.strip_prefix(parts.next().unwrap());
+    remainder.and_then(|remainder| parts.try_fold(remainder, |text, part| Some(text.split_once(part)?.1))).is_some()
 }
 
 #[tokio::test]

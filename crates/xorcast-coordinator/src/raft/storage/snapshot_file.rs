@@ -22,8 +22,14 @@ use crate::raft::types::{LogId, Snapshot};
 const MAGIC: &[u8] = b"XCSNAPSH";
 
 pub fn encode_snapshot(snapshot: &Snapshot) -> Vec<u8> {
-    let payload = encode_message(&(&snapshot.meta, &snapshot.snapshot));
-    [MAGIC, &FORMAT_VERSION.to_le_bytes(), &hash_bytes(&payload), &payload].concat()
+    [encode_prefix(snapshot).as_slice(), &snapshot.snapshot].concat()
+}
+
+/// Returns the bytes that precede the state, so that writing a file does not copy the state.
+fn encode_prefix(snapshot: &Snapshot) -> Vec<u8> {
+    let metadata = encode_message(&(&snapshot.meta, snapshot.snapshot.len()));
+    let checksum = blake3::Hasher::new().update(&metadata).update(&snapshot.snapshot).finalize();
+    [MAGIC, &FORMAT_VERSION.to_le_bytes(), checksum.as_bytes(), &metadata].concat()
 }
 
 pub fn decode_snapshot(bytes: Bytes) -> io::Result<Snapshot> {
@@ -56,7 +62,7 @@ impl SnapshotFile {
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
         let mut last_log_id = self.last_log_id.lock();
         if snapshot.meta.last_log_id >= *last_log_id {
-            self.replace_file(&encode_snapshot(snapshot)).map_err(describe_error("write", &self.path))?;
+            self.replace_file(snapshot).map_err(describe_error("write", &self.path))?;
             *last_log_id = snapshot.meta.last_log_id;
             let log_index = last_log_id.map(|log_id| log_id.index);
             tracing::info!(byte_count = snapshot.snapshot.len(), log_index, "saved a snapshot");
@@ -71,10 +77,13 @@ impl SnapshotFile {
         }
     }
 
-    fn replace_file(&self, bytes: &[u8]) -> io::Result<()> {
+    fn replace_file(&self, snapshot: &Snapshot) -> io::Result<()> {
         let temporary_path = self.path.with_extension("partial");
         let mut file = File::create(&temporary_path)?;
-        file.write_all(bytes).and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+        file.write_all(&encode_prefix(snapshot))
+            .and_then(|()| file.write_all(&snapshot.snapshot))
+            .and_then(|()| file.sync_all())
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
         fs::rename(&temporary_path, &self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()
     }
