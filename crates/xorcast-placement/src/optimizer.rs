@@ -28,7 +28,7 @@ const CODING_MARGIN: f64 = 0.07;
 /// The forecast sharers of a cell hold at least this many times `k` pieces of every clip, unless that costs more than
 /// `MAX_COVERAGE_COST` of the served share. A quiet cell then needs no origin.
 const COVERAGE_FACTOR: f64 = 1.2;
-const MAX_COVERAGE_COST: f64 = 0.008;
+const MAX_COVERAGE_COST: f64 = 0.006;
 const MIN_CODE_EXPANSION: f64 = 1.2;
 
 /// The search multiplies each coordinate by these factors in turn.
@@ -51,15 +51,21 @@ pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) ->
     if parameters.scheme == Scheme::Origin || clip_count == 0 {
         return whole_only;
     }
-    let search = PolicySearch::new(parameters, catalog);
-    let (uncoded_score, uncoded) = search.find_best_policy(
+    // The alternative to coded clips is exactly the policy of `multicast`.
+    let scheme = if matches!(parameters.scheme, Scheme::Grouped | Scheme::Coded) {
+        Scheme::Multicast
+    } else {
+        parameters.scheme
+    };
+    let uncoded_parameters = VenueParameters { scheme, ..parameters.clone() };
+    let (uncoded_score, uncoded) = PolicySearch::new(&uncoded_parameters, catalog).find_best_policy(
         [clip_count, clip_count / 3, clip_count / 20]
             .map(|tail_start_rank| AllocationPolicy { tail_start_rank, ..whole_only }),
     );
     if !uses_xor(parameters.scheme) {
         return uncoded;
     }
-    let (coded_score, coded) = search.find_best_policy(
+    let (coded_score, coded) = PolicySearch::new(parameters, catalog).find_best_policy(
         [2, 10].map(|divisor| AllocationPolicy { coded_rank_limit: clip_count.div_ceil(divisor), ..uncoded }),
     );
     if coded_score > uncoded_score + CODING_MARGIN * (1.0 - uncoded_score) { coded } else { uncoded }
@@ -130,7 +136,9 @@ impl<'a> PolicySearch<'a> {
             tail_copies_per_cell: best.tail_copies_per_cell.max(start.tail_copies_per_cell),
             ..best
         };
-        (best_score, if self.score_policy(&covering) > best_score - MAX_COVERAGE_COST { covering } else { best })
+        let [[best_share], [covering_share]] =
+            [best, covering].map(|policy| self.model.estimate_served_shares(&policy, [self.conditions[0]]));
+        (best_score, if covering_share > best_share - MAX_COVERAGE_COST { covering } else { best })
     }
 }
 

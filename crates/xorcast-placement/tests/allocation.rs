@@ -143,7 +143,9 @@ fn coded_scheme_uses_whole_clips_only_on_a_slow_radio() {
     let count_whole = |allocation: &Allocation| allocation.clips.iter().filter(|clip| clip.is_whole()).count();
     assert!(count_whole(&allocation) <= 2);
     let slow = VenueParameters { bus_mbit_s: parameters.bus_mbit_s / 16.0, ..parameters };
-    assert!(count_whole(&allocate(&slow, &clips, None)) >= 8);
+    let allocation = allocate(&slow, &clips, None);
+    assert!(count_whole(&allocation) >= 8);
+    assert_eq!(allocation, allocate(&VenueParameters { scheme: Scheme::Multicast, ..slow }, &clips, None));
 }
 
 #[test]
