@@ -22,8 +22,7 @@ use std::path::Path;
 
 use xorcast_proto::{PhoneId, Scheme};
 use xorcast_workload::{
-    DEFAULT_SCALE, GeneratorOptions, Promise, Report, Workload, WorkloadError, generate_workload,
-    prepare_output_directory,
+    DEFAULT_SCALE, GeneratorOptions, Report, Workload, WorkloadError, generate_workload, prepare_output_directory,
 };
 
 use crate::context::Context;
@@ -78,13 +77,14 @@ pub fn simulate_without_files(workload: &Workload, options: &SimulationOptions) 
 }
 
 /// Simulates the workload of `options`, and returns its report if it has failed.
-/// A schedule beyond the envelope may make requests late.
+/// A schedule beyond the envelope may make requests late, and delay a publication until a majority returns.
 pub fn test_fault_schedule(
     options: &GeneratorOptions,
     is_inside_envelope: bool,
 ) -> Result<Option<Report>, SimulationError> {
     let workload = generate_workload(options)?;
     let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
-    let mut promises = Promise::ALL.into_iter().filter(|&promise| is_inside_envelope || promise != Promise::Deadline);
-    Ok(promises.any(|promise| report.count_violations(promise) > 0).then_some(report))
+    let is_permitted = |rule| !is_inside_envelope && ["late", "publish_time_mismatch"].contains(&rule);
+    let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
+    Ok(violations.any(|violation| !is_permitted(violation.rule.as_str())).then_some(report))
 }
