@@ -46,5 +46,5 @@ Three faults in the generator were wrong themselves:
 - `mass-crash` killed about half of the open requests with their phones, which lowered the load when it should peak.
   Surviving phones now make those requests. With that change, `total-crash` went from no late request to 11 in one cell.
 - `origin-crash` chose an origin at random, and so killed the idle standby half of the time.
-- A schedule beyond the envelope could wipe two of three disks. Only a backup recovers from that, so those schedules
+- A schedule beyond the envelope could wipe every replica's disk. Only a backup recovers from that, so those schedules
   crash replicas without wiping them.

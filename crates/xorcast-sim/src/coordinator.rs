@@ -21,7 +21,7 @@ const MIN_COMMIT_DELAY: Duration = Duration::from_millis(5);
 const ELECTION_DELAY_MS: Range<u64> = 650..1300;
 /// From a restart to the first vote.
 const RESTART_DELAY: Duration = Duration::from_millis(1500);
-/// A replica with an empty disk needs a leader for this long before it votes.
+/// A replica with an empty disk copies the state for this long before it votes.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
 const OPTIMIZER_DELAY: Duration = Duration::from_millis(300);
 
@@ -142,7 +142,8 @@ impl<'a> Coordinator<'a> {
     fn resolve_target(&self, target: ReplicaTarget) -> usize {
         match target {
             ReplicaTarget::Index(index) => index.into(),
-            ReplicaTarget::Leader => self.leader,
+            ReplicaTarget::Leader if self.has_leader() && self.list_voters().contains(&self.leader) => self.leader,
+            ReplicaTarget::Leader => self.list_voters().first().copied().unwrap_or(self.leader),
             ReplicaTarget::Follower => {
                 self.list_voters().into_iter().find(|&index| index != self.leader).unwrap_or(self.leader)
             }
@@ -217,11 +218,19 @@ impl<'a> Coordinator<'a> {
         }
     }
 
+    /// A wiped replica rejoins through a leader, or when every replica answers and one of them has the log.
+    fn can_wiped_replica_rejoin(&self) -> bool {
+        let is_running = |process: &ProcessState| !matches!(process, ProcessState::Crashed { .. });
+        let do_all_answer =
+            self.processes.iter().all(is_running) && self.view.statuses.iter().all(|status| status.can_communicate());
+        self.has_leader() || do_all_answer && !self.list_voters().is_empty()
+    }
+
     fn finish_startups(&mut self, now: Timestamp) {
         for index in 0..self.processes.len() {
             let ProcessState::Starting { ready_at, is_wiped } = self.processes[index] else { continue };
             let status = self.view.statuses[index];
-            if is_wiped && !(self.has_leader() && status.can_communicate()) {
+            if is_wiped && !(self.can_wiped_replica_rejoin() && status.can_communicate()) {
                 self.processes[index] =
                     ProcessState::Starting { ready_at: ready_at.max(now + SNAPSHOT_DELAY), is_wiped };
             } else if ready_at <= now && !status.is_paused {

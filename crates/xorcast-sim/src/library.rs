@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use xorcast_coding::SigningKey;
 use xorcast_control::Publication;
 use xorcast_origin_core::{ClipPieces, MemoryClip};
-use xorcast_proto::{AssignmentEntry, ContentId, Geometry, Layout};
+use xorcast_proto::{ContentId, Geometry, Layout};
 use xorcast_workload::{EventKind, Workload};
 
 pub(crate) struct Version {
@@ -15,13 +15,12 @@ pub(crate) struct Version {
     pub publish_time_s: f64,
     pub publication: Publication,
     pub pieces: Arc<MemoryClip>,
+    layout: OnceLock<Layout>,
 }
 
 pub(crate) struct Library {
-    /// In order of publishing.
+    /// In order of publishing, which is the order in which the coordinator assigns content IDs from 0.
     pub versions: Vec<Version>,
-    /// Indexed by content ID, which the coordinator assigns consecutively.
-    placed_versions: Vec<OnceLock<(Layout, Arc<MemoryClip>)>>,
 }
 
 impl Library {
@@ -46,27 +45,23 @@ impl Library {
                 manifest: key.sign(pieces.manifest().clone()),
                 forecast_weight: Some(clip.forecast_weight),
             };
-            Version { clip: index, publish_time_s, publication, pieces: Arc::new(pieces) }
+            Version { clip: index, publish_time_s, publication, pieces: Arc::new(pieces), layout: OnceLock::new() }
         };
-        let placed_versions = vec![OnceLock::new(); schedule.len() + 1];
-        Self { versions: schedule.into_iter().map(build_version).collect(), placed_versions }
+        Self { versions: schedule.into_iter().map(build_version).collect() }
     }
 
-    /// Returns an upper bound on content IDs.
-    pub fn count_content_ids(&self) -> usize {
-        self.placed_versions.len()
+    pub fn get_version(&self, content: ContentId) -> &Version {
+        &self.versions[content.0 as usize]
     }
 
-    /// Call before a cache stores pieces of `entry`.
-    pub fn register_layout(&self, entry: &AssignmentEntry) {
-        let (layout, _) = self.placed_versions[entry.layout.content.0 as usize].get_or_init(|| {
-            let version = self.versions.iter().find(|version| version.pieces.manifest().clip_hash == entry.clip_hash);
-            (entry.layout, version.expect("an assignment names a published version").pieces.clone())
-        });
-        assert_eq!(*layout, entry.layout, "a layout changed after a phone had stored pieces of it");
+    /// Call before a cache stores pieces of `layout`.
+    pub fn register_layout(&self, layout: Layout) {
+        let registered = self.get_version(layout.content).layout.get_or_init(|| layout);
+        assert_eq!(*registered, layout, "a layout changed after a phone had stored pieces of it");
     }
 
-    pub fn get_placed_version(&self, content: ContentId) -> Option<&(Layout, Arc<MemoryClip>)> {
-        self.placed_versions.get(content.0 as usize)?.get()
+    pub fn get_placed_version(&self, content: ContentId) -> Option<(&Layout, &MemoryClip)> {
+        let version = self.get_version(content);
+        Some((version.layout.get()?, &version.pieces))
     }
 }

@@ -106,6 +106,7 @@ impl<'a> Venue<'a> {
                 hash: format_hash(&version.publication.manifest.payload.clip_hash),
                 published_at_s: version.publish_time_s.is_finite().then_some(now_s),
             };
+            assert_eq!(published[0].content.0 as usize, self.versions.len(), "content IDs index the library");
             self.versions.push((published[0].content, record));
         }
         Ok(())
@@ -117,7 +118,7 @@ impl<'a> Venue<'a> {
         if let (Command::SetAllocation(update), Some(allocation)) = (&mut command, &context.options.allocation) {
             let mut allocation = allocation.clone();
             for clip in &mut allocation.clips {
-                let version = &context.library.versions[clip.layout.content.0 as usize];
+                let version = context.library.get_version(clip.layout.content);
                 clip.clip_hash = version.publication.manifest.payload.clip_hash;
             }
             update.replace_allocation(allocation);

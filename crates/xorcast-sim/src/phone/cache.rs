@@ -75,7 +75,7 @@ impl Corruption {
 
 impl Cache {
     pub fn new(library: Arc<Library>) -> Self {
-        let state = CacheState { prefix_lengths: vec![0; library.count_content_ids()], ..CacheState::default() };
+        let state = CacheState { prefix_lengths: vec![0; library.versions.len()], ..CacheState::default() };
         Self { library, state: Mutex::new(state) }
     }
 
@@ -85,7 +85,7 @@ impl Cache {
         for range in &batch.ranges {
             let stored_count = piece_count.min(range.list_range.len() as u32);
             if stored_count > 0 {
-                self.library.register_layout(&range.entry);
+                self.library.register_layout(range.entry.layout);
                 self.set_prefix_length(range.entry.layout.content, range.list_range.start + stored_count);
             }
             piece_count -= stored_count;

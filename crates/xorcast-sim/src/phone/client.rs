@@ -2,7 +2,7 @@
 
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_phone_core::{CompletedClip, RequestEvent};
-use xorcast_proto::{PhoneId, RequestSerial, SourceBytes, Timestamp};
+use xorcast_proto::{PhoneId, RequestSerial, Timestamp};
 use xorcast_workload::{Outcome, RequestRecord};
 
 use crate::cell::Runtime;
@@ -74,10 +74,6 @@ fn record_clip(context: &Context, completed: &CompletedClip, record: &mut Reques
     let mut bytes = vec![0; completed.clip.size_bytes as usize];
     record.hash = completed.buffer.read_at(0, &mut bytes).ok().map(|()| format_hash(&hash_bytes(&bytes)));
     record.version = Some(completed.clip.version);
-    let SourceBytes { cache, origin, xor, plain } = completed.source_bytes;
-    let [cache, origin, xor, plain] = [cache, origin, xor, plain].map(|byte_count| {
-        byte_count * u64::from(context.parameters.geometry.symbol_bytes)
-            / u64::from(context.payload_geometry.symbol_bytes)
-    });
-    record.set_source_bytes(SourceBytes { cache, origin, xor, plain });
+    let clip = &context.workload.clips[context.library.get_version(completed.clip.content).clip];
+    record.set_source_bytes(completed.source_bytes.scale_to_total(clip.size_bytes));
 }

@@ -52,7 +52,7 @@ impl PlacementDriver {
             open_fill: None,
             fill_origin: 0,
             is_scrubbing: false,
-            recorded_counts: vec![0; context.library.count_content_ids()],
+            recorded_counts: vec![0; context.library.versions.len()],
             recorded_sequence: 0,
         };
         let (now, replica, mut assignment) = (Timestamp(0), ReplicaIndex(0), Some(Box::new(assignment)));
