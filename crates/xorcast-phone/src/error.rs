@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use xorcast_net::{ConfigError, TokenError};
+use xorcast_net::{ConfigError, Rejection, TokenError};
 use xorcast_phone_core::DownloadError;
 use xorcast_proto::{CellId, RefusalReason};
 
@@ -35,6 +35,9 @@ pub enum RequestError {
     Cancelled,
     #[error(transparent)]
     Failed(#[from] DownloadError),
+    /// No replica accepts the phone, for example because its token has expired or was revoked.
+    #[error("the coordinators refuse this phone: {0}")]
+    Unauthorized(Rejection),
     #[error("the phone has stopped")]
     Stopped,
 }

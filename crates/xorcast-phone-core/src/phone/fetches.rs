@@ -14,7 +14,7 @@ use xorcast_proto::{
 
 use super::Phone;
 use crate::download::Download;
-use crate::{OriginIndex, Output};
+use crate::{DownloadError, OriginIndex, Output};
 
 /// A grant that arrives while this many fetches are open ends at once, with no pieces.
 const MAX_OPEN_FETCHES: usize = 256;
@@ -121,6 +121,12 @@ impl Phone {
             OriginResponse::Symbols { offset, data, .. } => self.receive_symbols(now, index, offset, data, outputs),
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
             OriginResponse::Rejected { reason: FetchRejection::Unavailable | FetchRejection::UnknownClip, .. } => false,
+            OriginResponse::Rejected { reason: FetchRejection::Expired, .. }
+                if self.fetches[index].get_grant().is_none() =>
+            {
+                self.fail_requests(now, self.fetches[index].content, DownloadError::AcceptanceExpired, outputs);
+                true
+            }
             _ => {
                 self.end_fetch(now, index, outputs);
                 true

@@ -114,3 +114,14 @@ fn accepted_request_finishes_after_an_outage_of_every_server() {
     fixture.serve_fetch(&clip);
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 8.0, 0.0, 0.0]);
 }
+
+#[test]
+fn expired_acceptance_fails_its_request() {
+    use xorcast_phone_core::{DownloadError::AcceptanceExpired, RequestEvent::Failed};
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
+    let id = fixture.take_fetch().id;
+    fixture.send_response(0, OriginResponse::Rejected { id, reason: FetchRejection::Expired });
+    assert!(matches!(fixture.log.events.last(), Some((1, Failed(AcceptanceExpired)))));
+}

@@ -62,7 +62,8 @@ impl super::Driver {
                     disconnected_at = Instant::now();
                 }
                 Err(ConnectError::Rejected(rejection)) => {
-                    self.update_status(|status| status.rejection = Some(rejection))
+                    self.update_status(|status| status.rejection = Some(rejection));
+                    self.fail_requests_if_rejected();
                 }
                 Err(error) => tracing::debug!(%replica, %error, "cannot connect to a replica"),
             }

@@ -15,7 +15,7 @@ use super::Driver;
 use crate::files::run_blocking;
 use crate::request::RequestState;
 use crate::settings::Settings;
-use crate::{ClipRequest, RequestError};
+use crate::{ClipRequest, RequestError, Status};
 
 /// A timeout that is handled this late shows that the process was suspended or starved.
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
@@ -133,6 +133,7 @@ impl Driver {
             state.machine.request_clip(now, serial, clip_id.to_owned(), &mut state.outputs);
             serial
         });
+        self.fail_requests_if_rejected();
         ClipRequest { serial, state: receiver, driver: Arc::downgrade(self) }
     }
 
@@ -145,10 +146,22 @@ impl Driver {
         });
     }
 
+    fn fail_requests(&self, error: RequestError) {
+        let serials: Vec<_> = self.delivery.lock().requests.keys().copied().collect();
+        serials.into_iter().for_each(|serial| self.cancel_request(serial, error.clone()));
+    }
+
+    /// The origins refuse such a phone too, so its requests would wait forever.
+    pub(super) fn fail_requests_if_rejected(&self) {
+        let Status { rejection: Some(rejection), connected_replica_count: 0, .. } = *self.status.borrow() else {
+            return;
+        };
+        self.fail_requests(RequestError::Unauthorized(rejection));
+    }
+
     /// Tells the planner that the phone neither receives nor transmits any longer.
     pub fn close_requests(&self) {
-        let serials: Vec<_> = self.delivery.lock().requests.keys().copied().collect();
-        serials.into_iter().for_each(|serial| self.cancel_request(serial, RequestError::Stopped));
+        self.fail_requests(RequestError::Stopped);
         self.update_delivery(|delivery, now, outputs| delivery.set_consent(now, false, outputs));
     }
 

@@ -63,7 +63,7 @@ impl From<RequestError> for HttpError {
             }
             RequestError::Cancelled | RequestError::Stopped => (StatusCode::SERVICE_UNAVAILABLE, Some(1)),
             RequestError::Failed(DownloadError::Storage(_)) => (StatusCode::INSUFFICIENT_STORAGE, None),
-            RequestError::Failed(_) => (StatusCode::BAD_GATEWAY, None),
+            RequestError::Failed(_) | RequestError::Unauthorized(_) => (StatusCode::BAD_GATEWAY, None),
         };
         let header = retry_after_s.map(|seconds| (header::RETRY_AFTER, seconds.to_string()));
         Self { header, ..Self::new(status, error) }

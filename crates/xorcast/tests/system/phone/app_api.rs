@@ -3,7 +3,7 @@
 use anyhow::Result;
 use xorcast_harness::LocalCluster;
 use xorcast_net::{Scope, build_loopback_client};
-use xorcast_phone::{CellId, FillError, Phone, PhoneOptions, RadioBackEnd, Status};
+use xorcast_phone::{CellId, FillError, Phone, PhoneOptions, RadioBackEnd, RequestError, Status};
 
 use super::*;
 
@@ -82,5 +82,23 @@ async fn phone_connects_only_to_the_replicas_of_its_current_cell() -> Result<()>
         phone.fetch_clip("0", TIMEOUT).await?;
         wait_for_status(&phone, |status| status.connected_replica_count == 2).await?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn revoked_token_ends_accepted_and_new_requests() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(1).await?;
+    let options = build_options(&cluster, 0);
+    let token_id = options.token.read_unverified_claims()?.id;
+    let phone = Phone::start(options).await?;
+    wait_for_status(&phone, |status| status.connected_replica_count == 3).await?;
+    cluster.pause_node(xorcast_harness::NodeId::Origin(0));
+    let request = phone.request_clip("0");
+    request.wait_for_acceptance().await?;
+    cluster.operator.api.revoke_token(token_id).await?;
+    let result = tokio::time::timeout(TIMEOUT, request.wait_for_clip()).await?;
+    assert!(matches!(result, Err(RequestError::Unauthorized(_))), "{result:?}");
+    assert!(matches!(phone.request_clip("0").wait_for_clip().await, Err(RequestError::Unauthorized(_))));
     Ok(())
 }
