@@ -51,7 +51,11 @@ holders or a second above the cap (`cargo test -p xorcast-origin-core`).
   grant. A phone's own fetches now go first, the smallest first.
 - A restarted origin took the lease back before it had copied the clips that it missed. It now asks the other origins
   only after its first comparison with the catalog.
+- Clips were verified only when opened or encoded. In an independent check, files damaged under a running lease holder were
+  served indefinitely: 7 requests failed and 33 were late. Every read now checks a CRC-32, and a mismatch reloads the clip.
 
 ## Open
+
+Symbol hashes are computed in the sending task. A query for a whole 150 MB clip delays later transfers by about 0.1 s.
 
 A holder that reaches the servers but no phone keeps the lease. Detecting that needs reports from phones.

@@ -12,7 +12,7 @@ use crate::authorization::{Action, Allowances, AuthorizedFetch};
 use crate::lease::CapLease;
 use crate::limiter::RateLimiter;
 use crate::queue::{Entry, FetchKey, TransferQueue};
-use crate::transfer::{KEEPALIVE_BYTES, Transfer, count_wire_bytes};
+use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, VerifiedRequest, Voter};
 
 /// A chunk holds at most this many bytes, unless one piece is larger.
@@ -336,13 +336,17 @@ impl<S: PieceSource> Origin<S> {
         self.keepalives = idle.into_iter().take(max_count).map(|(_, connection)| connection).collect();
     }
 
-    /// Sends until nothing is left, or returns the time at which the limiter allows the next message.
+    /// Sends until nothing is left, or returns the time at which to continue.
     fn send_messages(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) -> Result<(), Timestamp> {
         while let Some(&connection) = self.keepalives.front() {
             self.send_control_message(now, connection, OriginResponse::Keepalive, KEEPALIVE_BYTES, outputs)?;
             self.keepalives.pop_front();
         }
+        let mut read_bytes = 0;
         loop {
+            if read_bytes >= MAX_READ_BYTES {
+                return Err(now);
+            }
             let first = if self.was_lease_held { self.queue.get_first() } else { None };
             if let Some(&((connection, id), reason)) = self.rejections.front()
                 && (self.is_rejection_next || first.is_none())
@@ -362,8 +366,13 @@ impl<S: PieceSource> Origin<S> {
             let handshake_bytes = self.uncharged_handshake_bytes.min(chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
             let charged_bytes = chunk_bytes + handshake_bytes;
             self.lease_limiter.try_charge(now, charged_bytes)?;
+            read_bytes += transfer.measure_read(self.max_chunk_bytes);
+            let Some(chunk) = transfer.take_chunk(key.0, key.1, self.max_chunk_bytes, charged_bytes) else {
+                self.reject_fetch(key, FetchRejection::Unavailable);
+                continue;
+            };
             self.uncharged_handshake_bytes -= handshake_bytes;
-            outputs.push(transfer.take_chunk(key.0, key.1, self.max_chunk_bytes, charged_bytes));
+            outputs.push(chunk);
             let is_finished = transfer.is_finished();
             self.queue.record_sent(now, key.0, charged_bytes);
             self.is_rejection_next = true;

@@ -13,6 +13,11 @@ pub trait ClipPieces {
 
     /// Returns the bytes of a piece for which [`PieceSource::poll_clip`] has returned this clip.
     fn get_piece(&self, piece: PieceIndex) -> &[u8];
+
+    /// Checks a piece after it has been read. After a failure, the source must stop returning this copy of the clip.
+    fn is_piece_intact(&self, _piece: PieceIndex) -> bool {
+        true
+    }
 }
 
 pub trait PieceSource {

@@ -18,6 +18,9 @@ const TLS_RECORD_OVERHEAD_BYTES: u64 = 22;
 const TLS_RECORD_BYTES: u64 = 16_384;
 /// A keepalive has only a length prefix and a variant.
 pub(crate) const KEEPALIVE_BYTES: u64 = 5 + TLS_RECORD_OVERHEAD_BYTES;
+/// Limit on the pieces read for one chunk, and before the state machine returns to its driver. Hashes and single stripes
+/// read far more than they send, so the cap alone does not bound that time.
+pub(crate) const MAX_READ_BYTES: u64 = 4 << 20;
 
 /// Returns an upper bound on the bytes that a message with `payload_bytes` adds to a TLS stream.
 pub(crate) fn count_wire_bytes(payload_bytes: u64) -> u64 {
@@ -107,7 +110,8 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {
-        (max_chunk_bytes / self.unit_bytes).max(1).min(self.unsent_units.end - self.unsent_units.start)
+        let max_units = (max_chunk_bytes / self.unit_bytes).min(MAX_READ_BYTES / self.get_unit_read_bytes());
+        max_units.max(1).min(self.unsent_units.end - self.unsent_units.start)
     }
 
     /// Returns the charged size of the next chunk.
@@ -115,21 +119,33 @@ impl<C: ClipPieces> Transfer<C> {
         count_wire_bytes(self.count_chunk_units(max_chunk_bytes) * self.unit_bytes)
     }
 
+    /// Returns the size of the pieces that the next chunk reads.
+    pub fn measure_read(&self, max_chunk_bytes: u64) -> u64 {
+        self.count_chunk_units(max_chunk_bytes) * self.get_unit_read_bytes()
+    }
+
+    fn get_unit_read_bytes(&self) -> u64 {
+        self.selection.as_ref().map_or(1, |selection| selection.clip.manifest().geometry.piece_bytes())
+    }
+
+    /// Returns `None` if a piece of the chunk is damaged.
     pub fn take_chunk(
         &mut self,
         connection: ConnectionId,
         id: FetchId,
         max_chunk_bytes: u64,
         charged_bytes: u64,
-    ) -> OriginOutput {
+    ) -> Option<OriginOutput> {
         let unit_count = self.count_chunk_units(max_chunk_bytes);
         let first_unit = self.unsent_units.start as usize;
         self.unsent_units.start += unit_count;
         match &self.selection {
-            None => OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes },
+            None => Some(OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes }),
             Some(selection) => {
-                let response = selection.build_response(id, first_unit..first_unit + unit_count as usize);
-                OriginOutput::Send { connection, response, charged_bytes }
+                let offsets = first_unit..first_unit + unit_count as usize;
+                let response = selection.build_response(id, offsets.clone());
+                let is_intact = selection.pieces[offsets].iter().all(|&piece| selection.clip.is_piece_intact(piece));
+                is_intact.then_some(OriginOutput::Send { connection, response, charged_bytes })
             }
         }
     }

@@ -5,6 +5,7 @@
 //! none and 16 such segments of a clip.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ pub struct StoredClip {
     manifest: Manifest,
     source: Segment,
     recovery: Vec<OnceLock<Segment>>,
+    is_damaged: AtomicBool,
 }
 
 /// Consecutive pieces with their digests.
@@ -32,15 +34,20 @@ struct Segment {
     first_piece: usize,
     data: Bytes,
     digests: Vec<[u8; 32]>,
+    /// CRC-32 of each piece. The data is mapped, so it can change on disk after its verification.
+    checksums: Vec<u32>,
 }
 
 impl Segment {
     fn new(manifest: &Manifest, first_piece: usize, data: Bytes) -> Self {
         let piece_bytes = manifest.geometry.piece_bytes() as usize;
         let pieces = data.par_chunks(piece_bytes).enumerate().with_min_len(MIN_HASHED_BYTES_PER_JOB / piece_bytes);
-        let digests = pieces
-            .map(|(offset, bytes)| digest_piece(&manifest.clip_hash, (first_piece + offset) as PieceIndex, bytes));
-        Self { first_piece, digests: digests.collect(), data }
+        let (digests, checksums) = pieces
+            .map(|(offset, bytes)| {
+                (digest_piece(&manifest.clip_hash, (first_piece + offset) as PieceIndex, bytes), crc32fast::hash(bytes))
+            })
+            .unzip();
+        Self { first_piece, data, digests, checksums }
     }
 }
 
@@ -65,7 +72,12 @@ impl StoredClip {
     pub fn open(clip_hash: &Hash, file: &Bytes) -> Result<Self, StoreError> {
         let parsed = parse_clip_file(file).filter(|(manifest, _)| manifest.clip_hash == *clip_hash);
         let (manifest, pieces) = parsed.ok_or(StoreError::Damaged(*clip_hash))?;
-        let mut clip = Self { source: Segment::new(&manifest, 0, pieces), recovery: Vec::new(), manifest };
+        let mut clip = Self {
+            source: Segment::new(&manifest, 0, pieces),
+            recovery: Vec::new(),
+            is_damaged: false.into(),
+            manifest,
+        };
         let recovery_count = (clip.manifest.code_piece_count - clip.manifest.source_piece_count) as usize;
         clip.recovery.resize_with(recovery_count.div_ceil(clip.count_segment_pieces()), OnceLock::new);
         clip.visit_stripes(|_, _, _| {})?;
@@ -100,6 +112,10 @@ impl StoredClip {
             visit(coder, stripe, bytes);
             Ok(())
         })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
     }
 
     fn count_segment_pieces(&self) -> usize {
@@ -168,6 +184,16 @@ impl StoredClip {
 impl ClipPieces for StoredClip {
     fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    fn is_piece_intact(&self, piece: PieceIndex) -> bool {
+        let segment = self.get_segment(piece);
+        let is_intact =
+            crc32fast::hash(self.get_piece(piece)) == segment.checksums[usize::from(piece) - segment.first_piece];
+        if !is_intact && !self.is_damaged.swap(true, Ordering::Relaxed) {
+            tracing::error!(piece, error = %StoreError::Damaged(self.manifest.clip_hash), "a piece fails its checksum");
+        }
+        is_intact
     }
 
     fn get_piece(&self, piece: PieceIndex) -> &[u8] {

@@ -47,6 +47,9 @@ pub async fn get_pieces(
     if pieces.iter().any(|&piece| u32::from(piece) >= clip.manifest().code_piece_count) {
         return Err(FetchRejection::InvalidQuery.into());
     }
+    if !pieces.iter().all(|&piece| clip.is_piece_intact(piece)) {
+        return Err(FetchRejection::Unavailable.into());
+    }
     let digests: Vec<_> = pieces.iter().map(|&piece| clip.get_piece_digest(piece)).collect();
     let signature = context.signing_key.sign(digest_piece_list(&clip_hash, &digests)).signature;
     let mut reader = BodyReader { signature, clip, pieces, offset: 0 };

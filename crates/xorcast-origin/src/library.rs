@@ -60,6 +60,9 @@ impl Library {
         }
         let (used_at, slot) = slots.entry(*clip_hash).or_insert_with(|| (now, Arc::default()));
         *used_at = now;
+        if slot.clip.get().is_some_and(|clip| clip.is_damaged()) {
+            *slot = Arc::default();
+        }
         slot.clone()
     }
 

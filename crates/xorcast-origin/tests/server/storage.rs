@@ -1,6 +1,7 @@
 //! The store's format, recovery and garbage collection.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use xorcast_api::Clip;
@@ -51,6 +52,24 @@ async fn damaged_clip_is_never_served_and_is_repaired_from_another_origin() {
     wait_until(async || cluster.fetch_pieces(0, &clip, &[0]).await.is_ok()).await;
     cluster.assert_pieces_are_served(0, &clip, &[129, 500]).await;
     assert!(fs::read(path).unwrap() == fs::read(cluster.get_clip_path(1, &clip)).unwrap());
+}
+
+#[tokio::test]
+async fn damage_to_an_open_clip_is_never_served_and_is_repaired() {
+    let cluster = Cluster::start(2).await;
+    let (clip, mut client) = (cluster.upload_clip(100_000).await, cluster.create_fill_client());
+    let damage_piece_129 = || {
+        let file = fs::File::options().write(true).open(cluster.get_clip_path(0, &clip)).unwrap();
+        file.write_all_at(b"damage", 49_700).unwrap();
+    };
+    cluster.assert_pieces_are_served(0, &clip, &[129]).await;
+    damage_piece_129();
+    assert_eq!(cluster.fetch_pieces(0, &clip, &[129]).await, Err(FetchRejection::Unavailable));
+    cluster.assert_pieces_are_served(0, &clip, &[129]).await;
+    damage_piece_129();
+    client = client.with_first_origin(0);
+    assert!(client.download_pieces(&clip.hash, &[129], None).await.unwrap().data == clip.encode_pieces(&[129]));
+    cluster.assert_pieces_are_served(0, &clip, &[129]).await;
 }
 
 #[tokio::test]
