@@ -5,4 +5,5 @@ mod cluster;
 mod ownership;
 mod placement;
 mod requests;
+mod stored_format;
 mod venue;

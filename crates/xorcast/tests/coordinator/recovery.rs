@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -50,6 +51,11 @@ async fn get_holdings(api: &ApiClient, phone: PhoneId) -> Result<Vec<Holding>> {
 
 async fn count_recorded_reports(api: &ApiClient, phone: PhoneId) -> Result<u64> {
     Ok(get_holdings(api, phone).await?[0].prefix_length.into())
+}
+
+fn read_files(directory: &Path) -> Result<Vec<(Vec<u8>, PathBuf)>> {
+    let paths = std::fs::read_dir(directory)?.map(|entry| entry.unwrap().path());
+    paths.map(|path| Ok((std::fs::read(&path)?, path))).collect()
 }
 
 async fn kill_replicas(cluster: &mut LocalCluster, replicas: impl IntoIterator<Item = usize> + Clone) {
@@ -102,8 +108,7 @@ async fn check_replica_with_lost_writes(has_old_copy: bool) -> Result<()> {
     let mut cluster = start_cluster(3).await?;
     let directory = cluster.get_data_directory(NodeId::Coordinator(1));
     kill_replicas(&mut cluster, [1, 2]).await;
-    let paths = std::fs::read_dir(&directory)?.map(|entry| entry.unwrap().path());
-    let old_files: Vec<_> = paths.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    let old_files = read_files(&directory)?;
     start_replicas(&mut cluster, [1]).await?;
     let expected = place_phone(&cluster.setup, 0, PHONE).await?;
 
@@ -309,5 +314,44 @@ async fn clean_shutdown_hands_over_the_cells_and_the_leadership_before_the_exit(
         planned_cells.extend(status.planned_cells);
     }
     assert_eq!(planned_cells, [0, 1, 2].map(CellId).into());
+    Ok(())
+}
+
+#[tokio::test]
+async fn random_faults_of_one_replica_at_a_time_lose_no_report() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let mut random = fastrand::Rng::with_seed(1);
+    let (mut reporters, mut old_copies) = (JoinSet::new(), BTreeMap::new());
+    for step in 0..12 {
+        let phone = PhoneId(step);
+        let mut connection = ScriptedPhone::connect(&cluster.setup, random.usize(..3), phone).await?;
+        connection.request_assignment(CellId(0)).await?;
+        reporters.spawn(async move { (phone, send_reports(connection, 60_000, 20_000).await) });
+        sleep(Duration::from_millis(random.u64(..300))).await;
+
+        let replica = if random.bool() { find_leader(&cluster).await? } else { random.usize(..3) };
+        let (node, fault) =
+            (NodeId::Coordinator(replica), random.choice(["pause", "stop", "kill", "wipe", "roll back"]).unwrap());
+        match fault {
+            "pause" => cluster.pause_node(node),
+            "stop" => cluster.stop_node(node).await,
+            _ => cluster.kill_node(node).await,
+        }
+        if fault == "roll back" {
+            let old_files = old_copies.insert(replica, read_files(&cluster.get_data_directory(node))?);
+            std::fs::remove_dir_all(cluster.get_data_directory(node))?;
+            std::fs::create_dir(cluster.get_data_directory(node))?;
+            old_files.into_iter().flatten().try_for_each(|(bytes, path)| std::fs::write(path, bytes))?;
+        }
+        sleep(Duration::from_millis(random.choice([0, 100, 1000]).unwrap())).await;
+        recover_cluster(&mut cluster, fault == "wipe").await.with_context(|| format!("step {step}: {fault} {node}"))?;
+    }
+    kill_replicas(&mut cluster, 0..3).await;
+    recover_cluster(&mut cluster, false).await?;
+    let acknowledged_counts: Vec<_> = reporters.join_all().await.into_iter().filter(|&(_, count)| count > 0).collect();
+    assert!(!acknowledged_counts.is_empty());
+    for (phone, acknowledged_count) in acknowledged_counts {
+        assert!(count_recorded_reports(&cluster.operator.api, phone).await? >= acknowledged_count, "phone {phone}");
+    }
     Ok(())
 }

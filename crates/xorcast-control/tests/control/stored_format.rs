@@ -1,0 +1,61 @@
+//! Pins the encoding and the effect of commands, which logs, snapshots and backups store.
+//!
+//! A change that fails this test needs a new `FORMAT_VERSION` in `xorcast-coordinator`. Then recreate the fixture:
+//! `cargo test -p xorcast-control -- --ignored write_fixture`.
+
+use std::time::Duration;
+
+use xorcast_admission::OriginBooking;
+use xorcast_control::{Command, Forecast, Phase, Response, VenueState};
+use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::*;
+
+use crate::venue::create_publication;
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/control/stored_format.bin");
+
+#[test]
+fn stored_log_replays_to_the_stored_state() {
+    let bytes = std::fs::read(FIXTURE_PATH).unwrap();
+    let (commands, expected): (Vec<Command>, VenueState) = decode_message(&bytes).unwrap();
+    assert!(bytes.starts_with(&encode_message(&commands)));
+    let is_optimized = |command: &Command| matches!(command, Command::SetAllocation(_));
+    assert!(commands.iter().filter(|command| !is_optimized(command)).eq(&list_commands()));
+    let mut state = VenueState::default();
+    commands.iter().for_each(|command| assert!(!matches!(state.apply(command), Response::Rejected(_)), "{command:?}"));
+    assert_eq!(state, expected);
+}
+
+#[test]
+#[ignore = "overwrites the fixture"]
+fn write_fixture() {
+    let (mut commands, mut state) = (list_commands(), VenueState::default());
+    state.apply(&commands[0]);
+    commands.insert(1, state.compute_allocation(&VenueParameters::reference(50)));
+    commands[1..].iter().for_each(|command| drop(state.apply(command)));
+    std::fs::write(FIXTURE_PATH, encode_message(&(commands, state))).unwrap();
+}
+
+/// Returns one command of each kind except `SetAllocation`, whose content changes with the optimizer.
+fn list_commands() -> Vec<Command> {
+    let (phone, content, deadline) = (PhoneId(7), ContentId(0), Timestamp(20_000_000));
+    let request = RequestId { phone, serial: RequestSerial(3) };
+    let holdings = vec![Holding { content, prefix_length: 300, retracted: vec![5] }];
+    let booking =
+        OriginBooking { earliest_start: Timestamp(1), duration: Duration::from_secs(2), latest_end: deadline };
+    vec![
+        Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
+        Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),
+        Command::ImportSeats(vec![("A-1".into(), CellId(2))]),
+        Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000 },
+        Command::RecordPlacement { phone, sequence: 4, is_full: true, holdings },
+        Command::SetPhase(Phase::Live),
+        Command::SetPeering(false),
+        Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },
+        Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
+        Command::ExpireRequests { deadline_before: deadline },
+        Command::TakeDown { clip_id: "b".into() },
+        Command::RevokeToken { token_id: 9 },
+        Command::SkipIdentifiers { now: deadline },
+    ]
+}
