@@ -3,12 +3,6 @@
 use sha2::{Digest, Sha256};
 use xorcast_proto::{Hash, PieceIndex, PieceListDigest, SymbolHash, SymbolHashKey};
 
-/// Bytes that a phone stores with each piece.
-pub const PIECE_HASH_BYTES: usize = 8;
-
-/// A prefix of [`digest_piece`]. It detects damage on disk; downloads are verified with the whole digest.
-pub type PieceHash = [u8; PIECE_HASH_BYTES];
-
 /// Returns the BLAKE3 hash of a clip or a stripe.
 pub fn hash_bytes(bytes: &[u8]) -> Hash {
     blake3::hash(bytes).into()
@@ -27,15 +21,6 @@ pub fn parse_hash(text: &str) -> Option<Hash> {
 /// Returns the SHA-256 of a piece and its identity, so a piece of another clip or index does not match.
 pub fn digest_piece(clip_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> [u8; 32] {
     Sha256::new().chain_update(bytes).chain_update(clip_hash).chain_update(piece.to_le_bytes()).finalize().into()
-}
-
-/// Returns the stored prefix of a [`digest_piece`] result.
-pub fn truncate_piece_digest(digest: &[u8; 32]) -> PieceHash {
-    std::array::from_fn(|index| digest[index])
-}
-
-pub fn hash_piece(clip_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> PieceHash {
-    truncate_piece_digest(&digest_piece(clip_hash, piece, bytes))
 }
 
 /// Returns the truncated SHA-256 of `key` followed by `symbol`. Symbols have one length, so extension is impossible.

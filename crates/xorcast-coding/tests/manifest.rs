@@ -54,8 +54,8 @@ fn clip_verifier_refuses_stripes_of_another_clip() {
     }
 }
 
-/// Phones store this hash, so a change needs a new cache format version.
+/// Caches keep signatures over this hash, so a change needs new fill URLs.
 #[test]
 fn piece_hash_matches_its_vector() {
-    assert_eq!(hex::encode(hash_piece(&[1; 32], 0x0302, b"piece")), "4be1eedf49f7d266");
+    assert_eq!(hex::encode(&digest_piece(&[1; 32], 0x0302, b"piece")[..8]), "4be1eedf49f7d266");
 }

@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use xorcast_api::ErrorBody;
-use xorcast_coding::{PieceHash, VerifyingKey, digest_piece, digest_piece_list, truncate_piece_digest};
+use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
 use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
@@ -36,14 +36,6 @@ pub enum FillError {
     Refused { address: Address, status: u16, message: String },
     #[error("the pieces from origin {address} do not match its signed hashes")]
     VerificationFailed { address: Address },
-}
-
-/// Pieces that match the origin's signed hashes, in the requested order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct VerifiedPieces {
-    pub data: Bytes,
-    /// `xorcast_coding::hash_piece` of each piece.
-    pub hashes: Vec<PieceHash>,
 }
 
 /// Connects at the first download, and keeps the connection until it is dropped.
@@ -76,14 +68,14 @@ impl FillClient {
         Self { origin_index: origin_index % self.addresses.len(), connection: None, ..self }
     }
 
-    /// Downloads and verifies `pieces`, trying each origin once. Outside the placement phase, `grant` is required.
+    /// Returns the verified `pieces`, trying each origin once. Outside the placement phase, `grant` is required.
     /// After an error, the caller retries with a backoff. Cancel safe.
     pub async fn download_pieces(
         &mut self,
         clip_hash: &Hash,
         pieces: &[PieceIndex],
         grant: Option<&Signed<FillGrant>>,
-    ) -> Result<VerifiedPieces, FillError> {
+    ) -> Result<Bytes, FillError> {
         let mut batches = Vec::new();
         for batch in pieces.chunks(get_max_fill_pieces(self.geometry)) {
             let mut result = self.download_batch(clip_hash, batch, grant).await;
@@ -98,10 +90,7 @@ impl FillClient {
         }
         Ok(match <[_; 1]>::try_from(batches) {
             Ok([batch]) => batch,
-            Err(batches) => VerifiedPieces {
-                data: batches.iter().map(|batch| &batch.data[..]).collect::<Vec<_>>().concat().into(),
-                hashes: batches.into_iter().flat_map(|batch| batch.hashes).collect(),
-            },
+            Err(batches) => batches.concat().into(),
         })
     }
 
@@ -110,7 +99,7 @@ impl FillClient {
         clip_hash: &Hash,
         pieces: &[PieceIndex],
         grant: Option<&Signed<FillGrant>>,
-    ) -> Result<VerifiedPieces, FillError> {
+    ) -> Result<Bytes, FillError> {
         let address = self.addresses[self.origin_index].clone();
         let body_bytes = FILL_SIGNATURE_BYTES + pieces.len() * self.geometry.piece_bytes() as usize;
         match self.get_response(&address, format_fill_path(clip_hash, pieces), grant, body_bytes).await {
@@ -174,7 +163,7 @@ pub fn verify_fill_response(
     clip_hash: &Hash,
     pieces: &[PieceIndex],
     body: Bytes,
-) -> Option<VerifiedPieces> {
+) -> Option<Bytes> {
     let piece_bytes = geometry.piece_bytes() as usize;
     if body.len() != FILL_SIGNATURE_BYTES + pieces.len() * piece_bytes {
         return None;
@@ -186,5 +175,5 @@ pub fn verify_fill_response(
         .map(|(&piece, bytes)| digest_piece(clip_hash, piece, bytes))
         .collect();
     origin_key.verify(&Signed { payload: digest_piece_list(clip_hash, &digests), signature }).ok()?;
-    Some(VerifiedPieces { data, hashes: digests.iter().map(truncate_piece_digest).collect() })
+    Some(data)
 }

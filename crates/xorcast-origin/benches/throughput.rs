@@ -45,7 +45,7 @@ impl Fixture {
 fn fill_pieces<const SCALE: u64>(bencher: Bencher, piece_count: u16) {
     let Fixture { cluster, clip, pieces, byte_count, runtime } = &Fixture::new(SCALE, piece_count);
     let mut client = cluster.create_fill_client();
-    let download = || runtime.block_on(client.download_pieces(&clip.hash, pieces, None)).unwrap().hashes.len();
+    let download = || runtime.block_on(client.download_pieces(&clip.hash, pieces, None)).unwrap().len();
     bencher.counter(BytesCount::new(*byte_count)).bench_local(download);
 }
 

@@ -1,6 +1,5 @@
 //! Fills, fetches, the cap and failover.
 
-use xorcast_coding::hash_piece;
 use xorcast_net::{Scope, get_timestamp};
 use xorcast_origin_client::protocol::format_fill_path;
 use xorcast_origin_client::{FetchEvent, verify_fill_response};
@@ -15,9 +14,7 @@ async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
         let clip = cluster.upload_clip(size_bytes).await;
         let pieces: Vec<_> = (0..clip.manifest.code_piece_count as PieceIndex).rev().collect();
         let verified = cluster.create_fill_client().download_pieces(&clip.hash, &pieces, None).await.unwrap();
-        assert!(verified.data == clip.encode_pieces(&pieces), "size_bytes {size_bytes}");
-        assert_eq!(verified.hashes.len(), pieces.len());
-        assert_eq!(verified.hashes[0], hash_piece(&clip.hash, pieces[0], &verified.data[..384]));
+        assert!(verified == clip.encode_pieces(&pieces), "size_bytes {size_bytes}");
     }
     assert!(cluster.read_egress_log(0).is_empty());
 }
@@ -75,7 +72,7 @@ async fn live_fills_and_fetches_share_the_cap() {
     );
     assert!(start.elapsed().as_secs_f64() > 2.2, "2.3 MB arrived in {:?}", start.elapsed());
     let expected = clip.encode_pieces(&pieces);
-    assert!(filled.unwrap().data == expected && fetched.unwrap() == expected);
+    assert!(filled.unwrap() == expected && fetched.unwrap() == expected);
     let rows = cluster.read_egress_log(0);
     let total_bytes: u64 = rows.iter().sum();
     assert!(total_bytes > 2 * 3000 * 384 && rows.iter().all(|&byte_count| byte_count <= 1_000_000), "{rows:?}");

@@ -68,7 +68,7 @@ async fn damage_to_an_open_clip_is_never_served_and_is_repaired() {
     cluster.assert_pieces_are_served(0, &clip, &[129]).await;
     damage_piece_129();
     client = client.with_first_origin(0);
-    assert!(client.download_pieces(&clip.hash, &[129], None).await.unwrap().data == clip.encode_pieces(&[129]));
+    assert!(client.download_pieces(&clip.hash, &[129], None).await.unwrap() == clip.encode_pieces(&[129]));
     cluster.assert_pieces_are_served(0, &clip, &[129]).await;
 }
 

@@ -108,7 +108,7 @@ impl CacheWriter {
             let chunks = pieces.get(list_range.start as usize..).unwrap_or_default().chunks(chunk_length);
             for (first_position, chunk) in list_range.clone().step_by(chunk_length).zip(chunks) {
                 let download = client.download_pieces(&entry.clip_hash, chunk, grant).await;
-                let data = download.map_err(|error| FillError::Origin(error.to_string()))?.data;
+                let data = download.map_err(|error| FillError::Origin(error.to_string()))?;
                 let byte_count = data.len() as u64;
                 self.write_cache(move |cache| {
                     cache.require_free_space(min_free_bytes.saturating_add(byte_count))?;
