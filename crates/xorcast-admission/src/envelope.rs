@@ -1,7 +1,7 @@
-//! The fault envelope as three capacity limits on one cell.
+//! The fault envelope as capacity limits on one cell.
 //!
 //! The origin cap has two parts. A reserve replaces the radios of `tolerated_cell_outages` cells, and the remainder is
-//! the [`crate::OriginPool`]. A sharer loss is not combined with an outage, so it may use the whole cap, in equal shares.
+//! the [`crate::OriginPool`]. A sharer loss is not combined with an outage, so it may use the whole cap.
 
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use crate::{Demand, PlainSchedule};
 
 /// Share of the origin cap that carries symbols. The remainder is framing, hashes and repairs.
 const ORIGIN_EFFICIENCY: f64 = 0.95;
-/// Share of its shortfall that a requester is expected to fetch itself, because no time is left for a broadcast.
-const UNRELAYED_SHARE: f64 = 0.03;
+/// Requests with less time left than this have nearly finished, and their last pieces do not set a cell's reservation.
+const MIN_RESERVATION_TIME_S: f64 = 2.0;
 /// The outage reserve of one cell as a multiple of its bus rate: the origin sends each requester its own copy.
 const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
 /// Limit on the outage reserve's share of the origin cap.
@@ -24,6 +24,7 @@ const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.66;
 pub struct Envelope {
     /// The cap divided by the cell count.
     pub origin_share_rate: f64,
+    origin_rate: f64,
     pool_rate: f64,
     outage_rate: Option<f64>,
     /// Share of phones that still transmit after the tolerated sharer loss.
@@ -35,7 +36,7 @@ pub struct Envelope {
 pub struct Occupancy {
     /// Plain multicast on the bus.
     pub bus: f64,
-    /// Pieces that only the origin could supply after the tolerated sharer loss.
+    /// Pieces that only the origin could supply after the tolerated sharer loss, against the whole cap.
     pub sharer_loss: f64,
     /// One copy per requester from the outage reserve.
     pub outage: f64,
@@ -63,6 +64,7 @@ impl Envelope {
 
         Self {
             origin_share_rate,
+            origin_rate,
             pool_rate: origin_rate - reserve_rate,
             outage_rate: (outage_count > 0.0).then(|| reserve_rate / outage_count),
             surviving_share: (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss),
@@ -74,8 +76,8 @@ impl Envelope {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
     }
 
-    /// Returns how long `piece_count` pieces occupy the pool, or `None` if they need no booking.
-    /// Without an outage reserve they need none, because the sharer loss limit keeps every cell within its share.
+    /// Returns how long `piece_count` pieces occupy the pool. Without an outage reserve they need no such booking,
+    /// because the reservations for a sharer loss include them.
     pub fn get_pool_time(&self, piece_count: f64) -> Option<Duration> {
         let is_needed = piece_count >= 1.0 && self.outage_rate.is_some();
         is_needed.then(|| Duration::try_from_secs_f64(piece_count / self.pool_rate).unwrap_or(Duration::MAX))
@@ -86,6 +88,7 @@ impl Envelope {
         let Some(last) = demands.last() else { return Occupancy::default() };
         let [mut bus, mut relayed, mut relayed_after_loss] = <[PlainSchedule; 3]>::default();
         let (mut direct_count, mut direct_count_after_loss, mut unicast_count) = (0.0, 0.0, 0.0);
+        let mut rate_after_loss: f64 = 0.0;
         for demand in demands {
             bus.append(demand.flow, demand.count_transmissions());
             unicast_count += demand.piece_count;
@@ -97,21 +100,20 @@ impl Envelope {
                 direct_count += demand.shortfall;
             }
             if demand.is_reachable && self.surviving_share > 0.0 {
-                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss * (1.0 - UNRELAYED_SHARE));
-                direct_count_after_loss += demand.shortfall_after_loss * UNRELAYED_SHARE;
+                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss);
             } else {
                 direct_count_after_loss += demand.shortfall_after_loss;
             }
+            let time_s = get_usable_time_s(demand.time_left_s).max(MIN_RESERVATION_TIME_S);
+            rate_after_loss =
+                rate_after_loss.max((relayed_after_loss.total_count() + direct_count_after_loss) / time_s);
         }
         let time_s = get_usable_time_s(last.time_left_s);
         let divide = |count: f64, capacity: f64| if count > 0.0 { count / capacity.max(0.0) } else { 0.0 };
         Occupancy {
             bus: divide(bus.total_count(), bus_rate * time_s),
 
-            sharer_loss: divide(
-                relayed_after_loss.total_count() + direct_count_after_loss,
-                self.origin_share_rate * time_s,
-            ),
+            sharer_loss: rate_after_loss / self.origin_rate.max(f64::MIN_POSITIVE),
             outage: self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S))),
             origin_piece_count: relayed.total_count() + direct_count,
         }
@@ -167,16 +169,25 @@ mod tests {
         assert!((30..60).contains(&count), "admitted {count}");
     }
 
-    #[test]
-    fn unplaced_clip_is_charged_once_per_cell() {
-        let create = |flow| Demand { shortfall: CLIP_PIECES, shortfall_after_loss: CLIP_PIECES, ..create_demand(flow) };
-        assert_eq!(count_admissible(&VenueParameters::reference(50), create), 3);
-        assert!(count_admissible(&VenueParameters::reference(50), |_| create(0)) >= 30);
+    fn create_single_cell() -> VenueParameters {
+        VenueParameters {
+            cell_count: 1,
+            origin_mbit_s: 5.0,
+            tolerated_cell_outages: 0,
+            ..VenueParameters::reference(50)
+        }
     }
 
     #[test]
-    fn total_sharer_loss_limits_a_cell_to_its_origin_share() {
-        let parameters = VenueParameters { tolerated_sharer_loss: 1.0, ..VenueParameters::reference(50) };
+    fn unplaced_clip_is_charged_once_per_cell() {
+        let create = |flow| Demand { shortfall: CLIP_PIECES, shortfall_after_loss: CLIP_PIECES, ..create_demand(flow) };
+        assert_eq!(count_admissible(&create_single_cell(), create), 3);
+        assert_eq!(count_admissible(&create_single_cell(), |_| create(0)), 199);
+    }
+
+    #[test]
+    fn total_sharer_loss_charges_every_requester() {
+        let parameters = VenueParameters { tolerated_sharer_loss: 1.0, ..create_single_cell() };
         assert_eq!(
             count_admissible(&parameters, |_| Demand { shortfall_after_loss: CLIP_PIECES, ..create_demand(0) }),
             3

@@ -10,6 +10,6 @@ mod schedule;
 pub mod time_budget;
 
 pub use envelope::{Envelope, Occupancy};
-pub use origin_pool::{OriginBooking, OriginPool};
+pub use origin_pool::{OriginBooking, OriginPool, Reservation};
 pub use pricing::AirtimePricing;
 pub use schedule::{Demand, PlainSchedule};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_admission::{AirtimePricing, Demand, Occupancy, OriginBooking};
-use xorcast_proto::Timestamp;
+use xorcast_admission::{AirtimePricing, Demand, Occupancy, OriginBooking, Reservation};
+use xorcast_proto::{CellId, Timestamp};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
@@ -13,6 +13,8 @@ use crate::weights::estimate_price;
 
 /// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
 const ACTIVATION_LIMIT: f64 = 1.03;
+/// A cell may reserve more than an equal share of the origin while all reservations stay below this share of the cap.
+const BORROWING_LIMIT: f64 = 0.9;
 /// Requests that resume this soon after a takeover were in the cell before, so they are no inflow.
 const TAKEOVER_TIME: Duration = Duration::from_secs(1);
 /// A request that overflows the bus from below this occupancy is large for the bus, and the origin takes the excess.
@@ -25,6 +27,7 @@ pub struct Overloaded;
 
 #[derive(Debug)]
 pub struct Admission {
+    cell_id: CellId,
     pricing: AirtimePricing,
     started_at: Timestamp,
     /// Decayed sum of the pieces that arriving phones still need, less those that departing phones need.
@@ -33,8 +36,8 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(now: Timestamp) -> Self {
-        Self { pricing: AirtimePricing::default(), started_at: now, inflow_count: 0.0, inflow_decayed_at: now }
+    pub fn new(cell_id: CellId, now: Timestamp) -> Self {
+        Self { cell_id, pricing: AirtimePricing::default(), started_at: now, inflow_count: 0.0, inflow_decayed_at: now }
     }
 
     /// Records a handover, which the cell cannot refuse. Admission reserves airtime for more at the same rate.
@@ -92,11 +95,18 @@ impl Admission {
         }
         // The price also keeps the end of the pool for clips that many will request.
         let horizon = Duration::from_secs_f64(usable_time_s);
-        let duration = cell.envelope.get_pool_time(after.origin_piece_count - before.origin_piece_count);
-        Ok(duration.map(|duration| OriginBooking {
-            earliest_start: now,
+        let duration =
+            cell.envelope.get_pool_time(after.origin_piece_count - before.origin_piece_count).unwrap_or_default();
+        let is_borrowing = after.sharer_loss * f64::from(cell.parameters.cell_count) > 1.0;
+        let total_share_limit = if is_borrowing { BORROWING_LIMIT * limit } else { 1.0 };
+        let last_deadline = cell.queue.iter().map(|&other| cell.requests[other].deadline).fold(now, Timestamp::max);
+        Ok(Some(OriginBooking {
+            booked_at: now,
             duration,
             latest_end: now + horizon.mul_f64(limit).saturating_add(duration).min(horizon),
+            cell: self.cell_id,
+            reservation: Reservation { share: after.sharer_loss as f32, expires_at: last_deadline },
+            total_share_limit: (after.sharer_loss > before.sharer_loss).then_some(total_share_limit as f32),
         }))
     }
 }

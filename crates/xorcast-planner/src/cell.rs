@@ -56,7 +56,7 @@ impl Cell {
     }
 
     pub fn is_coding(&self) -> bool {
-        self.is_peering && matches!(self.parameters.scheme, Scheme::Grouped | Scheme::Random | Scheme::Coded)
+        matches!(self.parameters.scheme, Scheme::Grouped | Scheme::Random | Scheme::Coded)
     }
 
     pub fn find_request(&self, id: RequestId) -> Option<RequestSlot> {
@@ -88,7 +88,10 @@ impl Cell {
         self.clips[clip].list_held_pieces(phone, &mut pieces);
         let clip_bytes = u64::from(spec.source_piece_count) * self.parameters.geometry.piece_bytes();
         let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes, self.parameters.control_rtt());
-        let request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
+        let mut request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
+        if !self.is_peering {
+            request.airtime_allowance = 0;
+        }
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
         self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
@@ -162,7 +165,7 @@ impl Cell {
 
     /// Returns whether transmissions may be ordered for `request`.
     pub fn is_on_bus(&self, request: &Request) -> bool {
-        self.is_peering && self.phones[request.phone].has_radio && request.airtime_allowance > 0
+        self.phones[request.phone].has_radio && request.airtime_allowance > 0
     }
 
     /// Returns the demand of each request in `queue`, for a schedule that starts at `start`.

@@ -11,6 +11,9 @@ use crate::phones::{Phone, PhoneSlot, PhoneTable};
 use crate::request::RequestSlot;
 use crate::{PlacementView, RequestSpec};
 
+/// A clip counts as surviving if the loss of all its seeds is less probable than this.
+const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
+
 /// Identifies what has been loaded for one phone, so that an unchanged phone is not loaded again.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Source {
@@ -248,7 +251,7 @@ impl Clip {
             return;
         }
         self.refreshed_at = Some((phones.change_count(), seeder_count));
-        // A seeder's pieces vanish together, so only caches count towards what survives.
+        // A seeder's pieces vanish together, so they count only if there are many seeds.
         let mut caching_sharers = phones.sharers().to_vec();
         bits::subtract(&mut caching_sharers, &self.seeders);
         let mut histogram = [0_u32; 32];
@@ -266,6 +269,12 @@ impl Clip {
                 / available_count
         };
         self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
+        let is_sharing_seed =
+            |&slot: &PhoneSlot| phones.is_sharer(slot) && self.sources[slot].seed_piece_count > self.source_piece_count;
+        let seed_count = bits::iterate(&self.seeders).filter(is_sharing_seed).count();
+        if (1.0 - survival_probability).powi(seed_count as i32) < NEGLIGIBLE_PROBABILITY {
+            self.surviving_share = 1.0;
+        }
         self.mean_holder_count = get_mean(&f64::from);
     }
 }

@@ -82,7 +82,7 @@ impl Planner {
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
             ledger: GrantLedger::new(random.u64(..1 << 55)),
-            admission: Admission::new(now),
+            admission: Admission::new(cell, now),
             search_effort: 1.0,
             next_round_at: now,
             estimated_at: now,
@@ -117,7 +117,7 @@ impl Planner {
         }
     }
 
-    /// With peering off, the origin serves every request.
+    /// With peering off, the origin serves every new request. Accepted ones finish on the radio.
     pub fn set_peering(&mut self, is_enabled: bool) {
         self.cell.set_peering(is_enabled);
     }
