@@ -30,6 +30,10 @@ Spare grants need no budget. Each loaded cell keeps 0.4 s of its share outstandi
 
 The pool also takes the excess of a request that overflows the bus. At 100 Mbit/s this gained 1.1 points (13.0% against 11.9%, before the allocation optimizer). On the realistic mix it lost 0.5 points, because it spent the origin on popular clips; it now applies only below 80% occupancy.
 
+The reserve for a sharer loss was also an equal share per cell at first. The independent check showed its cost: an unplaced 600 MB clip was never accepted (16 of 730 requests served), and empty cells wasted their shares. Each admission now replaces its cell's reserved share in the replicated state, and that workload serves 89%. A surcharge of 3% per requester of a relayed clip, added as slack, refused most of a rush for a new highlight (22% served, now 100%) and was removed.
+
+A wrong guess followed: that these reservations make the first pool redundant when there is no outage reserve. With `--scheme origin`, 198 requests were late. The origin serves in deadline order, so a waiting cell's need rises while others release their shares. The first pool is now always booked.
+
 ## Moving phones
 
 A cell cannot refuse a handover, so it subtracts the measured net inflow from its bus rate. Reserving none of it gained 0.9 points on the realistic mix and 4.1 when 20% move within 30 s, with no late request in those runs, but it doubled the rescue traffic in the second case (166,000 against 88,000 pieces). That traffic uses the outage reserve, so the full reserve stays.

@@ -16,6 +16,8 @@ const ORIGIN_EFFICIENCY: f64 = 0.95;
 const MIN_RESERVATION_TIME_S: f64 = 2.0;
 /// The outage reserve of one cell as a multiple of its bus rate: the origin sends each requester its own copy.
 const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
+/// Share of the cap that stays out of the pool even without an outage reserve, for repairs, losses and handovers.
+const MIN_RESERVE_SHARE: f64 = 0.2;
 /// Limit on the outage reserve's share of the origin cap.
 const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.66;
 
@@ -65,7 +67,7 @@ impl Envelope {
         Self {
             origin_share_rate,
             origin_rate,
-            pool_rate: origin_rate - reserve_rate,
+            pool_rate: origin_rate - reserve_rate.max(if is_peering { MIN_RESERVE_SHARE * origin_rate } else { 0.0 }),
             outage_rate: (outage_count > 0.0).then(|| reserve_rate / outage_count),
             surviving_share: (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss),
         }
@@ -76,11 +78,9 @@ impl Envelope {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
     }
 
-    /// Returns how long `piece_count` pieces occupy the pool. Without an outage reserve they need no such booking,
-    /// because the reservations for a sharer loss include them.
+    /// Returns how long `piece_count` pieces occupy the pool, or `None` if they are too few to book.
     pub fn get_pool_time(&self, piece_count: f64) -> Option<Duration> {
-        let is_needed = piece_count >= 1.0 && self.outage_rate.is_some();
-        is_needed.then(|| Duration::try_from_secs_f64(piece_count / self.pool_rate).unwrap_or(Duration::MAX))
+        (piece_count >= 1.0).then(|| Duration::try_from_secs_f64(piece_count / self.pool_rate).unwrap_or(Duration::MAX))
     }
 
     /// Measures `demands` against the time that the last of them has left. `bus_rate` is in transmissions per second.

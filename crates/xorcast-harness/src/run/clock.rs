@@ -5,16 +5,20 @@ use std::time::Duration;
 use xorcast_net::get_timestamp;
 use xorcast_proto::Timestamp;
 
+/// Hosts' clocks can differ by this much. Events are replayed this late, so that none is early on any host's clock.
+pub const CLOCK_TOLERANCE_S: f64 = 0.075;
+
 #[derive(Clone, Copy, Debug)]
 pub struct MatchClock {
     /// The Unix time of the workload's time 0. It is a whole second because origins record their egress by second.
     pub zero_unix_s: i64,
+    replay_delay_s: f64,
 }
 
 impl MatchClock {
     /// Returns the clock that reaches `start_s` within one second after `earliest`.
-    pub fn new(start_s: f64, earliest: Timestamp) -> Self {
-        Self { zero_unix_s: (earliest.seconds_since(Timestamp(0)) - start_s).ceil() as i64 }
+    pub fn new(start_s: f64, earliest: Timestamp, replay_delay_s: f64) -> Self {
+        Self { zero_unix_s: (earliest.seconds_since(Timestamp(0)) - start_s).ceil() as i64, replay_delay_s }
     }
 
     pub fn to_timestamp(self, time_s: f64) -> Timestamp {
@@ -34,6 +38,7 @@ impl MatchClock {
     }
 
     pub async fn sleep_until(self, time_s: f64) {
+        let time_s = time_s + self.replay_delay_s;
         // Even an expired timer can wait for the next millisecond tick, which would limit the event rate.
         if self.get_time_s() < time_s {
             xorcast_net::sleep_until(self.to_timestamp(time_s)).await;

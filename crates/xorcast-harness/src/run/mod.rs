@@ -249,7 +249,8 @@ impl Run {
         if self.share.is_operator {
             self.cluster.operator.start_match().await.context("cannot start the match")?;
         }
-        Ok(MatchClock::new(self.workload.get_start_time_s(), start_time.unwrap_or_else(get_timestamp)))
+        let replay_delay_s = if start_time.is_some() { clock::CLOCK_TOLERANCE_S } else { 0.0 };
+        Ok(MatchClock::new(self.workload.get_start_time_s(), start_time.unwrap_or_else(get_timestamp), replay_delay_s))
     }
 
     /// Returns an error for each process that exited by itself.
