@@ -24,3 +24,17 @@ An idle phone had 2.6 MB of private memory.
 ## A failed run
 
 The first demo on two cores ran at a load average of 166, with compilers competing for the same two cores. It served 53%, 13 requests were late (at most 22.4 s), and a planner issued one order to a phone that had opted out; the phone sent no frame. The same executable passed when the load had fallen. CPU starvation of all replicas, the radio and the phones at once is outside the fault envelope, but the order showed that a planner must read its queued messages before it plans.
+
+## CPU time against the baseline
+
+One reference cell (`--seed 101`, the same files for both commits), caches on tmpfs, on an otherwise idle 32-core AMD EPYC VM. Three alternating runs, in order; no promise was broken. The harness's own CPU time is not counted.
+
+| | `baseline` | 5da3e29 | Ratio of medians |
+| --- | --- | --- | --- |
+| Served requests of 375 | 322, 324, 324 | 331, 330, 329 | |
+| Halftime, CPU s per served request | 0.394, 0.364, 0.353 | 0.348, 0.269, 0.283 | 0.78 |
+| Whole run, CPU s per served request | 2.57, 1.87, 2.08 | 1.78, 1.57, 1.59 | 0.76 |
+| Halftime, median CPU s of phones; coordinators; radio | 68; 39; 10 | 64; 22; 6 | |
+| Placement, median CPU s of phones; origin; coordinators | 363; 164; 23 | 294; 115; 15 | |
+
+The goal was a ratio of 0.5, and it is missed.

@@ -18,7 +18,7 @@ const SCALE: u64 = 50;
 
 /// Three overloaded cells, so that each replica plans one.
 fn get_full_venue() -> GeneratorOptions {
-    GeneratorOptions { cell_count: 3, demand: 1.5, burst_s: 45.0, ..GeneratorOptions::from_preset(Preset::Demo) }
+    GeneratorOptions { cell_count: 3, demand: 2.5, burst_s: 45.0, ..GeneratorOptions::from_preset(Preset::Demo) }
 }
 
 fn get_compact_venue() -> GeneratorOptions {
