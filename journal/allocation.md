@@ -1,0 +1,102 @@
+# Dividing the storage among the clips
+
+## Problem
+
+The first allocation was a fixed rule: a fraction proportional to popularity^0.65 with n = 1.25k for the top 40% of clips, and
+4.8 copies per cell for the rest. It served 84% of a reference cell, but never stored a whole clip, which wins on a slow radio.
+The baselines needed tuning too.
+
+## Design
+
+A policy has seven numbers (`AllocationPolicy`). Coordinate ascent maximizes a fluid model of one cell over them, in under 0.15 s.
+Two options were rejected without building them. Simulating each candidate takes seconds. Optimizing each clip against a storage
+price misses that a clip's storage also benefits its XOR partners.
+
+Unless noted, figures are served shares of one simulated reference cell with stratified requests, seeds 1 to 3, from
+`cargo run --release --example calibrate_model measure`. Differences under 0.5 points are noise. The planner changed between
+tables, so compare within one.
+
+## Each choice by itself
+
+The base had 325 coded clips, exponent 0.7, n = 1.78k, 1.6 tail copies and no whole clip.
+
+| Change | Served | Coded share |
+| --- | --- | --- |
+| none | 87.1% | 78% |
+| n = 1.25k; 1.5k; 2.2k | 86.8%; 87.5%; 86.7% | 80%; 79%; 77% |
+| 4.5 tail copies, enough for the tolerated sharer loss | 85.7% | 77% |
+| tail not stored | 82.8% | 68% |
+| 220; 450 coded clips | 86.3%; 85.8% | 73%; 77% |
+| exponent 0.5; 0.95 | 85.6%; 86.2% | 76%; 77% |
+| top clip whole | 86.9% | 73% |
+
+- The optimum is a plateau. The one clear gain is a thin tail that relies on the origin after a sharer loss: +1.4 points.
+- That does not carry over to `multicast`, where every miss would rely on it: 58.0% with 1.7 copies, 69.9% with 4.5.
+- Wrong guess: that the smallest n is best, since three-term combinations fall with its sixth power. On the planner's piece-level
+  cell, n/k = 1.08, 1.15, 1.25, 1.4 and 1.7 served 82.8%, 83.5%, 84.1%, 84.5% and 84.1%. Probably a request has already received
+  most of what a late partner holds. The model now has a term for it.
+- n by rank gained nothing there: 84.4% rising from 1.1k to 1.4k, and 83.7% falling from 1.7k to 1.1k.
+- With clips of 15 to 600 MB, ranking by weight / size^x for x = 0, 0.3, 0.6 and 1 served 87.7%, 89.1%, 89.2% and 88.7%
+  (`multicast`: 84.5%, 83.8%, 84.3%, 83.1%). We use 0.3.
+
+## Calibration
+
+| Model | RMS error within a venue |
+| --- | --- |
+| First version, fitted to 232 piece-level runs (before the fit it predicted 92% where 84% was measured) | 2.2 points |
+| The three admission limits solved jointly instead of in sequence | 2.2 |
+| Plus seeding, early delivery of shortfalls, short waits on a light bus, a sender efficiency and the term for n | 1.6 |
+| The same constants on 208 full simulations (allocation-trials.jsonl) | 2.2 |
+| Refitted to those | 1.9 |
+
+The errors are on the fitted data, and include the noise of single runs. The constants are curve fits; some exceed their physical
+range. To refit after a planner change, pass the trials through `measure` and then `fit`.
+
+The optimizer's mistakes, and their fixes:
+
+- At 2,200 Mbit/s it stopped at 30 copies for every coded clip and 10 for the tail: 96.3%, against 99.2% for a random policy.
+  Copies are now limited to what the envelope needs.
+- A penalty on pieces that no sharer holds made both schemes spread the tail at 100 Mbit/s: 31.5% against 33.9%. Without the
+  penalty it dropped the tail for gains too small to measure (Zipf 0.5: 71.7% either way). Now the objective includes a quiet
+  burst, and the tail is restored when that costs under 0.6 points. Measuring that cost on the whole objective was wrong: the
+  quiet burst hid it, and `multicast` lost 3 points at 400 Mbit/s.
+- At 400 Mbit/s it chose coding, which lost 0.6 points. Coding must now remove 7% of the modelled refusals. At 550 Mbit/s it does,
+  and serves 46.8% against 44.5%.
+
+## Baselines
+
+| Scheme | Same optimizer | Textbook allocation (2 seeds) |
+| --- | --- | --- |
+| `origin` | 30.8% | |
+| `unicast` | 64.2% | |
+| `multicast` | 69.3% | |
+| `grouped` | 73.6% | 60.7% with equal fractions |
+| `random` | 83.0% | 69.3% with equal fractions; 75.1% with equal fractions of the top 300 |
+| `coded` | 86.8% | |
+
+The goal was 8 points above every other scheme. Against `random` with our allocation and cell-wide search the lead is only about
+4: most of the gain comes from those two, not from the subsets. We ship the strongest form of each baseline. The group size of
+`grouped` is not tuned, because the best group is the whole cell, which is `coded`.
+
+## Top-up
+
+Front-loaded arrivals, 15% of requests for six highlights, 10% absent, 30% partial fills; 2 seeds.
+
+| Origin time per highlight | `coded` served | Coded share | `multicast` served |
+| --- | --- | --- | --- |
+| none | 70.8% | 47% | 58.7% |
+| 30 s | 73.7% | 44% | 68.4% |
+| 100 s | 76.4% | 49% | 68.0% |
+| **300 s** | 77.5% | 55% | 68.0% |
+| 600 s | 77.6% | 54% | 67.1% |
+
+## Stability
+
+Following the optimum downloads far more than 20% of a quota when the replaced tenth of the catalog is the most popular one. A
+limit per revision does not help, because an editor's changes arrive as many revisions. So the allocation carries a ledger, reserves
+part of the limit for clips still to come, and leaves freed storage empty when filling it would exceed the limit.
+
+The test found a defect in the reserve: it was sized by the catalog's mean, so the last popular clips got too few pieces to be
+rebuilt. It also showed that a `multicast` phone with 30% of the typical quota downloads 22% when new clips displace its few whole
+ones. Storing a fraction of every whole clip would prevent that but lose its cache hits, so the limit is stated, and tested, for
+such phones only when no clip is whole.
