@@ -90,7 +90,7 @@ impl Envelope {
         let (mut direct_count, mut direct_count_after_loss, mut unicast_count) = (0.0, 0.0, 0.0);
         let mut rate_after_loss: f64 = 0.0;
         for demand in demands {
-            bus.append(demand.flow, demand.count_transmissions());
+            bus.append_transmissions(demand, f64::INFINITY);
             unicast_count += demand.piece_count;
             direct_count += demand.booked_count;
             direct_count_after_loss += demand.booked_count;
@@ -133,6 +133,7 @@ mod tests {
             time_left_s: 18.8,
             piece_count: CLIP_PIECES,
             bus_piece_count: CLIP_PIECES,
+            shareable_count: CLIP_PIECES,
             delivery_ratio: 0.95,
             is_reachable: true,
             ..Demand::default()

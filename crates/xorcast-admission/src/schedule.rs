@@ -10,6 +10,9 @@ pub struct Demand {
     pub piece_count: f64,
     /// The part of `piece_count` that the bus has to carry.
     pub bus_piece_count: f64,
+    /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier requests of the flow can deliver.
+    /// It binds when the phones lack different pieces.
+    pub shareable_count: f64,
     /// The part of `piece_count` that admission has assigned to the origin for lack of airtime.
     pub booked_count: f64,
     /// Share of transmissions that reach the receiver.
@@ -37,7 +40,7 @@ impl PlainSchedule {
     }
 
     /// Appends as much of a request as keeps the schedule's length within `limit`, and returns the excess.
-    pub fn append_within(&mut self, flow: usize, count: f64, limit: f64) -> f64 {
+    fn append_within(&mut self, flow: usize, count: f64, limit: f64) -> f64 {
         if flow >= self.flow_counts.len() {
             self.flow_counts.resize(flow + 1, 0.0);
         }
@@ -46,6 +49,15 @@ impl PlainSchedule {
         self.flow_counts[flow] += appended_count;
         self.total_count += appended_count;
         marginal_count - appended_count
+    }
+
+    /// Appends the transmissions of `demand` that keep the schedule's length within `limit`, and returns the excess.
+    pub fn append_transmissions(&mut self, demand: &Demand, limit: f64) -> f64 {
+        let exclusive_count = (demand.bus_piece_count - demand.shareable_count).max(0.0) / demand.delivery_ratio;
+        let excess = self.append_within(demand.flow, demand.count_transmissions() - exclusive_count, limit);
+        let appended_count = exclusive_count.min((limit - self.total_count).max(0.0));
+        self.total_count += appended_count;
+        excess + exclusive_count - appended_count
     }
 
     pub fn total_count(&self) -> f64 {

@@ -89,6 +89,8 @@ pub struct OwnershipView {
     /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
     /// One that has phones takes precedence over one that has none.
     pub peer_planner: Option<PlannerSummary>,
+    /// Heartbeats are delayed, so late replies to phones do not show that a planner has failed.
+    pub is_congested: bool,
 }
 
 /// What a replica tells the others about a cell that it plans.

@@ -17,6 +17,8 @@ pub const SAMPLES_PER_ROUND: usize = 3;
 const QUEUE_TARGET: Duration = Duration::from_millis(50);
 /// A sample that is later than predicted by more than this indicates a slower bus.
 const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
+/// A sender is silent if its result is this much later than those of other senders.
+const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
 /// Time from the end of a round until every receiver has processed its frames.
 const SETTLING_TIME: Duration = Duration::from_millis(60);
 /// After this long without a late sample, the estimate returns to the configured rate quickly.
@@ -35,10 +37,17 @@ struct Round {
     /// When the round's samples are expected at the planner.
     due_at: Timestamp,
     speed: f64,
+    sample_count: usize,
     unanswered: ArrayVec<PhoneId, SAMPLES_PER_ROUND>,
     confirmed_at: Option<Timestamp>,
     has_dropped_sample: bool,
     is_overdue: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct SampleOutcomes {
+    pub answered_count: u32,
+    pub silent: Vec<PhoneId>,
 }
 
 #[derive(Debug)]
@@ -124,6 +133,7 @@ impl BusClock {
             index: self.next_index,
             due_at: self.free_at + self.one_way_delay,
             speed: self.speed,
+            sample_count: sampled.len(),
             unanswered: sampled,
             confirmed_at: None,
             has_dropped_sample: false,
@@ -197,17 +207,22 @@ impl BusClock {
         }
     }
 
-    /// Forgets old rounds, and returns the sampled phones whose result has just become overdue.
-    pub fn collect_silent_senders(&mut self, now: Timestamp) -> Vec<PhoneId> {
-        let is_congested = now - self.congested_at < 4 * FRAME_LIFETIME;
-        let timeout = if is_congested { FRAME_LIFETIME + DELAY_TOLERANCE } else { DELAY_TOLERANCE };
-        let mut silent = Vec::new();
-        for round in self.rounds.iter_mut().filter(|round| !round.is_overdue && round.due_at + timeout <= now) {
-            round.is_overdue = true;
-            silent.extend(&round.unanswered);
+    /// Forgets old rounds, and returns the outcomes of the rounds whose samples have just become overdue.
+    ///
+    /// The timeout runs from the first result of the same or a later round, so a uniform delay makes no sender silent.
+    pub fn collect_samples(&mut self, now: Timestamp) -> SampleOutcomes {
+        let mut outcomes = SampleOutcomes::default();
+        let mut overtaken_at = now;
+        for round in self.rounds.iter_mut().rev() {
+            overtaken_at = round.confirmed_at.map_or(overtaken_at, |time| time.min(overtaken_at));
+            let overdue_at = (overtaken_at + SAMPLE_TIMEOUT).min(round.due_at + FRAME_LIFETIME + DELAY_TOLERANCE);
+            if now >= overdue_at && !std::mem::replace(&mut round.is_overdue, true) {
+                outcomes.answered_count += (round.sample_count - round.unanswered.len()) as u32;
+                outcomes.silent.extend(&round.unanswered);
+            }
         }
         while self.rounds.pop_front_if(|round| round.due_at + 2 * FRAME_LIFETIME <= now).is_some() {}
-        silent
+        outcomes
     }
 
     /// Multiplies the estimate by `factor`, up to the configured rate.

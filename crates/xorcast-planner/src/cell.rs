@@ -1,5 +1,6 @@
 //! The planner's knowledge of its cell: phones, requested clips and requests.
 
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use xorcast_admission::time_budget::get_delivery_deadline;
 use xorcast_admission::{Demand, Envelope};
@@ -171,7 +172,33 @@ impl Cell {
     /// Returns the demand of each request in `queue`, for a schedule that starts at `start`.
     pub fn list_demands(&mut self, start: Timestamp) -> Vec<Demand> {
         let has_sharers = !bits::is_empty(self.phones.sharers());
-        (0..self.queue.len()).map(|position| self.measure_demand(start, self.queue[position], has_sharers)).collect()
+        let mut demands: Vec<_> = (0..self.queue.len())
+            .map(|position| self.measure_demand(start, self.queue[position], has_sharers))
+            .collect();
+        if self.is_multicast() {
+            self.limit_sharing(&mut demands);
+        }
+        demands
+    }
+
+    /// Sets each `shareable_count` from the pieces that the earlier requesters of the clip lack too.
+    fn limit_sharing(&self, demands: &mut [Demand]) {
+        // For each clip with several requesters: the available pieces that one of them lacks, and their largest need.
+        let mut flows: FxHashMap<ClipSlot, (Vec<u64>, f64)> = FxHashMap::default();
+        for (request, demand) in self.queue.iter().map(|&slot| &self.requests[slot]).zip(demands) {
+            let clip = &self.clips[request.clip];
+            if clip.requesters.len() == 1 || demand.bus_piece_count <= 0.0 {
+                continue;
+            }
+            let (lacking, largest_count) =
+                flows.entry(request.clip).or_insert_with(|| (vec![0; clip.available.len()], 0.0));
+            let common_count = f64::from(bits::count_common(lacking, &request.unsent)) + demand.shortfall;
+            let unshared_count = (demand.bus_piece_count.min(*largest_count) - common_count).max(0.0);
+            demand.shareable_count = demand.bus_piece_count - unshared_count;
+            *largest_count = largest_count.max(demand.shareable_count);
+            bits::unite(lacking, &request.unsent);
+            bits::intersect(lacking, &clip.available);
+        }
     }
 
     fn measure_demand(&mut self, start: Timestamp, slot: RequestSlot, has_sharers: bool) -> Demand {
@@ -186,6 +213,7 @@ impl Cell {
             time_left_s: request.delivery_deadline.seconds_since(start),
             piece_count,
             bus_piece_count: 0.0,
+            shareable_count: f64::INFINITY,
             booked_count: 0.0,
             delivery_ratio: request.delivery_ratio,
             shortfall: piece_count,

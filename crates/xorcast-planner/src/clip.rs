@@ -155,8 +155,13 @@ impl Clip {
             return false;
         }
         self.layout = self.layout.or_else(|| view.get_layout(self.content));
-        self.sources[slot] = source;
-        self.reload_source(slot);
+        let previous = std::mem::replace(&mut self.sources[slot], source);
+        // Clearing a column touches every row, which would dominate a takeover, where every phone is new.
+        if previous.prefix_length > 0 || bits::contains(&self.seeders, slot) {
+            self.reload_source(slot);
+        } else if self.is_loaded {
+            self.insert_source(slot, &mut Vec::new());
+        }
         true
     }
 

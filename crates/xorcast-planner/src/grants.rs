@@ -128,9 +128,8 @@ impl GrantLedger {
         for (position, demand) in demands.iter().enumerate() {
             let slot = cell.queue[position];
             let capacity = demand.time_left_s * bus_rate;
-            let overflow = schedule.append_within(demand.flow, demand.count_transmissions(), capacity)
-                * demand.delivery_ratio
-                + demand.booked_count;
+            let overflow =
+                schedule.append_transmissions(demand, capacity) * demand.delivery_ratio + demand.booked_count;
             if !cell.requests[slot].is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }

@@ -24,7 +24,8 @@ pub fn find_obligation(demands: &[Demand], bus_rate: f64, airtime_s: f64) -> Opt
     let mut tight_prefixes = demands.iter().enumerate().filter_map(|(position, demand)| {
         let count = demand.count_transmissions();
         let capacity = get_usable_time_s(demand.time_left_s - round_s).max(0.0) * bus_rate;
-        let excess = schedule.append(demand.flow, count) - capacity;
+        schedule.append_transmissions(demand, f64::INFINITY);
+        let excess = schedule.total_count() - capacity;
         (count > 0.0 && excess > 0.0).then_some((position, excess))
     });
     let (first, excess) = tight_prefixes.next()?;
@@ -47,7 +48,14 @@ mod tests {
     use super::*;
 
     fn create_demand(flow: usize, time_left_s: f64, bus_piece_count: f64) -> Demand {
-        Demand { flow, time_left_s, bus_piece_count, delivery_ratio: 1.0, ..Demand::default() }
+        Demand {
+            flow,
+            time_left_s,
+            bus_piece_count,
+            shareable_count: bus_piece_count,
+            delivery_ratio: 1.0,
+            ..Demand::default()
+        }
     }
 
     #[test]

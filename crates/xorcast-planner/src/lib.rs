@@ -15,6 +15,7 @@ mod interface;
 mod matcher;
 mod phones;
 mod planner;
+mod prober;
 mod request;
 mod round;
 mod tuning;

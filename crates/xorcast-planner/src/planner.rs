@@ -1,6 +1,5 @@
 //! The planner's state machine: admission, phone messages and the round timer.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use xorcast_admission::{Demand, OriginBooking};
@@ -16,10 +15,11 @@ use crate::clip::Clip;
 use crate::grants::GrantLedger;
 use crate::groups::GroupPool;
 use crate::matcher::Matcher;
+use crate::prober::Prober;
 use crate::request::{RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
 use crate::weights::Weights;
-use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning, bits};
+use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
 
 /// A cell refuses new requests above this many open ones.
 const MAX_OPEN_REQUESTS: usize = 2048;
@@ -31,12 +31,6 @@ const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 const SPARE_BACKLOG_SHARE: f64 = 0.25;
 /// Sets of requests that the search tests for one arrival at full effort.
 const MAX_TESTED_SETS: f64 = 6000.0;
-/// This many sampled senders that are silent within `SILENCE_WINDOW` make the planner probe every sharer.
-const PROBE_SILENT_COUNT: usize = 3;
-const SILENCE_WINDOW: Duration = Duration::from_millis(600);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A probed sharer has this long, beyond the round trip, to keep its lease.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
 #[derive(Debug)]
@@ -53,8 +47,7 @@ pub struct Planner {
     next_round_at: Timestamp,
     /// When the bus and loss estimates last got samples or recovered.
     estimated_at: Timestamp,
-    silence_times: VecDeque<Timestamp>,
-    probed_at: Timestamp,
+    prober: Prober,
     random: fastrand::Rng,
     counters: PlannerStatistics,
 }
@@ -86,8 +79,7 @@ impl Planner {
             search_effort: 1.0,
             next_round_at: now,
             estimated_at: now,
-            silence_times: VecDeque::new(),
-            probed_at: Timestamp::default(),
+            prober: Prober::default(),
             random,
             counters: PlannerStatistics::default(),
         }
@@ -232,7 +224,8 @@ impl Planner {
             return;
         }
         self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
-        self.detect_silent_senders(now, outputs);
+        let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
+        self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.refresh(now);
         let demands = self.cell.list_demands(self.clock.get_start_time(now));
         let backlog_share = self.measure_backlog_share(&demands);
@@ -310,7 +303,7 @@ impl Planner {
     /// Returns the airtime of the plain schedule as a share of the venue's deadline.
     fn measure_backlog_share(&self, demands: &[Demand]) -> f64 {
         let mut schedule = xorcast_admission::PlainSchedule::default();
-        demands.iter().for_each(|demand| _ = schedule.append(demand.flow, demand.count_transmissions()));
+        demands.iter().for_each(|demand| _ = schedule.append_transmissions(demand, f64::INFINITY));
         schedule.total_count() / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
     }
 
@@ -324,33 +317,6 @@ impl Planner {
             self.cell.delivery_ratio =
                 (self.cell.delivery_ratio * factor).min(configured_ratio).max(self.cell.delivery_ratio);
             self.estimated_at = now;
-        }
-    }
-
-    fn detect_silent_senders(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
-        for slot in self
-            .clock
-            .collect_silent_senders(now)
-            .into_iter()
-            .filter_map(|id| self.cell.phones.find_slot(id))
-            .collect::<Vec<_>>()
-        {
-            if self.cell.phones.is_sharer(slot) {
-                self.cell.phones.shorten_lease(slot, now);
-                self.silence_times.push_back(now);
-                outputs
-                    .push(PlannerOutput::Send { phone: self.cell.phones[slot].id, message: CoordinatorMessage::Probe });
-            }
-        }
-        while self.silence_times.pop_front_if(|&mut time| now - time > SILENCE_WINDOW).is_some() {}
-        if self.silence_times.len() >= PROBE_SILENT_COUNT && now - self.probed_at >= PROBE_INTERVAL {
-            self.probed_at = now;
-            let expires_at = now + self.cell.parameters.control_rtt() + PROBE_TIMEOUT;
-            for slot in bits::iterate(self.cell.phones.sharers()).collect::<Vec<_>>() {
-                self.cell.phones.shorten_lease(slot, expires_at);
-                outputs
-                    .push(PlannerOutput::Send { phone: self.cell.phones[slot].id, message: CoordinatorMessage::Probe });
-            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! One replica's part in one cell. As a standby it tracks the cell's phones; as the planner it also serves them.
 
 mod admission;
+mod broadcast;
 mod ownership;
 mod resumption;
 mod statistics;
@@ -10,8 +11,9 @@ mod warm_up;
 use std::sync::Arc;
 use std::time::Duration;
 
+use broadcast::{Broadcast, FIRST_BATCH_SIZE};
 use ownership::{Decision, Ownership};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 pub use statistics::*;
 use tenure::Tenure;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Timestamp};
@@ -29,6 +31,9 @@ pub struct CellController {
     shared: Shared,
     /// The phones whose last `Status` names this cell.
     sessions: FxHashMap<PhoneId, SessionId>,
+    /// Those among them that consent. It only orders broadcasts; a planner asks for consent again.
+    sharers: FxHashSet<PhoneId>,
+    broadcast: Option<Broadcast>,
     ownership: Ownership,
     tenure: Option<Tenure>,
     /// What the failure detector was last told.
@@ -79,6 +84,8 @@ impl CellController {
             // Serials start at the time, so that no response matches a proposal from before a restart.
             shared: Shared { config, cell, counters: RequestCounters::default(), last_proposal_serial: now.0, random },
             sessions: FxHashMap::default(),
+            sharers: FxHashSet::default(),
+            broadcast: None,
             tenure: None,
             summary: None,
             next_tick_at: now,
@@ -122,6 +129,7 @@ impl CellController {
         let is_tick = now >= self.next_tick_at;
         if is_tick {
             self.next_tick_at = now + TICK_INTERVAL;
+            self.broadcast = self.broadcast.take().and_then(|broadcast| broadcast.send_batch(outputs));
             self.update_ownership(now, state, outputs);
         }
         if let Some(tenure) = &mut self.tenure {
@@ -193,6 +201,7 @@ impl CellController {
 
     fn remove_phone(&mut self, phone: PhoneId) {
         self.sessions.remove(&phone);
+        self.sharers.remove(&phone);
         if let Some(tenure) = &mut self.tenure {
             tenure.remove_phone(phone);
         }
@@ -207,7 +216,14 @@ impl CellController {
         outputs: &mut Vec<Output>,
     ) {
         match message {
-            PhoneMessage::Status(_) => self.ownership.record_status(phone),
+            PhoneMessage::Status(ref status) => {
+                self.ownership.record_status(phone);
+                if status.is_sharing {
+                    self.sharers.insert(phone);
+                } else {
+                    self.sharers.remove(&phone);
+                }
+            }
             PhoneMessage::Superseded { cell, epoch } if cell == self.shared.cell => {
                 self.ownership.record_superseded(now, phone, epoch);
                 self.update_ownership(now, state, outputs);
@@ -228,15 +244,16 @@ impl CellController {
         match self.ownership.poll_decision(now, phone_count) {
             Some(Decision::Claim(epoch)) => {
                 let parameters = &self.shared.config.parameters;
-                let create_tenure = || Tenure::new(now, parameters, state, cell, epoch, phone_count);
+                let create_tenure =
+                    || Tenure::new(now, parameters, state, cell, epoch, phone_count.min(FIRST_BATCH_SIZE));
                 self.tenure.get_or_insert_with(create_tenure).epoch = epoch;
                 self.set_search_effort(self.search_effort);
                 self.shared.counters.takeover_count += 1;
                 // The heartbeat goes first, so that the previous planner stops before the new one starts.
                 self.publish_summary(outputs);
-                self.broadcast_message(&CoordinatorMessage::Announce { cell, epoch }, outputs);
+                self.broadcast_message(state, CoordinatorMessage::Announce { cell, epoch }, outputs);
             }
-            Some(Decision::Probe) => self.broadcast_message(&CoordinatorMessage::Probe, outputs),
+            Some(Decision::Probe) => self.broadcast_message(state, CoordinatorMessage::Probe, outputs),
             Some(Decision::Resign) => self.end_tenure(),
             None => {}
         }
@@ -244,13 +261,17 @@ impl CellController {
     }
 
     fn end_tenure(&mut self) {
+        self.broadcast = None;
         if let Some(tenure) = self.tenure.take() {
             self.retired_totals.add_planner(&tenure.planner.get_statistics());
         }
     }
 
-    fn broadcast_message(&self, message: &CoordinatorMessage, outputs: &mut Vec<Output>) {
-        outputs.extend(self.sessions.keys().map(|&phone| Output::Phone { phone, message: message.clone() }));
+    /// Sends `message` to the requesters first, then to the sharers, then to the other phones.
+    fn broadcast_message(&mut self, state: &VenueState, message: CoordinatorMessage, outputs: &mut Vec<Output>) {
+        let mut phones: Vec<_> = self.sessions.keys().copied().collect();
+        phones.sort_by_cached_key(|phone| (!state.has_open_request(*phone), !self.sharers.contains(phone)));
+        self.broadcast = Broadcast::new(message, phones).send_batch(outputs);
     }
 
     fn publish_summary(&mut self, outputs: &mut Vec<Output>) {

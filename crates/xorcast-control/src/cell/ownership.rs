@@ -19,7 +19,10 @@ const MAX_HOLD_DOWN: Duration = Duration::from_secs(64);
 const STABLE_TENURE: Duration = Duration::from_secs(10);
 /// A cell moves back when this share of its current planner's phones have answered a probe.
 const MOVE_BACK_ANSWER_SHARE: f64 = 0.9;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for the broadcast to a crowded cell.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A replica's busy cells move back this far apart.
+const MOVE_BACK_SPACING: Duration = Duration::from_secs(2);
 /// Each standby waits this much longer than its predecessor before it acts on `PlannerUnresponsive`.
 const STAGGER_DELAY: Duration = Duration::from_millis(150);
 /// A phone's report counts for this long.
@@ -76,7 +79,7 @@ pub(super) struct Ownership {
     report_backoff: Duration,
     /// When this replica last saw a new epoch of a peer.
     peer_claimed_at: Timestamp,
-    /// The hold-down of a cell with open requests. It equals the deadline, so a request sees at most one move back.
+    /// The hold-down of a cell with open requests. A request sees at most one move back.
     busy_hold_down: Duration,
     hold_down: Duration,
     view: OwnershipView,
@@ -104,7 +107,8 @@ impl Ownership {
             expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
             report_backoff: Duration::ZERO,
             peer_claimed_at: now,
-            busy_hold_down: config.parameters.deadline(),
+            busy_hold_down: config.parameters.deadline()
+                + MOVE_BACK_SPACING * (cell.0 / u32::from(config.replica_count)),
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),
             own_epoch: None,
@@ -204,7 +208,7 @@ impl Ownership {
                 return Some(self.resign_cell(now));
             }
         }
-        if self.view.is_available && self.accept_unresponsive_reports(now) {
+        if self.view.is_available && !self.view.is_congested && self.accept_unresponsive_reports(now) {
             return Some(self.claim_cell(now));
         }
         if self.own_epoch.is_some() || !self.view.is_preferred {

@@ -3,6 +3,9 @@
 //! A peer is *reachable* while it acknowledges recent heartbeats, which requires both directions of the link.
 //! A replica is *eligible* to plan while it is available and reaches a majority. Peers relay eligibility by one hop,
 //! so two replicas that have lost only the link between them do not compete for a cell.
+//!
+//! A failure silences one peer for good. If several peers are late at once, or a silent one returns quickly, the cause
+//! is congestion, which takeovers would worsen, so a longer timeout applies.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +22,11 @@ const SETTLING_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
 /// A replica gives up its cells when only its peers have reached the leader for this long: it can admit no request.
 const LEADER_LINK_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// Replaces [`REPLICA_TIMEOUT`] during congestion.
+const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Congestion is assumed for this long after a silent peer has returned.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
+
 pub(super) struct FailureDetector {
     config: Arc<ControlConfig>,
     pub(super) is_available: bool,
@@ -30,6 +38,7 @@ pub(super) struct FailureDetector {
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
+    congested_until: Timestamp,
     /// What each cell's controller was last told.
     views: Vec<OwnershipView>,
 }
@@ -44,6 +53,7 @@ impl FailureDetector {
             heartbeats: BTreeMap::new(),
             eligible_since: None,
             leader_lost_since: None,
+            congested_until: now,
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
             config,
         }
@@ -58,7 +68,13 @@ impl FailureDetector {
         let is_reordered =
             self.list_reachable_peers(now).any(|peer| peer.sender == sender && peer.sent_at > heartbeat.sent_at);
         if sender != self.config.replica && sender.0 < self.config.replica_count && !is_reordered {
-            self.heartbeats.insert(sender, heartbeat);
+            let acknowledged = heartbeat.acknowledged;
+            let previous = self.heartbeats.insert(sender, heartbeat).and_then(|previous| previous.acknowledged);
+            if acknowledged > previous
+                && previous.is_some_and(|time| (REPLICA_TIMEOUT..CONGESTED_TIMEOUT).contains(&(now - time)))
+            {
+                self.congested_until = now + CONGESTION_MEMORY;
+            }
             self.update_views(now, outputs);
         }
     }
@@ -84,8 +100,15 @@ impl FailureDetector {
     }
 
     fn list_reachable_peers(&self, now: Timestamp) -> impl Iterator<Item = &Heartbeat> {
-        let is_recent = move |sent_at: Timestamp| now - sent_at < REPLICA_TIMEOUT;
+        let timeout = if self.is_congested(now) { CONGESTED_TIMEOUT } else { REPLICA_TIMEOUT };
+        let is_recent = move |sent_at: Timestamp| now - sent_at < timeout;
         self.heartbeats.values().filter(move |peer| peer.acknowledged.is_some_and(is_recent))
+    }
+
+    fn is_congested(&self, now: Timestamp) -> bool {
+        let ages = self.heartbeats.values().filter_map(|peer| Some(now - peer.acknowledged?));
+        now < self.congested_until
+            || ages.filter(|age| (REPLICA_TIMEOUT * 2 / 3..CONGESTED_TIMEOUT).contains(age)).count() >= 2
     }
 
     fn reaches_leader(&self, now: Timestamp) -> bool {
@@ -116,6 +139,7 @@ impl FailureDetector {
             let view = OwnershipView {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
                 is_available,
+                is_congested: self.is_congested(now),
                 peer_planner: peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch)),
             };
             if std::mem::replace(&mut self.views[index], view) != view {

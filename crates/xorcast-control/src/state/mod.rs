@@ -166,6 +166,13 @@ impl VenueState {
         (change_count <= self.changed_phones.len()).then(|| self.changed_phones.iter().copied().take(change_count))
     }
 
+    pub(crate) fn has_open_request(&self, phone: PhoneId) -> bool {
+        self.open_requests
+            .range(RequestId { phone, serial: Default::default() }..)
+            .next()
+            .is_some_and(|(id, _)| id.phone == phone)
+    }
+
     pub(crate) fn get_earliest_deadline(&self) -> Option<Timestamp> {
         self.open_requests.values().map(|request| request.deadline).min()
     }

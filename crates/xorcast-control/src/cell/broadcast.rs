@@ -1,0 +1,32 @@
+//! Sends one message to all of a cell's phones, over several ticks.
+//!
+//! Every phone answers. Sent at once for several cells, these packets delay orders and heartbeats enough to cause
+//! further takeovers (journal/takeover-storm.md).
+
+use xorcast_proto::{CoordinatorMessage, PhoneId};
+
+use crate::Output;
+
+/// Enough for the requesters, and for the sharers that a planner needs to start.
+pub(super) const FIRST_BATCH_SIZE: usize = 300;
+const BATCH_SIZE: usize = 50;
+
+pub(super) struct Broadcast {
+    message: CoordinatorMessage,
+    phones: std::vec::IntoIter<PhoneId>,
+    batch_size: usize,
+}
+
+impl Broadcast {
+    /// `phones` is in sending order.
+    pub(super) fn new(message: CoordinatorMessage, phones: Vec<PhoneId>) -> Self {
+        Self { message, phones: phones.into_iter(), batch_size: FIRST_BATCH_SIZE }
+    }
+
+    /// Returns the remainder, if any.
+    pub(super) fn send_batch(mut self, outputs: &mut Vec<Output>) -> Option<Self> {
+        let batch = self.phones.by_ref().take(std::mem::replace(&mut self.batch_size, BATCH_SIZE));
+        outputs.extend(batch.map(|phone| Output::Phone { phone, message: self.message.clone() }));
+        (self.phones.len() > 0).then_some(self)
+    }
+}
