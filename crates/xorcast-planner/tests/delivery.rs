@@ -177,3 +177,25 @@ fn sender_is_quarantined_only_on_reports_of_three_receivers() {
     drain_and_assert_all_served(&mut cell);
     assert!(cell.phones[100..150].iter().all(|phone| phone.ordered_count == 0));
 }
+
+#[test]
+fn requesters_that_lack_different_pieces_of_one_clip_are_charged_separately() {
+    let mut cell = create_cell(VenueParameters { bus_mbit_s: 0.1, origin_mbit_s: 0.02, ..create_parameters() }, 9);
+    cell.placement.layouts[0].as_mut().unwrap().placed_piece_count = SOURCE_PIECE_COUNT;
+    cell.placement.holdings[0].iter_mut().for_each(|holding| holding.prefix_length = SOURCE_PIECE_COUNT - 50);
+    let accepted_count = (0..40).filter(|&phone| cell.request_clip(PhoneId(phone), ContentId(0))).count();
+    assert!((2..8).contains(&accepted_count), "accepted {accepted_count}");
+    drain_and_assert_all_served(&mut cell);
+}
+
+#[test]
+fn accepted_requests_finish_on_the_radio_after_peering_is_switched_off() {
+    let mut cell = create_cell(create_parameters(), 10);
+    cell.run_for(25.0, 2.0);
+    cell.planner.set_peering(false);
+    cell.run_for(20.0, 2.0);
+    let order_count = cell.order_count;
+    cell.run_for(20.0, 2.0);
+    drain_and_assert_all_served(&mut cell);
+    assert_eq!(cell.order_count, order_count);
+}

@@ -30,3 +30,20 @@ impl Broadcast {
         (self.phones.len() > 0).then_some(self)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_phone_gets_the_message_in_bounded_batches() {
+        let mut broadcast = Some(Broadcast::new(CoordinatorMessage::Probe, (0..420).map(PhoneId).collect()));
+        let mut batch_sizes = Vec::new();
+        while let Some(remainder) = broadcast {
+            let mut outputs = Vec::new();
+            broadcast = remainder.send_batch(&mut outputs);
+            batch_sizes.push(outputs.len());
+        }
+        assert_eq!(batch_sizes, [300, 50, 50, 20]);
+    }
+}

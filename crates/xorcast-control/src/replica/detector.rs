@@ -22,9 +22,11 @@ const SETTLING_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
 /// A replica gives up its cells when only its peers have reached the leader for this long: it can admit no request.
 const LEADER_LINK_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A peer whose newest acknowledgment is this old is late.
+const LATE_AGE: Duration = Duration::from_millis(230);
 /// Replaces [`REPLICA_TIMEOUT`] during congestion.
 const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Congestion is assumed for this long after a silent peer has returned.
+/// Congestion is assumed for this long after a delayed heartbeat.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
 
 pub(super) struct FailureDetector {
@@ -70,9 +72,10 @@ impl FailureDetector {
         if sender != self.config.replica && sender.0 < self.config.replica_count && !is_reordered {
             let acknowledged = heartbeat.acknowledged;
             let previous = self.heartbeats.insert(sender, heartbeat).and_then(|previous| previous.acknowledged);
-            if acknowledged > previous
-                && previous.is_some_and(|time| (REPLICA_TIMEOUT..CONGESTED_TIMEOUT).contains(&(now - time)))
-            {
+            let is_older = |time: Option<Timestamp>, age| {
+                time.is_some_and(|time| (age..CONGESTED_TIMEOUT).contains(&(now - time)))
+            };
+            if acknowledged > previous && (is_older(previous, REPLICA_TIMEOUT) || is_older(acknowledged, LATE_AGE)) {
                 self.congested_until = now + CONGESTION_MEMORY;
             }
             self.update_views(now, outputs);
@@ -107,8 +110,7 @@ impl FailureDetector {
 
     fn is_congested(&self, now: Timestamp) -> bool {
         let ages = self.heartbeats.values().filter_map(|peer| Some(now - peer.acknowledged?));
-        now < self.congested_until
-            || ages.filter(|age| (REPLICA_TIMEOUT * 2 / 3..CONGESTED_TIMEOUT).contains(age)).count() >= 2
+        now < self.congested_until || ages.filter(|age| (LATE_AGE..CONGESTED_TIMEOUT).contains(age)).count() >= 2
     }
 
     fn reaches_leader(&self, now: Timestamp) -> bool {
@@ -139,7 +141,8 @@ impl FailureDetector {
             let view = OwnershipView {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
                 is_available,
-                is_congested: self.is_congested(now),
+                // Until a delayed heartbeat arrives, several late peers can also all have failed.
+                is_congested: now < self.congested_until,
                 peer_planner: peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch)),
             };
             if std::mem::replace(&mut self.views[index], view) != view {

@@ -230,3 +230,20 @@ fn replica_without_the_phones_never_displaces_one_that_has_them() {
     cluster.advance_ms(300);
     assert_eq!(cluster.list_planners(0), [1]);
 }
+
+#[test]
+fn heartbeats_that_congestion_delays_cause_no_takeover() {
+    let mut cluster = Cluster::start();
+    let count_all_takeovers = |cluster: &Cluster| (0..6).map(|cell| cluster.count_takeovers(cell)).sum::<u64>();
+    let initial_count = count_all_takeovers(&cluster);
+    let links = [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)];
+    for slowest in [0, 1, 2, 0, 1, 2] {
+        cluster.cut_links.extend(links);
+        cluster.advance_ms(400);
+        cluster.cut_links.retain(|&(sender, receiver)| sender == slowest || receiver == slowest);
+        cluster.advance_ms(500);
+        cluster.cut_links.clear();
+        cluster.advance_ms(200);
+    }
+    assert_eq!(count_all_takeovers(&cluster), initial_count);
+}

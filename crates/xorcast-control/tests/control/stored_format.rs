@@ -41,8 +41,14 @@ fn list_commands() -> Vec<Command> {
     let (phone, content, deadline) = (PhoneId(7), ContentId(0), Timestamp(20_000_000));
     let request = RequestId { phone, serial: RequestSerial(3) };
     let holdings = vec![Holding { content, prefix_length: 300, retracted: vec![5] }];
-    let booking =
-        OriginBooking { earliest_start: Timestamp(1), duration: Duration::from_secs(2), latest_end: deadline };
+    let booking = OriginBooking {
+        booked_at: Timestamp(1),
+        cell: CellId(3),
+        reservation: xorcast_admission::Reservation { share: 0.25, expires_at: deadline },
+        total_share_limit: Some(1.0),
+        duration: Duration::from_secs(2),
+        latest_end: deadline,
+    };
     vec![
         Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
         Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),

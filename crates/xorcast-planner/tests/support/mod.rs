@@ -195,8 +195,11 @@ impl MockCell {
     }
 
     fn redraw_consent(&mut self, index: usize) {
-        self.phones[index].status.is_sharing = self.random.f64() >= self.parameters.forecast_refusal_share;
-        self.send_status(index);
+        let is_sharing = self.random.f64() >= self.parameters.forecast_refusal_share;
+        if !self.phones[index].is_crashed {
+            self.phones[index].status.is_sharing = is_sharing;
+            self.send_status(index);
+        }
     }
 
     /// Delivers the phone's status without delay, so that any later order to a refusing phone is a defect.
