@@ -27,7 +27,8 @@ and keepalives of the other origins.
 A token bucket with rate r and burst b sends up to r + b in a second, so it would have to run below the cap: by 2.5% for a
 25 ms burst, plus one chunk. A sliding window over the last second enforces the cap exactly, and the bucket then runs at
 the whole rate. With 32 phones over loopback TLS, the payload rate was 1.242 to 1.249 GB/s in 5 transfers of 1.3 s under a cap
-of 1.25 GB/s (`cargo bench -p xorcast-origin -- reference_cap`, 8 threads of a shared AMD EPYC VM).
+of 1.25 GB/s (`cargo bench -p xorcast-origin -- reference_cap`, 8 threads of a shared AMD EPYC VM). With a checksum
+at each read, it was 1.174 to 1.248 GB/s.
 
 ## Failover
 

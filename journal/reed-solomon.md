@@ -54,16 +54,17 @@ Change 5, for a 3 MB clip: the mean over 15 alternating runs of each run's faste
 | ... with 512-bit butterflies | 10.3 | 12.5 |
 | ... and the wide derivative and sums | 6.0 | 9.0 |
 
-The final version on 150 MB, at a load average of about 150, so with a busy sibling thread on the core. Medians in MB/s; in
-the run with 53, the process was presumably descheduled.
+The final version on 150 MB, at a load average of about 40, so with a busy sibling thread on the core. Medians in MB/s.
+The target is missed at n = 5k here, although the quieter sweep above reached 402 MB/s.
 
-| Kernel | n = 1.25k | n = 2.5k | n = 5k |
+| Version | n = 1.25k | n = 2.5k | n = 5k |
 | --- | --- | --- | --- |
-| AVX-512 with GFNI, three runs | 420, 477, 395 | 397, 397, 53 | 290, 294, 312 |
-| AVX2 | 318 | 223 | 156 |
-| The library's engine | 213 | 144 | 102 |
+| Library, three alternating runs | 153, 195, 92 | 130, 119, 165 | 65, 45, 82 |
+| **AVX-512 with GFNI**, the same runs | 467, 518, 576 | 371, 422, 384 | 275, 270, 280 |
+| AVX2 | 436 | 301 | 249 |
+| The library's engine, as on AArch64 | 287 | 194 | 128 |
 
-Those runs had a raised scheduling priority. Without it, the first row ranged from 127 to 592 MB/s. A new process that
+At load averages of 115 to 250, the AVX-512 medians ranged from 53 to 592 MB/s. A new process that
 decodes 3 MB takes 8 ms of CPU at n = 1.25k and 18 ms at 5k, against 47 and 100 ms for the library in the same minute.
 
 ## What did not work

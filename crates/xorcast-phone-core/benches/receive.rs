@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use divan::Bencher;
 use divan::counter::{BytesCount, ItemsCount};
-use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_piece};
+use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
 use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioEvent};
@@ -47,9 +47,9 @@ impl UniformCache {
 impl Storage for UniformCache {
     fn list_pieces(&self, _content: ContentId, _pieces: &mut Vec<PieceIndex>) {}
 
-    fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
+    fn read_piece(&self, _term: Term, output: &mut [u8]) -> PieceRead {
         self.0.read_at(0, output).unwrap();
-        divan::black_box(hash_piece(&Hash::default(), term.piece, output));
+        divan::black_box(crc32fast::hash(output));
         PieceRead::Intact
     }
 
