@@ -68,10 +68,10 @@ The optimizer's mistakes, and their fixes:
 | Scheme | Same optimizer | Textbook allocation (2 seeds) |
 | --- | --- | --- |
 | `origin` | 30.8% | |
-| `unicast` | 64.2% | |
+| `unicast` | 63.4% | |
 | `multicast` | 69.3% | |
-| `grouped` | 73.6% | 60.7% with equal fractions |
-| `random` | 83.0% | 69.3% with equal fractions; 75.1% with equal fractions of the top 300 |
+| `grouped` | 73.6% | 60.7% with equal fractions; 71.6% and 72.7% for the top 50 and 100 with the rest spread |
+| `random` | 83.2% | 69.3% with equal fractions; 64.7%, 72.3%, 78.4%, 75.1% and 73.3% for only the top 100, 150, 200, 300 and 400 |
 | `coded` | 86.8% | |
 
 The goal was 8 points above every other scheme. Against `random` with our allocation and cell-wide search the lead is only about
