@@ -92,14 +92,24 @@ async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result
     let mut heartbeats = link.heartbeat.subscribe();
     let channel = Channel::Heartbeat { source: context.peers.own_index };
     let (mut reader, mut writer) = context.peers.connect(replica, channel).await?;
-    loop {
-        writer.enqueue(&*heartbeats.borrow_and_update());
-        writer.flush().await?;
-        let peer_link_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
-        {
+    let write_heartbeats = async {
+        loop {
+            writer.enqueue(&*heartbeats.borrow_and_update());
+            writer.flush().await?;
+            drop(timeout(2 * REPLICA_HEARTBEAT_INTERVAL, heartbeats.changed()).await);
+        }
+    };
+    let read_receipts = async {
+        loop {
+            let peer_link_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
             let mut activity = link.activity.lock();
             (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), peer_link_count);
         }
-        drop(timeout(2 * REPLICA_HEARTBEAT_INTERVAL, heartbeats.changed()).await);
+    };
+    // Waiting for each receipt would add round trips to the failure detector's delay on a congested link, and TCP
+    // would notice a lost segment only by its retransmission timeout.
+    tokio::select! {
+        result = write_heartbeats => result,
+        result = read_receipts => result,
     }
 }
