@@ -44,7 +44,7 @@ pub struct CoordinatorOptions {
     pub replica: ReplicaIndex,
     pub data_directory: PathBuf,
     /// Appends every order to this CSV file, which lets a test verify the consent promise.
-    /// Off by default, because it grows by several megabytes a second at the peak (journal/coordinator-scale.md).
+    /// Off by default, because it grows by about 1 MB/s at the peak (journal/coordinator-scale.md).
     pub order_log_path: Option<PathBuf>,
 }
 
@@ -75,7 +75,7 @@ impl Coordinator {
         let addresses = config.coordinators.get(usize::from(replica.0));
         let addresses = addresses.ok_or(CoordinatorError::UnknownReplica { replica, replica_count })?;
 
-        warn_about_file_limit(&config);
+        warn_about_file_limit(&config, replica);
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
         let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
         let phone_runtime = RuntimeThread::spawn("phone", worker_count)?;
@@ -190,9 +190,11 @@ pub fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
     ClusterIdentity { key_hash, replica_count: config.coordinators.len() }
 }
 
-fn warn_about_file_limit(config: &ClusterConfig) {
+fn warn_about_file_limit(config: &ClusterConfig, replica: ReplicaIndex) {
     let file_limit = xorcast_net::raise_file_limit();
-    let phone_count = u64::from(config.venue.cell_count) * u64::from(config.venue.phones_per_cell);
+    let is_connected = |&cell: &u32| config.list_phone_replicas(CellId(cell)).any(|other| other == replica);
+    let phone_count =
+        (0..config.venue.cell_count).filter(is_connected).count() as u64 * u64::from(config.venue.phones_per_cell);
     if file_limit <= phone_count {
         tracing::warn!(file_limit, phone_count, "the limit on open files is too low for one connection to each phone");
     }

@@ -28,6 +28,11 @@ const HOLDINGS_PER_REPORT: usize = 30;
 
 #[tokio::main(worker_threads = 6)]
 async fn main() -> Result<()> {
+    // `cargo test --all-targets` also runs this program, without `--bench`.
+    if !std::env::args().any(|argument| argument == "--bench") || std::thread::available_parallelism()?.get() < 16 {
+        println!("skipped: the load test runs only under `cargo bench`, on at least 16 cores");
+        return Ok(());
+    }
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
     let is_selected = |stage: &str| filter.as_ref().is_none_or(|filter| filter == stage);
     let directory = tempfile::tempdir()?;
