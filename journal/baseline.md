@@ -38,3 +38,5 @@ One reference cell (`--seed 101`, the same files for both commits), caches on tm
 | Placement, median CPU s of phones; origin; coordinators | 363; 164; 23 | 294; 115; 15 | |
 
 The goal was a ratio of 0.5, and it is missed.
+
+A profile of the phones at halftime is flat, and mostly the kernel's cost of wakeups; see phone-process.md and fill.md.

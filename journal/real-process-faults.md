@@ -90,6 +90,7 @@ At commit 569440d, seeds 1 to 8 of `xorcast workload generate --preset random` a
 - In the first run, a replica fault cost at most 0.9 points, and a leader crash delayed no refusal, which raised the doubt whether the faults took effect. The logs show that they did: with the outbound partition at 18.00 s, the standby planned the cell from 18.29 s.
 - `total_crash` is milder than `total_opt_out`. It kills the phones that share at that moment, and others opt in afterwards.
 - The first run's slow refusals in `liars_and_damaged_caches` coincide with one replica repeatedly losing contact with the others, without an injected fault. The cause was not isolated; the machine was oversubscribed four times.
+- A profiling run of one reference cell, with no injected fault, had 19 of 150 requests late (at most 20.9 s). Under `perf` on the oversubscribed machine, heartbeats timed out repeatedly for 9 s and the replicas took the cell from each other; about three quarters of the planner threads' samples were in rebuilding piece indexes. The same workload without the profiler had no takeover and none late.
 
 ## Partitions
 
