@@ -110,7 +110,9 @@ impl FailureDetector {
 
     fn is_congested(&self, now: Timestamp) -> bool {
         let ages = self.heartbeats.values().filter_map(|peer| Some(now - peer.acknowledged?));
-        now < self.congested_until || ages.filter(|age| (LATE_AGE..CONGESTED_TIMEOUT).contains(age)).count() >= 2
+        let late_count = ages.clone().filter(|age| (LATE_AGE..CONGESTED_TIMEOUT).contains(age)).count();
+        // A replica that reaches nobody has no majority, so only its phones' reports can make it claim a cell.
+        now < self.congested_until || (late_count >= 2 && ages.min().is_some_and(|age| age < REPLICA_TIMEOUT))
     }
 
     fn reaches_leader(&self, now: Timestamp) -> bool {
