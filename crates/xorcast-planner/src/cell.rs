@@ -192,7 +192,10 @@ impl Cell {
             }
             let (lacking, largest_count) =
                 flows.entry(request.clip).or_insert_with(|| (vec![0; clip.available.len()], 0.0));
-            let common_count = f64::from(bits::count_common(lacking, &request.unsent)) + demand.shortfall;
+            // Without surplus pieces, each receiver needs its own losses repeated.
+            let shared_ratio = if request.is_piece_set_needed { demand.delivery_ratio } else { 1.0 };
+            let common_count =
+                f64::from(bits::count_common(lacking, &request.unsent)) * shared_ratio + demand.shortfall;
             let unshared_count = (demand.bus_piece_count.min(*largest_count) - common_count).max(0.0);
             demand.shareable_count = demand.bus_piece_count - unshared_count;
             *largest_count = largest_count.max(demand.shareable_count);
