@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::delay::delay_stream;
 use crate::{
     Address, Claims, ClusterConfig, ConfigError, MessageReader, MessageWriter, ReceiveError, ServerRole, TlsIdentity,
-    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, split_stream,
+    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, read_message, split_stream, write_message,
 };
 
 /// Both ends abandon a connection whose handshake takes longer.
@@ -65,6 +66,11 @@ impl Connector {
         Ok(Self { tls, role, token: Some(token), emulated_rtt: config.get_emulated_rtt() })
     }
 
+    /// Returns a phone's or an operator's connector to bus servers.
+    pub fn for_radio(config: &ClusterConfig, token: Token) -> Result<Self, ConfigError> {
+        Ok(Self { emulated_rtt: Duration::ZERO, ..Self::for_phone(config, ServerRole::Radio, token)? })
+    }
+
     /// Returns a replica's connector to other replicas, which authenticates with `identity`.
     pub fn for_replica(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
         let role = ServerRole::Coordinator;
@@ -80,20 +86,29 @@ impl Connector {
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
         run_handshake(async {
             let stream = address.connect().await?;
-            let name = self.role.get_server_name();
-            let (mut reader, mut writer) = if self.emulated_rtt.is_zero() {
-                split_stream(self.tls.connect(name, stream).await?, max_message_bytes)
-            } else {
-                // The TCP handshake takes one round trip.
-                tokio::time::sleep(self.emulated_rtt).await;
-                let stream = delay_stream(stream, self.emulated_rtt / 2);
-                split_stream(self.tls.connect(name, stream).await?, max_message_bytes)
-            };
-            writer.send(&Hello { protocol_version: PROTOCOL_VERSION, token: self.token.clone() }).await?;
-            reader.receive::<Result<(), Rejection>>().await?.map_err(ConnectError::Rejected)?;
-            Ok((reader, writer))
+            if self.emulated_rtt.is_zero() {
+                return Ok(split_stream(self.send_hello(stream).await?, max_message_bytes));
+            }
+            // The TCP handshake takes one round trip.
+            tokio::time::sleep(self.emulated_rtt).await;
+            Ok(split_stream(self.send_hello(delay_stream(stream, self.emulated_rtt / 2)).await?, max_message_bytes))
         })
         .await
+    }
+
+    /// Like [`Self::connect`], but returns the TLS stream and adds no emulated round trip time.
+    pub async fn connect_stream(&self, address: &Address) -> Result<client::TlsStream<TcpStream>, ConnectError> {
+        run_handshake(async { self.send_hello(address.connect().await?).await }).await
+    }
+
+    async fn send_hello<S>(&self, stream: S) -> Result<client::TlsStream<S>, ConnectError>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let mut stream = self.tls.connect(self.role.get_server_name(), stream).await?;
+        write_message(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, token: self.token.clone() }).await?;
+        let verdict: Result<(), Rejection> = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
+        verdict.map(|()| stream).map_err(ConnectError::Rejected)
     }
 }
 
@@ -117,10 +132,21 @@ impl Acceptor {
         max_message_bytes: usize,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
+        let (identity, stream) = self.accept_stream(stream, authorize).await?;
+        let (reader, writer) = split_stream(stream, max_message_bytes);
+        Ok((identity, reader, writer))
+    }
+
+    /// Like [`Self::accept`], but returns the TLS stream.
+    pub async fn accept_stream<T>(
+        &self,
+        stream: TcpStream,
+        authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
+    ) -> Result<(T, server::TlsStream<TcpStream>), ConnectError> {
         let check_token = |token: Option<Token>| {
             authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp())?)
         };
-        run_handshake(answer_hello(&self.tls, stream, max_message_bytes, check_token)).await
+        run_handshake(answer_hello(&self.tls, stream, check_token)).await
     }
 }
 
@@ -138,8 +164,8 @@ impl ReplicaAcceptor {
         stream: TcpStream,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
-        let ((), reader, writer) = run_handshake(answer_hello(&self.0, stream, max_message_bytes, |_| Ok(()))).await?;
-        Ok((reader, writer))
+        let ((), stream) = run_handshake(answer_hello(&self.0, stream, |_| Ok(()))).await?;
+        Ok(split_stream(stream, max_message_bytes))
     }
 }
 
@@ -153,17 +179,15 @@ fn run_handshake<T>(
 async fn answer_hello<T>(
     tls: &TlsAcceptor,
     stream: TcpStream,
-    max_message_bytes: usize,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
-) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
-    let (mut reader, mut writer) = split_stream(tls.accept(stream).await?, MAX_HANDSHAKE_BYTES);
-    let hello: Hello = reader.receive().await?;
+) -> Result<(T, server::TlsStream<TcpStream>), ConnectError> {
+    let mut stream = tls.accept(stream).await?;
+    let hello: Hello = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
     let verdict = match hello.protocol_version {
         PROTOCOL_VERSION => check_token(hello.token).map_err(Rejection::Token),
         client_version => Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION }),
     };
-    writer.enqueue(&verdict.as_ref().map(|_| ()));
-    writer.flush().await?;
-    reader.max_message_bytes = max_message_bytes;
-    Ok((verdict.map_err(ConnectError::Rejected)?, reader, writer))
+    let response = verdict.as_ref().map(|_| ());
+    write_message(&mut stream, &response).await?;
+    Ok((verdict.map_err(ConnectError::Rejected)?, stream))
 }

@@ -28,6 +28,12 @@ pub enum ReceiveError {
     Decode(#[from] DecodeError),
 }
 
+impl ReceiveError {
+    fn from_read_error(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
+}
+
 /// Splits `stream` into its message halves. The reader refuses messages above `max_message_bytes`.
 pub fn split_stream<S>(stream: S, max_message_bytes: usize) -> (MessageReader, MessageWriter)
 where
@@ -35,6 +41,28 @@ where
 {
     let (reader, writer) = tokio::io::split(stream);
     (MessageReader::new(reader, max_message_bytes), MessageWriter::new(writer))
+}
+
+/// Reads one message and no byte after it, so that `stream` can change its protocol. Not cancel safe.
+pub async fn read_message<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_message_bytes: usize,
+) -> Result<T, ReceiveError> {
+    let byte_count = stream.read_u32_le().await.map_err(ReceiveError::from_read_error)? as usize;
+    if byte_count > max_message_bytes {
+        return Err(ReceiveError::TooLarge { byte_count, max_message_bytes });
+    }
+    let mut payload = vec![0; byte_count];
+    stream.read_exact(&mut payload).await.map_err(ReceiveError::from_read_error)?;
+    Ok(decode_message(&payload)?)
+}
+
+/// Writes and flushes one message. Not cancel safe.
+pub async fn write_message<T: Serialize>(stream: &mut (impl AsyncWrite + Unpin), message: &T) -> io::Result<()> {
+    let mut frame = BytesMut::new();
+    append_frame(&mut frame, &encode_message(message));
+    stream.write_all(&frame).await?;
+    stream.flush().await
 }
 
 pub struct MessageReader {
@@ -56,11 +84,8 @@ impl MessageReader {
             }
             let missing_bytes = self.get_frame_bytes()?.saturating_sub(self.buffer.len());
             self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
-            match self.stream.read_buf(&mut self.buffer).await {
-                Ok(0) => return Err(ReceiveError::Closed),
-                Ok(_) => {}
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Err(ReceiveError::Closed),
-                Err(error) => return Err(error.into()),
+            if self.stream.read_buf(&mut self.buffer).await.map_err(ReceiveError::from_read_error)? == 0 {
+                return Err(ReceiveError::Closed);
             }
         }
     }

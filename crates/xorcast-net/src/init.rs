@@ -16,8 +16,8 @@ use xorcast_proto::VenueParameters;
 
 use crate::{
     Address, CONFIG_FILE, Claims, ClusterConfig, ConfigError, CoordinatorConfig, CoordinatorSecrets, OriginConfig,
-    OriginSecrets, RadioConfig, Scope, SecretFile, ServerRole, TlsIdentity, Token, TrustAnchors, format_toml,
-    validate_config,
+    OriginSecrets, RadioConfig, RadioSecrets, Scope, SecretFile, ServerRole, TlsIdentity, Token, TrustAnchors,
+    format_toml, validate_config,
 };
 
 /// Lifetime of the tokens that [`ClusterSetup`] issues.
@@ -82,10 +82,11 @@ pub struct ClusterSetup {
     pub config: ClusterConfig,
     pub coordinator: CoordinatorSecrets,
     pub origin: OriginSecrets,
+    pub radio: RadioSecrets,
 }
 
 impl ClusterSetup {
-    /// Generates new keys. The certificate authority's private key is discarded after it has signed both roles.
+    /// Generates new keys. The certificate authority's private key is discarded after it has signed each role.
     pub fn generate(venue: VenueParameters, topology: Topology) -> Result<Self, ConfigError> {
         let Topology { coordinators, origins, radios } = topology;
         let authority = generate_authority().map_err(ConfigError::from_tls)?;
@@ -101,6 +102,9 @@ impl ClusterSetup {
             signing_key: SigningKey::generate(),
             token: Token::issue(Claims::new(Scope::Origin, 10 * INITIAL_TOKEN_LIFETIME), &coordinator.token_key),
             tls: generate_identity(&authority, ServerRole::Origin, http_addresses).map_err(ConfigError::from_tls)?,
+        };
+        let radio = RadioSecrets {
+            tls: generate_identity(&authority, ServerRole::Radio, std::iter::empty()).map_err(ConfigError::from_tls)?,
         };
         let trust = TrustAnchors {
             origin_key: origin.signing_key.verifying_key(),
@@ -118,7 +122,7 @@ impl ClusterSetup {
             trust,
         };
         validate_config(&config)?;
-        Ok(Self { config, coordinator, origin })
+        Ok(Self { config, coordinator, origin, radio })
     }
 
     /// Reads the configuration at `config_path` and the secrets beside it.
@@ -126,7 +130,8 @@ impl ClusterSetup {
         let config = ClusterConfig::load(config_path)?;
         let coordinator = CoordinatorSecrets::load(&SecretFile::Coordinator.get_path(config_path), &config)?;
         let origin = OriginSecrets::load(&SecretFile::Origin.get_path(config_path), &config)?;
-        Ok(Self { config, coordinator, origin })
+        let radio = RadioSecrets::load(&SecretFile::Radio.get_path(config_path))?;
+        Ok(Self { config, coordinator, origin, radio })
     }
 
     pub fn issue_token(&self, scope: Scope) -> Token {
@@ -142,6 +147,7 @@ impl ClusterSetup {
         for (file, text) in [
             (SecretFile::Coordinator, format_toml(&self.coordinator)),
             (SecretFile::Origin, format_toml(&self.origin)),
+            (SecretFile::Radio, format_toml(&self.radio)),
             (SecretFile::OperatorToken, format!("{}\n", self.issue_token(Scope::Operator).as_str())),
             (SecretFile::EditorToken, format!("{}\n", self.issue_token(Scope::Editor).as_str())),
         ] {

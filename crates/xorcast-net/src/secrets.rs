@@ -12,6 +12,7 @@ use crate::{ClusterConfig, ConfigError, InvalidSetting, Token, check_setting, lo
 pub enum SecretFile {
     Coordinator,
     Origin,
+    Radio,
     OperatorToken,
     EditorToken,
 }
@@ -22,6 +23,7 @@ impl SecretFile {
         config_path.with_file_name("secrets").join(match self {
             Self::Coordinator => "coordinator.toml",
             Self::Origin => "origin.toml",
+            Self::Radio => "radio.toml",
             Self::OperatorToken => "operator.token",
             Self::EditorToken => "editor.token",
         })
@@ -56,6 +58,19 @@ pub struct OriginSecrets {
     /// Authenticates an origin at the coordinator's API.
     pub token: Token,
     pub tls: TlsIdentity,
+}
+
+/// Shared by all bus servers.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RadioSecrets {
+    pub tls: TlsIdentity,
+}
+
+impl RadioSecrets {
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        load_toml(path, |_| Ok(()))
+    }
 }
 
 impl CoordinatorSecrets {

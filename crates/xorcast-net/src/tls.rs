@@ -20,6 +20,7 @@ use crate::{ConfigError, TlsIdentity, TrustAnchors};
 pub enum ServerRole {
     Coordinator,
     Origin,
+    Radio,
 }
 
 impl ServerRole {
@@ -27,6 +28,7 @@ impl ServerRole {
         match self {
             Self::Coordinator => "coordinator.xorcast.internal",
             Self::Origin => "origin.xorcast.internal",
+            Self::Radio => "radio.xorcast.internal",
         }
     }
 

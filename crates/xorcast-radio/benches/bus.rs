@@ -76,11 +76,12 @@ fn server_and_clients(bencher: Bencher, scale: u64) {
     let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(1, 1, 1).unwrap()).unwrap();
     let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None };
     let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let server = server_runtime.block_on(async { BusServer::bind(setup.config.clone(), options).unwrap() });
+    let server =
+        server_runtime.block_on(async { BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap() });
     server_runtime.spawn(server.serve(std::future::pending()));
     let connect_phone = |phone: u32| {
         let token = setup.issue_token(Scope::Phone(PhoneId(phone.into())));
-        let mut radio = Radio::connect_to_bus(&setup.config, token, CellId(0));
+        let mut radio = Radio::connect_to_bus(&setup.config, token, CellId(0)).unwrap();
         runtime.block_on(radio.receive_events());
         radio
     };

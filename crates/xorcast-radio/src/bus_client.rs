@@ -7,10 +7,11 @@ use bytes::BytesMut;
 use tokio::io::AsyncReadExt;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
-use xorcast_net::{ClusterConfig, ConnectError, MessageWriter, RadioConfig, ReceiveError, Token};
+use xorcast_net::{
+    ClusterConfig, ConfigError, ConnectError, Connector, MessageWriter, RadioConfig, ReceiveError, Token,
+};
 use xorcast_proto::CellId;
 
-use crate::bus_protocol::connect_to_server;
 use crate::radio::CommandQueue;
 use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 
@@ -24,15 +25,15 @@ const MAX_READ_BYTES: usize = 256 << 10;
 impl Radio {
     /// Connects in the background, and again after a failure or a move to a cell of another server.
     /// The phone is in `default_cell` unless an operator has set its cell. Requires a Tokio runtime.
-    pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Self {
-        let servers = config.radios.clone();
-        Self::spawn(async move |commands, events| {
+    pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Result<Self, ConfigError> {
+        let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
+        Ok(Self::spawn(async move |commands, events| {
             let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false };
             let mut retry_delay = MIN_RETRY_DELAY;
             // Any server knows the phone's cell, so the first one stands in for a cell that has none.
             let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
             while let Some(server) = find_server(client.cell).or(servers.first()) {
-                let Err(error) = client.run_connection(server, &token, default_cell).await else {
+                let Err(error) = client.run_connection(server, &connector, default_cell).await else {
                     tokio::time::sleep(REDIRECT_DELAY).await;
                     continue;
                 };
@@ -46,7 +47,7 @@ impl Radio {
                 tokio::time::sleep(retry_delay).await;
                 retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             }
-        })
+        }))
     }
 }
 
@@ -63,12 +64,14 @@ impl BusClient<'_> {
     async fn run_connection(
         &mut self,
         server: &RadioConfig,
-        token: &Token,
+        connector: &Connector,
         default_cell: CellId,
     ) -> Result<(), ConnectError> {
-        let (reader, mut writer) = connect_to_server(&server.address, token, Some(default_cell)).await?;
+        let (reader, writer) = connector.connect_stream(&server.address).await?.into_inner().0.into_split();
+        let mut writer = MessageWriter::new(writer);
         self.commands.push_command(RadioCommand::Purge);
-        // This is flushed with the `Purge` above.
+        // These are flushed with the `Purge` above.
+        writer.enqueue(&default_cell);
         writer.enqueue(&RadioCommand::Subscribe(self.commands.lock_state().subscriptions.clone()));
         tokio::select! {
             Err(error) = send_commands(self.commands, writer) => Err(error.into()),

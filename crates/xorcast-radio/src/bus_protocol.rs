@@ -1,26 +1,16 @@
-//! The bus server's protocol, over TCP.
+//! The bus server's protocol.
 //!
-//! A client sends [`Hello`] and the server answers with a verdict. A phone then sends framed [`crate::RadioCommand`]s
-//! and receives the records of [`crate::EventBatch`].
-//! An operator sends [`ControlRequest`]s, each answered by a [`ControlResponse`].
+//! A connection starts with the TLS and token handshake of `xorcast-net`. The token's scope selects what follows.
+//!
+//! - An operator stays in TLS and sends [`ControlRequest`]s, each answered by a [`ControlResponse`].
+//! - A phone continues in plain TCP, so frames cost no encryption. It sends its default `CellId`, then framed
+//!   [`crate::RadioCommand`]s, and receives the records of [`crate::EventBatch`]. The server writes nothing between
+//!   the handshake and that `CellId`, so neither TLS layer can consume plain bytes.
 
 use serde::{Deserialize, Serialize};
-use tokio::io::AsyncReadExt;
-use tokio::net::tcp::OwnedReadHalf;
-use xorcast_net::{Address, ConnectError, HANDSHAKE_TIMEOUT, MessageWriter, ReceiveError, Rejection, Token};
-use xorcast_proto::wire::{PROTOCOL_VERSION, decode_message};
 use xorcast_proto::{CellId, PhoneId};
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = crate::MAX_BATCH_BYTES + 64;
-const MAX_VERDICT_BYTES: u32 = 64;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Hello {
-    pub protocol_version: u16,
-    pub token: Token,
-    /// A phone's cell until an operator sets another. `None` opens an operator's connection.
-    pub default_cell: Option<CellId>,
-}
 
 /// A `cell` of `None` means every cell, except in `SetPhoneCells`, where it means no radio link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,21 +46,4 @@ pub enum ControlError {
     InvalidLoss(f64),
     #[error("rate is {0} Mbit/s; expected a finite value of at least 0")]
     InvalidRate(f64),
-}
-
-pub(crate) async fn connect_to_server(
-    address: &Address,
-    token: &Token,
-    default_cell: Option<CellId>,
-) -> Result<(OwnedReadHalf, MessageWriter), ConnectError> {
-    let handshake = async {
-        let (mut reader, writer) = address.connect().await?.into_split();
-        let mut writer = MessageWriter::new(writer);
-        writer.send(&Hello { protocol_version: PROTOCOL_VERSION, token: token.clone(), default_cell }).await?;
-        let mut verdict = vec![0; reader.read_u32_le().await?.min(MAX_VERDICT_BYTES) as usize];
-        reader.read_exact(&mut verdict).await?;
-        let verdict: Result<(), Rejection> = decode_message(&verdict).map_err(ReceiveError::from)?;
-        verdict.map(|()| (reader, writer)).map_err(ConnectError::Rejected)
-    };
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| ConnectError::Timeout)?
 }

@@ -1,9 +1,12 @@
 //! The client with which a test harness moves phones and changes radio conditions.
 
-use xorcast_net::{Address, ClusterConfig, ConnectError, MessageReader, MessageWriter, Token};
+use xorcast_net::{
+    Address, ClusterConfig, ConfigError, ConnectError, Connector, MessageReader, MessageWriter, Scope, Token,
+    TokenError,
+};
 use xorcast_proto::{CellId, PhoneId};
 
-use crate::bus_protocol::{ControlRequest, ControlResponse, MAX_MESSAGE_BYTES, connect_to_server};
+use crate::bus_protocol::{ControlRequest, ControlResponse, MAX_MESSAGE_BYTES};
 use crate::{CellStatistics, ControlError};
 
 /// Keeps a request below the message size limit.
@@ -11,6 +14,10 @@ const MAX_PHONES_PER_REQUEST: usize = 50_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RadioControlError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Token(#[from] TokenError),
     #[error("cannot reach the radio at {address}: {cause}")]
     Connection { address: Address, cause: ConnectError },
     #[error("the radio at {address} refused a request: {cause}")]
@@ -25,12 +32,15 @@ pub struct RadioControlClient {
 
 impl RadioControlClient {
     pub async fn connect(config: &ClusterConfig, operator_token: &Token) -> Result<Self, RadioControlError> {
+        let connector = Connector::for_radio(config, operator_token.clone())?;
         let mut servers = Vec::new();
         for address in config.radios.iter().map(|radio| radio.address.clone()) {
-            let connection = connect_to_server(&address, operator_token, None).await;
+            let connection = connector.connect(&address, MAX_MESSAGE_BYTES).await;
             let (reader, writer) = connection.map_err(|cause| build_connection_error(&address, cause))?;
-            servers.push((address, MessageReader::new(reader, MAX_MESSAGE_BYTES), writer));
+            servers.push((address, reader, writer));
         }
+        // A server also accepts a phone's token, but then serves no control request.
+        operator_token.read_unverified_claims()?.require_scope(Scope::Operator)?;
         Ok(Self { servers })
     }
 

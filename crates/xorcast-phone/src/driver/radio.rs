@@ -27,7 +27,8 @@ impl Driver {
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                Some(Radio::connect_to_bus(&options.cluster, options.token.clone(), options.ticket_cell))
+                let radio = Radio::connect_to_bus(&options.cluster, options.token.clone(), options.ticket_cell);
+                Some(radio.map_err(io::Error::other)?)
             }
             RadioBackEnd::Multicast { group, interface } => {
                 let config = MulticastConfig { phone, group, interface, mbit_s: options.cluster.venue.bus_mbit_s };

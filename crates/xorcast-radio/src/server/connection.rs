@@ -7,14 +7,13 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc;
 use xorcast_net::{
-    ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Rejection, Scope, get_timestamp,
+    Claims, ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Scope, split_stream,
 };
-use xorcast_proto::wire::{PROTOCOL_VERSION, encode_message};
 use xorcast_proto::{CellId, PhoneId};
 
 use super::ServerState;
 use super::cell::{Cell, ChunkSender};
-use crate::bus_protocol::{Hello, MAX_MESSAGE_BYTES};
+use crate::bus_protocol::MAX_MESSAGE_BYTES;
 use crate::{EventBatch, RadioCommand, RadioEvent};
 
 /// Holds the frames of a typical order, so that they cost one read.
@@ -22,20 +21,21 @@ const READ_BUFFER_BYTES: usize = 8 << 10;
 /// A phone that is this many chunks behind loses further events.
 const MAX_QUEUED_CHUNKS: usize = 256;
 
+enum Client {
+    Operator(MessageReader, MessageWriter),
+    Phone(PhoneId, TcpStream),
+}
+
 pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) -> Result<(), ConnectError> {
-    let (reader, mut writer) = stream.into_split();
-    let mut reader = MessageReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, reader), MAX_MESSAGE_BYTES);
-    let hello: Hello =
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.receive()).await.map_err(|_| ConnectError::Timeout)??;
-    let identity = authenticate_client(server, &hello);
-    let verdict = encode_message(&identity.map(drop));
-    writer.write_all(&[&(verdict.len() as u32).to_le_bytes(), &verdict[..]].concat()).await?;
-    let Some((phone, default_cell)) = identity.map_err(ConnectError::Rejected)?.zip(hello.default_cell) else {
-        let mut writer = MessageWriter::new(writer);
-        loop {
+    let (phone, (reader, writer)) = match authenticate_client(server, stream).await? {
+        Client::Phone(phone, stream) => (phone, stream.into_split()),
+        Client::Operator(mut reader, mut writer) => loop {
             writer.send(&server.handle_control_request(reader.receive().await?)).await?;
-        }
+        },
     };
+    let mut reader = MessageReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, reader), MAX_MESSAGE_BYTES);
+    let default_cell: CellId =
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.receive()).await.map_err(|_| ConnectError::Timeout)??;
     let (chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let mut link = PhoneLink { server, phone, chunk_sender, cell: None };
     tokio::select! {
@@ -44,16 +44,17 @@ pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) ->
     }
 }
 
-/// Returns the client's phone, or `None` for an operator.
-fn authenticate_client(server: &ServerState, hello: &Hello) -> Result<Option<PhoneId>, Rejection> {
-    let client_version = hello.protocol_version;
-    if client_version != PROTOCOL_VERSION {
-        return Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION });
-    }
-    let claims = hello.token.verify(&server.config.trust.token_key, get_timestamp())?;
-    Ok(match hello.default_cell {
-        Some(_) => Some(claims.require_phone()?),
-        None => claims.require_scope(Scope::Operator).map(|()| None)?,
+async fn authenticate_client(server: &ServerState, stream: TcpStream) -> Result<Client, ConnectError> {
+    let authorize = |claims: Claims| match claims.scope {
+        Scope::Phone(phone) => Ok(Some(phone)),
+        _ => claims.require_scope(Scope::Operator).map(|()| None),
+    };
+    Ok(match server.acceptor.accept_stream(stream, authorize).await? {
+        (Some(phone), stream) => Client::Phone(phone, stream.into_inner().0),
+        (None, stream) => {
+            let (reader, writer) = split_stream(stream, MAX_MESSAGE_BYTES);
+            Client::Operator(reader, writer)
+        }
     })
 }
 

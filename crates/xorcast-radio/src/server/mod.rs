@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{ClusterConfig, RecordLog, accept_connection};
+use xorcast_net::{Acceptor, ClusterConfig, RadioSecrets, RecordLog, accept_connection};
 use xorcast_proto::{CellId, PhoneId};
 
 use self::cell::{Cell, Logs};
@@ -46,6 +46,7 @@ struct PhoneSettings {
 
 struct ServerState {
     config: ClusterConfig,
+    acceptor: Acceptor,
     cell_ids: Range<u32>,
     cells: Vec<Cell>,
     phones: Mutex<FxHashMap<PhoneId, watch::Sender<PhoneSettings>>>,
@@ -71,7 +72,7 @@ pub struct BusServer {
 
 impl BusServer {
     /// Listens on the server's address. Requires a Tokio runtime.
-    pub fn bind(config: ClusterConfig, options: BusServerOptions) -> io::Result<Self> {
+    pub fn bind(config: ClusterConfig, secrets: &RadioSecrets, options: BusServerOptions) -> io::Result<Self> {
         let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log } = options;
         let build_error = |message| io::Error::new(io::ErrorKind::InvalidInput, message);
         let radio = config.radios.get(index).ok_or_else(|| {
@@ -95,7 +96,9 @@ impl BusServer {
             Cell::new(CellId(cell), bus_config, logs.clone())
         };
         let cells = cell_ids.clone().map(create_cell).collect();
-        Ok(Self { listener, state: Arc::new(ServerState { config, cell_ids, cells, phones: Mutex::default() }) })
+        let acceptor = Acceptor::new(&config, &secrets.tls).map_err(io::Error::other)?;
+        let state = ServerState { config, acceptor, cell_ids, cells, phones: Mutex::default() };
+        Ok(Self { listener, state: Arc::new(state) })
     }
 
     /// Serves until `shutdown` completes. The logs are complete when it returns.

@@ -1,5 +1,7 @@
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 use xorcast_net::*;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
@@ -22,7 +24,7 @@ fn build_options(index: usize) -> BusServerOptions {
 /// The returned future stops the server.
 fn start_server(setup: &ClusterSetup, options: BusServerOptions) -> impl Future<Output = ()> + use<> {
     let (shutdown_sender, shutdown) = oneshot::channel::<()>();
-    let server = BusServer::bind(setup.config.clone(), options).unwrap();
+    let server = BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap();
     let task = tokio::spawn(server.serve(async { _ = shutdown.await }));
     async {
         drop(shutdown_sender);
@@ -32,7 +34,7 @@ fn start_server(setup: &ClusterSetup, options: BusServerOptions) -> impl Future<
 
 async fn connect_phone(setup: &ClusterSetup, phone: u64, expected_cell: u32) -> Endpoint {
     let token = setup.issue_token(Scope::Phone(PhoneId(phone)));
-    Endpoint::new(Radio::connect_to_bus(&setup.config, token, CellId(0)), expected_cell).await
+    Endpoint::new(Radio::connect_to_bus(&setup.config, token, CellId(0)).unwrap(), expected_cell).await
 }
 
 async fn connect_operator(setup: &ClusterSetup) -> RadioControlClient {
@@ -128,6 +130,53 @@ async fn phone_reconnects_after_a_server_restart() {
     phone.expect_events([Event::Cell(None), Event::Cell(Some(CellId(0)))]).await;
     phone.radio.send_command(build_transmit(&[5], 1, None));
     phone.expect_events([Event::Frame(1, 0), SENT]).await;
+}
+
+/// Returns the address of a TCP proxy for `server_address`, and the bytes that its clients have sent.
+fn start_recording_proxy(server_address: Address) -> (Address, Arc<Mutex<Vec<u8>>>) {
+    let (address, sent_bytes) = (reserve_loopback_address().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let (listener, recording) = (address.listen().unwrap(), sent_bytes.clone());
+    tokio::spawn(async move {
+        loop {
+            let (mut client_reader, mut client_writer) = accept_connection(&listener).await.0.into_split();
+            let (mut server_reader, mut server_writer) = server_address.connect().await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut server_reader, &mut client_writer).await });
+            let (recording, mut buffer) = (recording.clone(), [0; 4096]);
+            tokio::spawn(async move {
+                while let Ok(byte_count @ 1..) = client_reader.read(&mut buffer).await {
+                    recording.lock().unwrap().extend(&buffer[..byte_count]);
+                    server_writer.write_all(&buffer[..byte_count]).await.unwrap();
+                }
+            });
+        }
+    });
+    (address, sent_bytes)
+}
+
+#[tokio::test]
+async fn tokens_are_encrypted_and_frames_are_not() {
+    let mut setup = generate_setup();
+    let _servers = [0, 1].map(|index| start_server(&setup, build_options(index)));
+    let (proxy_address, sent_bytes) = start_recording_proxy(setup.config.radios[0].address.clone());
+    setup.config.radios[0].address = proxy_address;
+    let [phone_token, operator_token] =
+        [Scope::Phone(PhoneId(1)), Scope::Operator].map(|scope| setup.issue_token(scope));
+    let radio = Radio::connect_to_bus(&setup.config, phone_token.clone(), CellId(0)).unwrap();
+    Endpoint::new(radio, 0).await.transmit_frames(&[5], 2, None).await;
+    RadioControlClient::connect(&setup.config, &operator_token).await.unwrap().get_statistics().await.unwrap();
+
+    let was_sent = |bytes: &[u8]| sent_bytes.lock().unwrap().windows(bytes.len()).any(|window| window == bytes);
+    assert!(was_sent(&[1; 900]), "the payload of stripe 1");
+    assert!(!was_sent(phone_token.as_str().as_bytes()) && !was_sent(operator_token.as_str().as_bytes()));
+}
+
+#[tokio::test]
+async fn client_refuses_a_server_without_the_radio_certificate() {
+    let mut setup = generate_setup();
+    setup.radio.tls = setup.origin.tls.clone();
+    let _server = start_server(&setup, build_options(0));
+    let error = RadioControlClient::connect(&setup.config, &setup.issue_token(Scope::Operator)).await.err().unwrap();
+    assert!(error.to_string().contains("certificate"), "{error}");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use tokio::runtime::Builder;
-use xorcast_net::{ClusterConfig, wait_for_shutdown_signal};
+use xorcast_net::{ClusterConfig, RadioSecrets, SecretFile, wait_for_shutdown_signal};
 use xorcast_radio::{BusServer, BusServerOptions};
 
 /// The total bus rate that one thread simulates by default.
@@ -19,6 +19,9 @@ pub struct Arguments {
     /// This server's index in the configuration's `radios`.
     #[arg(long, default_value_t = 0)]
     index: usize,
+    /// The radios' secrets [default: secrets/radio.toml beside the configuration]
+    #[arg(long, value_name = "FILE")]
+    secrets: Option<PathBuf>,
     /// Seed of the frame loss.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -37,7 +40,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config, index, seed, loss_burst_frames, frame_log, sender_log, threads } = arguments;
+    let Arguments { config, index, secrets, seed, loss_burst_frames, frame_log, sender_log, threads } = arguments;
+    let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
     let config = ClusterConfig::load(&config)?;
     let cell_count = config.radios.get(index).map_or(0, |radio| radio.cells.len());
     let required_threads = (cell_count as f64 * config.venue.bus_mbit_s / MBIT_S_PER_THREAD).ceil() as usize;
@@ -49,7 +53,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     runtime.block_on(async {
         let shutdown = wait_for_shutdown_signal();
         let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log };
-        let server = BusServer::bind(config, options)?;
+        let server = BusServer::bind(config, &secrets, options)?;
         tracing::info!(index, cell_count, "the radio is listening");
         server.serve(shutdown).await;
         Ok(())
