@@ -49,6 +49,10 @@ impl Auditor {
         self.suspects.get(&sender) == Some(&SenderStatus::Excluded)
     }
 
+    pub fn list_excluded_senders(&self) -> Vec<PhoneId> {
+        self.suspects.keys().copied().filter(|&sender| self.is_excluded(sender)).take(MAX_SUSPECTS).collect()
+    }
+
     pub fn record_symbol(&mut self, sender: PhoneId) {
         self.has_unchecked_suspects |= self.suspects.contains_key(&sender);
     }

@@ -66,6 +66,13 @@ impl Workload {
             let clip = parse_clip(row)?;
             insert_unique(&mut parser.clip_indexes, clip.id.clone(), row, "clip_id").map(|()| clip)
         })?;
+        if let [others @ .., last] = &clips[..]
+            && last.id.to_lowercase().contains("total")
+            && others.iter().map(|clip| clip.size_bytes).fold(0, u64::saturating_add) == last.size_bytes
+        {
+            let cause = format!("the last row, {:?}, is the sum of the other rows; delete it", last.id);
+            return Err(WorkloadError::from_read(&directory.join("clips.csv"), cause));
+        }
         let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
             let phone = parse_phone(row, &scenario)?;
             insert_unique(&mut parser.phone_indexes, phone.id, row, "phone_id").map(|()| phone)

@@ -51,7 +51,9 @@ fn scale_divides_sizes_and_rates_after_overrides() {
 
 #[test]
 fn invalid_input_is_rejected_with_its_cause() {
+    let total_bytes: u64 = generate_preset(Preset::Demo, &[]).clips.iter().map(|clip| clip.size_bytes).sum();
     for (file_name, line, expected) in [
+        ("clips.csv", format!("Total,{total_bytes},1,\n").as_str(), "is the sum of the other rows"),
         ("scenario.toml", "bus_mbit = 1\n", "unknown field `bus_mbit`"),
         ("clips.csv", "clip-000,1,1,\n", "line 122: clip_id \"clip-000\" appears twice"),
         ("clips.csv", "empty,0,1,\n", "size_bytes of \"empty\" is 0"),

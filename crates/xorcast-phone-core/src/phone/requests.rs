@@ -290,6 +290,13 @@ impl Phone {
         let acceptance = request.acceptance.clone();
         let progress = self.build_progress(now, index);
         self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress }, outputs);
+        // The download ignores these senders, and a new planner has not heard the earlier reports.
+        let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
+        let download = &self.downloads[self.find_download(content).expect("an accepted request has a download")];
+        let senders = download.auditor.list_excluded_senders();
+        if !senders.is_empty() {
+            self.link.send_to_planner(PhoneMessage::ReportSenders { serial, senders }, outputs);
+        }
     }
 
     /// Also schedules the next report.

@@ -111,3 +111,10 @@ fn damaged_cache_pieces_are_found_at_the_start_and_never_used() {
     fixture.log.damaged_pieces.dedup();
     assert_eq!(fixture.log.damaged_pieces, [clip.get_term(5), other.get_term(1)]);
 }
+
+#[test]
+fn excluded_senders_are_reported_again_to_a_new_planner() {
+    let (mut fixture, _) = check_download(20, Duration::ZERO);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    assert_eq!(list_reported_senders(&fixture), [LIAR, LIAR]);
+}
