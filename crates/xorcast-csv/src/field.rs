@@ -4,6 +4,8 @@
 pub trait Field: Sized {
     /// Completes the message "expected ...".
     const EXPECTED: &'static str;
+    /// Whether the text can have a decimal mark.
+    const IS_DECIMAL: bool = false;
 
     /// `allows_decimal_comma` is true in files whose separator is a semicolon. Elsewhere `1,500` is ambiguous.
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self>;
@@ -31,6 +33,7 @@ impl Field for bool {
 
 impl Field for f64 {
     const EXPECTED: &'static str = "a finite number without digit grouping";
+    const IS_DECIMAL: bool = true;
 
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
         let value: Self = if allows_decimal_comma { text.replace(',', ".").parse() } else { text.parse() }.ok()?;
@@ -65,6 +68,7 @@ impl Field for u32 {
 
 impl<T: Field> Field for Option<T> {
     const EXPECTED: &'static str = T::EXPECTED;
+    const IS_DECIMAL: bool = T::IS_DECIMAL;
 
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
         if text.is_empty() { Some(None) } else { T::parse_text(text, allows_decimal_comma).map(Some) }

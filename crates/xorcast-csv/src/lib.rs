@@ -6,6 +6,7 @@
 
 mod field;
 
+use std::cell::OnceCell;
 use std::fs::File;
 use std::io::{Chain, Cursor, Read};
 use std::path::Path;
@@ -36,11 +37,16 @@ pub struct CsvReader<R> {
 }
 
 /// A row that has at least one non-empty field.
+#[derive(Default)]
 pub struct Row {
     name: String,
     separator: u8,
     header: StringRecord,
     record: StringRecord,
+    /// The file's first number with a decimal comma.
+    comma_number: OnceCell<String>,
+    /// The file's first number whose point can be a thousands separator, such as `4.000`.
+    ambiguous_number: OnceCell<String>,
 }
 
 impl CsvReader<File> {
@@ -62,7 +68,7 @@ impl<R: Read> CsvReader<R> {
             .map_err(|columns| CsvError::MissingColumns { name: name.to_owned(), columns })?;
         let mut reader = build_reader(Cursor::new(preamble).chain(input), separator);
         let position = reader.byte_records().nth(row_index).and_then(|record| record.ok()?.position().cloned());
-        let mut row = Row { name: name.to_owned(), separator, header, record: StringRecord::new() };
+        let mut row = Row { name: name.to_owned(), separator, header, ..Row::default() };
         row.record.set_position(position);
         let is_repeated =
             |column: &&str| !column.is_empty() && row.header.iter().filter(|other| other == column).count() > 1;
@@ -106,8 +112,27 @@ impl Row {
     /// Parses the field of `column`. Only an `Option` accepts an empty field.
     pub fn parse_field<T: Field>(&self, column: &str) -> Result<T, CsvError> {
         let text = self.get_text(column);
+        if T::IS_DECIMAL && self.separator == b';' {
+            self.check_decimal_mark(text)?;
+        }
         T::parse_text(text, self.separator == b';')
             .ok_or_else(|| self.make_error(format!("{column} is {text:?}; expected {}", T::EXPECTED)))
+    }
+
+    /// Rejects a file in which decimal commas suggest that `4.000` means 4000.
+    fn check_decimal_mark(&self, text: &str) -> Result<(), CsvError> {
+        let is_grouped = |(head, tail): (&str, &str)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3;
+        if text.contains(',') {
+            self.comma_number.get_or_init(|| text.to_owned());
+        } else if text.split_once('.').is_some_and(is_grouped) {
+            self.ambiguous_number.get_or_init(|| text.to_owned());
+        }
+        match (self.comma_number.get(), self.ambiguous_number.get()) {
+            (Some(comma), Some(point)) => Err(self.make_error(format!(
+                "the file has both {comma:?} and {point:?}; expected one decimal mark and no digit grouping"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Deserializes the row by column name. Use it for files that programs write: values must have Rust's syntax.

@@ -47,3 +47,13 @@ fn integers_accept_only_unambiguous_grouping() {
     assert_eq!(["1500000", "1500000.0", "1,500,000", "1.500.000", "1 500 000"].map(parse), [Some(1_500_000); 5]);
     assert_eq!(["1.500", "1,500", "1,500.000", "1.5E+06", "-1"].map(parse), [None; 5]);
 }
+
+#[test]
+fn thousands_point_beside_a_decimal_comma_is_rejected() {
+    let read_weights = |text: &str| {
+        CsvReader::new(text.as_bytes(), "f", &["id", "weight"])?.map_rows(|row| row.parse_field::<f64>("weight"))
+    };
+    let message = read_weights("id;weight\na;4.000\nb;2,5\n").unwrap_err().to_string();
+    assert!(message.starts_with(r#"f, line 3: the file has both "2,5" and "4.000""#), "{message}");
+    assert_eq!(read_weights("id;weight\na;4.125\nb;2.5\n").unwrap(), [4.125, 2.5]);
+}

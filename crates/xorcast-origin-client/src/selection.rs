@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use icu_normalizer::ComposingNormalizerBorrowed;
 use walkdir::{DirEntry, WalkDir};
 use xorcast_api::Forecast;
 use xorcast_csv::{CsvError, CsvReader};
@@ -64,19 +65,34 @@ pub fn read_forecast(path: &Path) -> Result<Vec<Forecast>, CsvError> {
 }
 
 /// Sets the weights of the clips that `forecast` names by ID, with or without the file's extension.
+/// IDs are compared in Unicode NFC, because macOS can decompose accented letters in file names.
 pub fn apply_forecast(clips: &mut [ClipUpload], forecast: Vec<Forecast>) -> Result<(), SelectionError> {
+    let normalize_id = |clip_id: &str| ComposingNormalizerBorrowed::new_nfc().normalize(clip_id).into_owned();
     let mut indexes = BTreeMap::new();
     for (index, clip) in clips.iter().enumerate() {
         if let ClipContent::File(path) = &clip.content
             && let Some(extension) = path.extension()
         {
-            indexes.entry(format!("{}.{}", clip.clip_id, extension.display())).or_insert(index);
+            indexes.entry(normalize_id(&format!("{}.{}", clip.clip_id, extension.display()))).or_insert(index);
         }
-        indexes.insert(clip.clip_id.clone(), index);
+        indexes.insert(normalize_id(&clip.clip_id), index);
     }
     for Forecast { clip_id, forecast_weight } in forecast {
-        let &index = indexes.get(&clip_id).ok_or(SelectionError::UnknownClip(clip_id))?;
+        let &index = indexes.get(&normalize_id(&clip_id)).ok_or(SelectionError::UnknownClip(clip_id))?;
         clips[index].forecast_weight = Some(forecast_weight);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecast_matches_a_file_name_in_another_normalization_form() {
+        let content = ClipContent::File("cafe\u{301}.mp4".into());
+        let mut clips = [ClipUpload { clip_id: "cafe\u{301}".into(), content, forecast_weight: None }];
+        apply_forecast(&mut clips, vec![Forecast { clip_id: "caf\u{e9}".into(), forecast_weight: 3.0 }]).unwrap();
+        assert_eq!(clips[0].forecast_weight, Some(3.0));
+    }
 }

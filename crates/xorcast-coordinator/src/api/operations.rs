@@ -56,6 +56,8 @@ fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)
             format!("cell {cell} does not exist; the venue has {cell_count} cells, numbered from 0")
         } else if seat.len() > MAX_SEAT_BYTES {
             format!("the seat has {} bytes; the limit is {MAX_SEAT_BYTES}", seat.len())
+        } else if seat.contains(char::is_control) {
+            format!("the seat {seat:?} has a control character")
         } else if row_count > MAX_SEAT_COUNT {
             format!("the limit is {MAX_SEAT_COUNT} seats")
         } else {
