@@ -7,7 +7,7 @@ use xorcast_proto::{MAX_SYMBOL_BYTES, VenueParameters};
 use crate::ClusterConfig;
 
 pub const MAX_COORDINATORS: usize = 7;
-pub const MAX_ORIGINS: usize = 256;
+pub const MAX_ORIGINS: usize = u8::MAX as usize;
 pub const MAX_CELLS: u32 = 4096;
 
 #[derive(Debug, thiserror::Error)]
