@@ -163,6 +163,7 @@ impl Model {
     fn build_assignment(&self) -> Assignment {
         let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
         Assignment {
+            retired_contents: Vec::new(),
             role: ROLE,
             revision: self.revision,
             report_sequence: self.recorded_sequence,

@@ -152,7 +152,14 @@ fn pieces_of_another_role_or_cluster_conflict() {
     let directory = tempdir().unwrap();
     let cache = create_cache(directory.path(), &[(1, 3), (2, 3)]);
     let entries = vec![build_entry(1, 9), AssignmentEntry { clip_hash: [7; 32], ..build_entry(2, 3) }];
-    let assignment = Assignment { role: ROLE, revision: 1, report_sequence: 0, entries, fill_grant: None };
+    let assignment = Assignment {
+        role: ROLE,
+        revision: 1,
+        report_sequence: 0,
+        entries,
+        retired_contents: Vec::new(),
+        fill_grant: None,
+    };
     assert_eq!(cache.find_conflicts(&assignment), [ContentId(2)]);
     assert_eq!(cache.find_conflicts(&Assignment { role: Role(0), ..assignment }), [ContentId(1), ContentId(2)]);
     assert_eq!(PieceCache::open(directory.path(), 2 * PIECE_BYTES).unwrap().list_holdings(), []);

@@ -4,6 +4,7 @@
 //! With `replicas_per_phone`, "every replica" means that many of its cell's [`crate::list_successors`].
 //! "The planner" is the replica that announced the highest epoch for the phone's current cell.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,6 +117,8 @@ pub struct Assignment {
     pub report_sequence: u64,
     /// In download order.
     pub entries: Vec<AssignmentEntry>,
+    /// The clip versions that were replaced or taken down and have left the allocation. The phone deletes its copies.
+    pub retired_contents: Vec<Range<ContentId>>,
     /// Present during a live match.
     pub fill_grant: Option<Signed<FillGrant>>,
 }

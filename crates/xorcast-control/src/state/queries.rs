@@ -1,6 +1,7 @@
 //! Reads of the replicated state, for phones and for the operator API.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
 use xorcast_placement::ClipAllocation;
@@ -79,8 +80,22 @@ impl VenueState {
             revision: self.allocation.revision,
             report_sequence: entry.report_sequence,
             entries: self.get_allocation().build_assignment(entry.role, entry.quota_bytes),
+            retired_contents: self.list_retired_contents(),
             fill_grant: None,
         })
+    }
+
+    /// Returns the gaps between the content IDs that are current or allocated, so purged versions are included.
+    fn list_retired_contents(&self) -> Vec<Range<ContentId>> {
+        let mut used_contents: Vec<_> = (self.catalog.versions.iter())
+            .filter(|&(&content, entry)| !entry.is_retired || self.allocation.get_clip(content).is_some())
+            .map(|(&content, _)| content)
+            .chain([self.catalog.next_content])
+            .collect();
+        used_contents.sort_unstable();
+        let starts =
+            [ContentId(0)].into_iter().chain(used_contents.iter().map(|used| ContentId(used.0.saturating_add(1))));
+        starts.zip(&used_contents).map(|(start, &end)| start..end).filter(|gap| !gap.is_empty()).collect()
     }
 
     pub(crate) fn is_enrolled(&self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) -> bool {

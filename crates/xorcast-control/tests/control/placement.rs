@@ -101,15 +101,22 @@ fn clip_that_is_taken_down_stays_assigned_until_its_requests_end() {
     cluster.state.apply(&Command::TakeDown { clip_id: "clip-20".into() });
     cluster.advance_ms(4000);
     assert!(cluster.state.get_layout(ContentId(20)).is_some());
+    let list_retired = |cluster: &Cluster| {
+        let ranges = cluster.state.get_assignment(cluster.state.list_phones()[0]).unwrap().retired_contents;
+        Vec::from_iter(ranges.into_iter().flat_map(|range| range.start.0..range.end.0))
+    };
+    assert!(list_retired(&cluster).is_empty());
     cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1), outcome: CloseOutcome::Cancelled });
     cluster.advance_ms(3000);
     assert_eq!(cluster.state.get_layout(ContentId(20)), None);
+    assert_eq!(list_retired(&cluster), [20]);
 
     // The next clip reuses the purged version's slot, and must not inherit its records.
     cluster.state.apply(&Command::SetPhase(Phase::Placement));
     assert_eq!(cluster.state.get_version(ContentId(20)), None);
     cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, None)]));
     assert_eq!(cluster.state.get_clip(&cluster.parameters, "new").unwrap().holder_count, 0);
+    assert_eq!(list_retired(&cluster), [20]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
@@ -28,6 +29,8 @@ pub(super) struct RetainedPieces {
     seeds: Vec<SeedClip>,
     relay_buffer: VecDeque<(Term, Box<[u8]>)>,
     stores: Vec<RetainedStore>,
+    /// A download of these versions that ends later does not become a seed.
+    retired_contents: Vec<Range<ContentId>>,
 }
 
 impl RetainedPieces {
@@ -92,12 +95,21 @@ impl Phone {
             || self.retained.read_piece(term, output)
     }
 
-    /// Deletes the seed and the fetched pieces of a clip version, such as one that was taken down.
-    /// Accepted requests for it still finish.
+    /// Deletes the seed and the fetched pieces of a clip version. Accepted requests for it still finish.
     pub fn remove_clip(&mut self, content: ContentId, outputs: &mut Vec<Output>) {
-        self.retained.relay_buffer.retain(|(term, _)| term.content != content);
-        self.retained.stores.retain(|retained| retained.content != content);
-        if self.retained.seeds.extract_if(.., |seed| seed.content == content).count() > 0 {
+        self.remove_clips(|other| other == content, outputs);
+    }
+
+    /// Applies [`Self::remove_clip`] to the `retired_contents` of an assignment.
+    pub fn set_retired_contents(&mut self, ranges: &[Range<ContentId>], outputs: &mut Vec<Output>) {
+        self.retained.retired_contents = ranges.to_vec();
+        self.remove_clips(|content| ranges.iter().any(|range| range.contains(&content)), outputs);
+    }
+
+    fn remove_clips(&mut self, is_removed: impl Fn(ContentId) -> bool, outputs: &mut Vec<Output>) {
+        self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
+        self.retained.stores.retain(|retained| !is_removed(retained.content));
+        if self.retained.seeds.extract_if(.., |seed| is_removed(seed.content)).count() > 0 {
             self.broadcast_status(outputs);
         }
     }
@@ -110,6 +122,9 @@ impl Phone {
         piece_count: u32,
         outputs: &mut Vec<Output>,
     ) {
+        if self.retained.retired_contents.iter().any(|range| range.contains(&content)) {
+            return;
+        }
         let seeds = &mut self.retained.seeds;
         let previous = seeds.extract_if(.., |seed| seed.content == content).next();
         let mut seed = previous.filter(|seed| Arc::ptr_eq(&seed.clip, &clip)).unwrap_or(SeedClip {

@@ -8,7 +8,7 @@ use xorcast_net::{Address, ClusterConfig, ConnectError, Connector, MessageReader
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
-use xorcast_proto::{CellId, OriginRequest, ReplicaIndex};
+use xorcast_proto::{CellId, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -90,6 +90,10 @@ impl super::Driver {
         loop {
             match reader.receive().await {
                 Ok(message) if Placement::is_placement_message(&message) => {
+                    if let CoordinatorMessage::Assignment(assignment) = &message {
+                        let ranges = &assignment.retired_contents;
+                        self.update_delivery(|delivery, _, outputs| delivery.set_retired_contents(ranges, outputs));
+                    }
                     self.update_placement(|placement, now| placement.handle_message(now, replica, message));
                 }
                 Ok(message) => self.update_delivery(|delivery, now, outputs| {

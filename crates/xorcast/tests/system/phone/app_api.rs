@@ -67,6 +67,28 @@ async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
 }
 
 #[tokio::test]
+async fn take_down_deletes_a_completed_clip_that_was_never_cached() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(2).await?;
+    let phone = Phone::start(build_options(&cluster, 0)).await?;
+    cluster.operator.start_match().await?;
+    // Without a `Clip`, a version's URL works only while the phone keeps its own copy.
+    let removed_url = phone.fetch_clip("0", TIMEOUT).await?.url;
+    let retained_url = phone.fetch_clip("1", TIMEOUT).await?.url;
+    let client = build_loopback_client();
+    assert_eq!(client.head(&removed_url).send().await?.status(), 200);
+
+    cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
+    let started_at = std::time::Instant::now();
+    while client.head(&removed_url).send().await?.status() != 404 {
+        assert!(started_at.elapsed() < TIMEOUT, "the phone still has the clip");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert_eq!(client.head(&retained_url).send().await?.status(), 200);
+    Ok(())
+}
+
+#[tokio::test]
 async fn phone_connects_only_to_the_replicas_of_its_current_cell() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let venue = VenueParameters { cell_count: 5, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
