@@ -3,7 +3,7 @@
 //! An origin is a candidate unless an origin with a lower index has asked it for the lease within
 //! [`CAP_LEASE_DURATION`]. A candidate holds the lease while it has unexpired votes from all other origins, or from a
 //! majority of the coordinator replicas. The first rule works without a coordinator majority; the second
-//! distinguishes a dead origin from a partition between the origins.
+//! distinguishes a crashed origin from a partition between the origins.
 //!
 //! Two origins never hold the lease together. If one has the votes of all others, none of those is a candidate.
 //! Otherwise both need a majority, and a replica votes for one origin at a time. A candidate times a vote from its

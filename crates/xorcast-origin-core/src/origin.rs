@@ -302,8 +302,8 @@ impl<S: PieceSource> Origin<S> {
         clip: Result<Arc<S::Clip>, FetchRejection>,
     ) {
         let transfer = clip.and_then(|clip| {
-            let piece_limit = fetch.piece_limit.unwrap_or(clip.manifest().source_piece_count);
-            let symbol_limit = u64::from(piece_limit) * u64::from(clip.manifest().geometry.stripe_count);
+            let piece_limit = fetch.piece_limit.unwrap_or(clip.get_manifest().source_piece_count);
+            let symbol_limit = u64::from(piece_limit) * u64::from(clip.get_manifest().geometry.stripe_count);
             let symbol_bytes = self.config.charged_geometry.symbol_bytes;
             let transfer = Transfer::for_fetch(fetch.permission, clip, fetch.query, symbol_bytes)?;
             self.allowances.charge(now, &fetch.permission, transfer.count_unsent(), symbol_limit)?;

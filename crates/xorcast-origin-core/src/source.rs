@@ -9,7 +9,7 @@ use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex};
 
 /// The encoded pieces of one clip.
 pub trait ClipPieces {
-    fn manifest(&self) -> &Manifest;
+    fn get_manifest(&self) -> &Manifest;
 
     /// Returns the bytes of a piece for which [`PieceSource::poll_clip`] has returned this clip.
     fn get_piece(&self, piece: PieceIndex) -> &[u8];
@@ -42,7 +42,7 @@ impl MemoryClip {
 }
 
 impl ClipPieces for MemoryClip {
-    fn manifest(&self) -> &Manifest {
+    fn get_manifest(&self) -> &Manifest {
         &self.manifest
     }
 

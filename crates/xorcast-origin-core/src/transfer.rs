@@ -67,7 +67,7 @@ impl<C: ClipPieces> Transfer<C> {
             FetchQuery::Symbols { pieces, stripes } => (pieces, stripes, None, charged_symbol_bytes as usize),
             FetchQuery::SymbolHashes { pieces, stripes, key } => (pieces, stripes, Some(key), size_of::<SymbolHash>()),
         };
-        let manifest = clip.manifest();
+        let manifest = clip.get_manifest();
         if !(1..=manifest.code_piece_count as usize).contains(&pieces.len())
             || pieces.iter().any(|&piece| u32::from(piece) >= manifest.code_piece_count)
             || stripes.is_empty()
@@ -125,7 +125,7 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     fn get_unit_read_bytes(&self) -> u64 {
-        self.selection.as_ref().map_or(1, |selection| selection.clip.manifest().geometry.piece_bytes())
+        self.selection.as_ref().map_or(1, |selection| selection.clip.get_manifest().geometry.piece_bytes())
     }
 
     /// Returns `None` if a piece of the chunk is damaged.
@@ -153,7 +153,7 @@ impl<C: ClipPieces> Transfer<C> {
 
 impl<C: ClipPieces> Selection<C> {
     fn build_response(&self, id: FetchId, piece_offsets: Range<usize>) -> OriginResponse {
-        let symbol_bytes = self.clip.manifest().geometry.symbol_bytes as usize;
+        let symbol_bytes = self.clip.get_manifest().geometry.symbol_bytes as usize;
         let byte_range = usize::from(self.stripes.start) * symbol_bytes..usize::from(self.stripes.end) * symbol_bytes;
         let offset = piece_offsets.start as u32;
         let slices = self.pieces[piece_offsets].iter().map(|&piece| &self.clip.get_piece(piece)[byte_range.clone()]);

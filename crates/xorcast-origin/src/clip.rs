@@ -182,7 +182,7 @@ impl StoredClip {
 }
 
 impl ClipPieces for StoredClip {
-    fn manifest(&self) -> &Manifest {
+    fn get_manifest(&self) -> &Manifest {
         &self.manifest
     }
 

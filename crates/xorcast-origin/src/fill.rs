@@ -44,7 +44,7 @@ pub async fn get_pieces(
             )
         })?;
     let clip = context.library.load_pieces(clip_hash, &pieces).await?;
-    if pieces.iter().any(|&piece| u32::from(piece) >= clip.manifest().code_piece_count) {
+    if pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
         return Err(FetchRejection::InvalidQuery.into());
     }
     if !pieces.iter().all(|&piece| clip.is_piece_intact(piece)) {
@@ -133,7 +133,7 @@ struct BodyReader {
 
 impl BodyReader {
     fn piece_bytes(&self) -> usize {
-        self.clip.manifest().geometry.piece_bytes() as usize
+        self.clip.get_manifest().geometry.piece_bytes() as usize
     }
 
     fn count_remaining(&self) -> usize {

@@ -42,7 +42,7 @@ impl Library {
             let pieces = MemoryClip::new(content, payload_geometry).expect("a scaled workload has valid clip sizes");
             let publication = Publication {
                 clip_id: clip.id.clone(),
-                manifest: key.sign(pieces.manifest().clone()),
+                manifest: key.sign(pieces.get_manifest().clone()),
                 forecast_weight: Some(clip.forecast_weight),
             };
             Version { clip: index, publish_time_s, publication, pieces: Arc::new(pieces), layout: OnceLock::new() }

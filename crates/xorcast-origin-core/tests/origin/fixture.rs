@@ -37,7 +37,7 @@ pub fn create_origin(now: Timestamp, origin_index: u8, origin_count: u8) -> Orig
 }
 
 pub fn create_grant(phone: u64, piece_count: u16, priority: Priority, deadline: Timestamp) -> Grant {
-    let (phone, clip_hash, piece_count) = (PhoneId(phone), CLIP.manifest().clip_hash, piece_count.into());
+    let (phone, clip_hash, piece_count) = (PhoneId(phone), CLIP.get_manifest().clip_hash, piece_count.into());
     Grant { phone, serial: GrantSerial(1), content: ContentId(1), clip_hash, piece_count, priority, deadline }
 }
 

@@ -100,7 +100,7 @@ fn sign_acceptance() -> FetchAuthorization {
         request: RequestId { phone: PhoneId(1), serial: RequestSerial(1) },
         content: ContentId(1),
         version: 1,
-        clip_hash: CLIP.manifest().clip_hash,
+        clip_hash: CLIP.get_manifest().clip_hash,
         deadline: START,
     }))
 }

@@ -68,7 +68,7 @@ fn frames_with_invalid_indexes_or_lengths_are_ignored() {
         let header = FrameHeader { round: RoundTag(1), stripe, terms: Terms::from_iter([clip.get_term(piece)]) };
         builder.push_frame(None, &header, &vec![0; payload_bytes]);
     }
-    fixture.deliver_frames(LIAR, &builder.build());
+    fixture.deliver_frames(MALICIOUS_PEER, &builder.build());
     fixture.deliver_pieces(PEER, &clip, [0]);
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 1.0]);
 }

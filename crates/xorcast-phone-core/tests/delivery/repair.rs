@@ -19,20 +19,20 @@ fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip)
     fixture.start_download(1, &clip);
     fixture.advance_time(elapsed);
     fixture.are_jobs_deferred = true;
-    fixture.deliver_pieces(LIAR, &clip, 0..wrong_count);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..wrong_count);
     fixture.deliver_pieces(PEER, &clip, wrong_count..30);
     fixture.are_jobs_deferred = false;
     fixture.run_jobs();
     let FetchQuery::SymbolHashes { pieces, stripes, .. } = fixture.serve_fetch(&clip) else { panic!("no hash query") };
     assert_eq!((pieces, stripes), (Vec::from_iter(0..30), 0..3));
-    assert_eq!(list_reported_senders(&fixture), [LIAR]);
+    assert_eq!(list_reported_senders(&fixture), [MALICIOUS_PEER]);
     (fixture, clip)
 }
 
 #[test]
 fn repair_near_the_deadline_takes_two_round_trips_although_the_liar_keeps_sending() {
     let (mut fixture, clip) = check_download(2, Duration::from_millis(18_800));
-    fixture.deliver_pieces(LIAR, &clip, 50..60);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 50..60);
     assert_eq!(fixture.serve_fetch(&clip), build_symbol_query([102, 103]));
     assert_eq!(fixture.verify_completion(1, &clip), [10.0, 2.0, 0.0, 28.0]);
 }
@@ -49,14 +49,14 @@ fn wrong_symbols_are_replaced_by_peers_if_time_permits() {
 fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
     fixture.start_download(1, &clip);
-    fixture.deliver_pieces(LIAR, &clip, 0..3);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..3);
     fixture.deliver_pieces(PEER, &clip, 3..5);
     fixture.deliver_pieces(PhoneId(1), &clip, 5..7);
-    fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![LIAR, PEER] });
+    fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] });
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces == [0, 1, 2, 3, 4]));
-    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (6, vec![LIAR]));
+    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (6, vec![MALICIOUS_PEER]));
     fixture.advance_time(Duration::from_secs(1));
-    fixture.deliver_pieces(LIAR, &clip, 7..13);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 7..13);
     fixture.deliver_pieces(PEER, &clip, 7..13);
     assert_eq!((fixture.verify_completion(1, &clip), fixture.log.fetches.len()), ([0.0, 0.0, 0.0, 10.0], 0));
 }
@@ -65,11 +65,11 @@ fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
 fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
     fixture.start_download(1, &clip);
-    fixture.deliver_pieces(LIAR, &clip, 0..70);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..70);
     fixture.advance_time(timing::PROGRESS_INTERVAL);
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces.len() == 1));
     fixture.serve_fetch(&clip);
-    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (100, vec![LIAR]));
+    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (100, vec![MALICIOUS_PEER]));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn sender_is_not_blamed_for_wrong_side_information() {
     let (mut fixture, clip, other) = (Fixture::new(), Clip::new(1, 16), Clip::new(2, 16));
     fixture.start_download(1, &clip);
     fixture.start_download(2, &other);
-    fixture.deliver_pieces(LIAR, &other, [0]);
+    fixture.deliver_pieces(MALICIOUS_PEER, &other, [0]);
     fixture.deliver_frames(PEER, &build_frames(1, &[(&clip, 0), (&other, 0)]));
     fixture.deliver_pieces(PEER, &clip, 1..16);
     fixture.serve_fetch(&clip);

@@ -90,7 +90,7 @@ fn requester_sends_granted_pieces_at_once_and_peer_pieces_only_after_verificatio
     };
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(PEER, &clip, [3, 30]);
-    fixture.deliver_pieces(LIAR, &clip, [40]);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, [40]);
     fixture.send_message(0, clip.build_fetch(1, Priority::Rescue, vec![40]));
     fixture.serve_fetch(&clip);
     assert_eq!([3, 7, 30, 40].map(|piece| can_send(&mut fixture, piece)), [false, false, false, true]);

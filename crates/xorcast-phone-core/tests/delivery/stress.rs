@@ -54,7 +54,8 @@ impl<'a> Scenario<'a> {
             4 => fixture.announce_epoch(CELL, Epoch { counter: step, replica: ReplicaIndex(rng.u8(..3)) }),
             5 => fixture.is_planner_responsive = rng.bool(),
             6 => fixture.storage.damage_piece(clip, piece),
-            23 => fixture.send_message(planner, CoordinatorMessage::SuspectSenders { senders: vec![LIAR, PEER] }),
+            23 => fixture
+                .send_message(planner, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] }),
             7 => fixture.send_message(planner, clip.build_fetch(step, Priority::Rescue, (piece..piece + 5).collect())),
             8 => fixture.apply_input(|phone, now, outputs| phone.handle_origin_disconnected(now, 0, outputs)),
             9..=11 => fixture.run_jobs(),
@@ -71,7 +72,8 @@ impl<'a> Scenario<'a> {
             }
             choice => {
                 let frames = build_frames(step as u16, &operands);
-                let (sender, frames) = if choice == 22 { (LIAR, frames.corrupt_payloads()) } else { (PEER, frames) };
+                let (sender, frames) =
+                    if choice == 22 { (MALICIOUS_PEER, frames.corrupt_payloads()) } else { (PEER, frames) };
                 for frame in frames.iter().filter(|_| rng.u8(..10) > 0) {
                     fixture.send_radio_event(RadioEvent::Frame { sender, frame: frame.bytes });
                 }
@@ -106,7 +108,7 @@ fn every_accepted_request_completes_correctly_and_only_liars_are_reported() {
         }
         for (_, message) in &fixture.log.messages {
             if let PhoneMessage::ReportSenders { senders, .. } = message {
-                assert_eq!(*senders, [LIAR]);
+                assert_eq!(*senders, [MALICIOUS_PEER]);
                 report_count += 1;
             }
         }

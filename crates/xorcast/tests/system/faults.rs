@@ -128,7 +128,7 @@ mod compact {
     }
 
     #[test]
-    fn origin_crash_with_liars_damage_and_churn_breaks_no_promise() {
+    fn origin_crash_with_malicious_senders_damage_and_churn_breaks_no_promise() {
         let venue = GeneratorOptions {
             malicious_share: 0.02,
             corrupt_share: 0.05,
@@ -182,7 +182,7 @@ mod full {
         workload
     }
 
-    fn add_liars_and_damage() -> Workload {
+    fn add_malicious_senders_and_damage() -> Workload {
         build_workload(GeneratorOptions { malicious_share: 0.02, corrupt_share: 0.05, ..get_full_venue() }, "")
     }
 
@@ -217,7 +217,7 @@ mod full {
         leader_crash_with_mass_opt_out: check_inside_envelope(inject("leader-crash mass-opt-out")),
         leader_crash_with_mass_crash: check_inside_envelope(inject("leader-crash mass-crash")),
         leader_crash_with_cell_outage: check_inside_envelope(inject("leader-crash cell-outage")),
-        liars_and_damaged_caches: check_inside_envelope(add_liars_and_damage()),
+        malicious_senders_and_damaged_caches: check_inside_envelope(add_malicious_senders_and_damage()),
         tolerated_total_opt_out: check_inside_envelope(tolerate_total_loss()),
         quorum_loss: check_beyond_envelope(inject("quorum-loss@12+12")),
         total_opt_out: check_beyond_envelope(inject("total-opt-out@10+12")),
