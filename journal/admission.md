@@ -47,4 +47,4 @@ A cell cannot refuse a handover, so it subtracts the measured net inflow from it
 
 ## Measuring the bus
 
-An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from dead senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.
+An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from crashed senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.

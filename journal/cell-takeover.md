@@ -2,7 +2,7 @@
 
 ## Problem
 
-A cell's bus may be idle for at most 1 s after its planner dies, and the dead replica can be the Raft leader. The
+A cell's bus may be idle for at most 1 s after its planner crashes, and that replica can be the Raft leader. The
 simulator assumes 0.65 to 1.3 s for an election, so ownership that needs a commit cannot meet that limit.
 
 ## Options

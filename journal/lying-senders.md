@@ -4,7 +4,7 @@
 
 A wrong symbol shows only when its stripe is decoded, which under load is about 2 s before the deadline. The first design
 then fetched the symbol hashes, ignored all further frames, and fetched the replacements from the origin: two round
-trips, whatever the liars did next.
+trips, whatever the malicious senders did next.
 
 It passed on two simulated reference cells with 2% of phones lying and 5% of caches damaged (longest wait 18.82 s), and
 also with an origin crash, a mass opt-out with a leader crash, 3 times the demand, or 10% lying (at most 19.03 s).
@@ -16,7 +16,7 @@ xorcast workload generate --output W --preset demo --malicious-share 0.02 --corr
     --fault mass-opt-out@5 --fault origin-crash@25 --demand 2 --seed N
 ```
 
-11 of seeds 2 to 16 had late requests, with waits of up to 38.9 s. Five of those seeds were run without liars and damage,
+11 of seeds 2 to 16 had late requests, with waits of up to 38.9 s. Five of those seeds were run without malicious senders and damage,
 and had none. Admission reserves no origin capacity for repairs, and nearly every download needed one.
 
 ## Options

@@ -8,7 +8,7 @@ are from release builds on a 32-core AMD EPYC VM at load averages of 57 to 125, 
 ## Control
 
 A parent process drives a phone through its standard input and output. An HTTP control API would have been a second way
-for another app to change consent. The pipes also end the phone when the parent dies. The one fault hook,
+for another app to change consent. The pipes also end the phone when the parent exits. The one fault hook,
 `--enable-fault-injection`, lets a test make the phone transmit wrong payloads.
 
 ## Memory

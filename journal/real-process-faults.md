@@ -36,7 +36,7 @@ First run: commit 1971df3, dev profile, 338 requests, four scenarios at a time o
 | `leader_partition_outbound` | 97.3% | 71.3% | 18.45 s | 0.06 s | 0 |
 | `leader_pause` | 97.0% | 71.0% | 18.31 s | 0.06 s | 0 |
 | `leader_wipe` | 97.3% | 72.2% | 18.51 s | 0.05 s | 0 |
-| `liars_and_damaged_caches` | 93.2% | 68.6% | 18.66 s | 2.43 s | 0 |
+| `malicious_senders_and_damaged_caches` | 93.2% | 68.6% | 18.66 s | 2.43 s | 0 |
 | `mass_crash` | 95.3% | 70.4% | 18.42 s | 0.05 s | 0 |
 | `mass_opt_out` | 96.4% | 71.0% | 18.38 s | 0.05 s | 0 |
 | `no_fault` | 97.3% | 71.6% | 18.37 s | 0.06 s | 0 |
@@ -70,7 +70,7 @@ With those 563 requests, at commit 5da3e29, the median wait is 18 s and all scen
 | `leader_partition_outbound` | 86.5% | 84.5% | 18.52 s | 0.06 s | 0 |
 | `leader_pause` | 86.7% | 84.7% | 18.32 s | 0.05 s | 0 |
 | `leader_wipe` | 86.5% | 84.2% | 18.38 s | 0.06 s | 0 |
-| `liars_and_damaged_caches` | 85.4% | 83.3% | 18.54 s | 0.06 s | 0 |
+| `malicious_senders_and_damaged_caches` | 85.4% | 83.3% | 18.54 s | 0.06 s | 0 |
 | `mass_crash` | 84.7% | 81.2% | 18.33 s | 0.06 s | 0 |
 | `mass_opt_out` | 85.3% | 83.3% | 18.39 s | 0.06 s | 0 |
 | `no_fault` | 86.9% | 84.5% | 18.60 s | 0.05 s | 0 |
@@ -89,7 +89,7 @@ At commit 569440d, seeds 1 to 8 of `xorcast workload generate --preset random` a
 - The first compact venue for `cargo test` had a bus of 60 Mbit/s. It passed with 100% served and a median wait of 4 to 6 s, so no deadline was at risk and it showed little. At 30 Mbit/s the median is 10 to 13 s and 13% to 21% are refused.
 - In the first run, a replica fault cost at most 0.9 points, and a leader crash delayed no refusal, which raised the doubt whether the faults took effect. The logs show that they did: with the outbound partition at 18.00 s, the standby planned the cell from 18.29 s.
 - `total_crash` is milder than `total_opt_out`. It kills the phones that share at that moment, and others opt in afterwards.
-- The first run's slow refusals in `liars_and_damaged_caches` coincide with one replica repeatedly losing contact with the others, without an injected fault. The cause was not isolated; the machine was oversubscribed four times.
+- The first run's slow refusals in `malicious_senders_and_damaged_caches` coincide with one replica repeatedly losing contact with the others, without an injected fault. The cause was not isolated; the machine was oversubscribed four times.
 - A profiling run of one reference cell, with no injected fault, had 19 of 150 requests late (at most 20.9 s). Under `perf` on the oversubscribed machine, heartbeats timed out repeatedly for 9 s and the replicas took the cell from each other; about three quarters of the planner threads' samples were in rebuilding piece indexes. The same workload without the profiler had no takeover and none late.
 
 ## Partitions

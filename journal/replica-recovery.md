@@ -33,7 +33,7 @@ assumption, so the replica waits for all four. The other three keep serving mean
 
 ## Local evidence
 
-Waiting at every start turns "one host is dead, and systemd restarts a process on another" into an outage. The evidence
+Waiting at every start turns "one host is down, and systemd restarts a process on another" into an outage. The evidence
 must be something that restoring a copy does not reproduce.
 
 | Evidence | Verdict |

@@ -19,3 +19,15 @@ Each of 40,000 phones keeps a connection to every replica, and opens one to an o
 ## Wrong guess: the default key type
 
 The first version assumed that `rcgen::KeyPair::generate` makes P-256 keys. It makes P-384 keys, for which ring has only portable C. In profiles of a run, that arithmetic took about 9% of all CPU time and 17% of halftime's. Keys are now P-256. Browsers, which open the dashboard, do not accept Ed25519 certificates.
+
+## Wrong guess: the simulated bus needs no TLS
+
+The bus server is a test tool, so its first protocol was plain TCP. But `xorcast init` configures one by default, and its clients presented the same bearer tokens that the coordinator and the origins accept. The options were not benchmarked:
+
+| Option | Assessment |
+| --- | --- |
+| TLS for the whole connection | Encrypts every frame once per receiver, in the process that limits a real-time run |
+| A one-time ticket from the coordinator | A phone could not join the bus while it reaches no replica |
+| **TLS for the handshake, then plain TCP on the same socket** | Chosen: one more certificate and one handshake per connection, and no cost per frame |
+
+An attacker on the path can still alter a phone's frames, as on a real radio. Operator connections stay in TLS.
