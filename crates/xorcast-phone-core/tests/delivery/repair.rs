@@ -116,5 +116,5 @@ fn damaged_cache_pieces_are_found_at_the_start_and_never_used() {
 fn excluded_senders_are_reported_again_to_a_new_planner() {
     let (mut fixture, _) = check_download(20, Duration::ZERO);
     fixture.announce_epoch(CELL, NEXT_EPOCH);
-    assert_eq!(list_reported_senders(&fixture), [LIAR, LIAR]);
+    assert_eq!(list_reported_senders(&fixture), [MALICIOUS_PEER, MALICIOUS_PEER]);
 }
