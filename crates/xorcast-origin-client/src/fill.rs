@@ -17,7 +17,7 @@ use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, Server
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
 use crate::protocol::{
-    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, format_fill_grant, format_fill_path, get_max_fill_pieces,
+    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, FillPart, format_fill_grant, format_parts_path, get_max_fill_pieces,
 };
 
 /// A download fails after this long without a byte.
@@ -78,15 +78,7 @@ impl FillClient {
     ) -> Result<Bytes, FillError> {
         let mut batches = Vec::new();
         for batch in pieces.chunks(get_max_fill_pieces(self.geometry)) {
-            let mut result = self.download_batch(clip_hash, batch, grant).await;
-            for _ in 1..self.addresses.len() {
-                if result.is_err() {
-                    self.origin_index = (self.origin_index + 1) % self.addresses.len();
-                    self.connection = None;
-                    result = self.download_batch(clip_hash, batch, grant).await;
-                }
-            }
-            batches.push(result?);
+            batches.push(self.download_parts(&[FillPart { clip_hash, pieces: batch }], grant).await?);
         }
         Ok(match <[_; 1]>::try_from(batches) {
             Ok([batch]) => batch,
@@ -94,19 +86,34 @@ impl FillClient {
         })
     }
 
-    async fn download_batch(
+    /// Like [`Self::download_pieces`], for several clips in one request with one signature. The origin refuses more
+    /// than [`crate::protocol::MAX_FILL_PARTS`] `parts`, or more than [`get_max_fill_pieces`] pieces in total.
+    pub async fn download_parts(
         &mut self,
-        clip_hash: &Hash,
-        pieces: &[PieceIndex],
+        parts: &[FillPart<'_>],
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<Bytes, FillError> {
+        let mut result = self.request_parts(parts, grant).await;
+        for _ in 1..self.addresses.len() {
+            if result.is_err() {
+                self.origin_index = (self.origin_index + 1) % self.addresses.len();
+                self.connection = None;
+                result = self.request_parts(parts, grant).await;
+            }
+        }
+        result
+    }
+
+    async fn request_parts(
+        &mut self,
+        parts: &[FillPart<'_>],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
         let address = self.addresses[self.origin_index].clone();
-        let body_bytes = FILL_SIGNATURE_BYTES + pieces.len() * self.geometry.piece_bytes() as usize;
-        match self.get_response(&address, format_fill_path(clip_hash, pieces), grant, body_bytes).await {
-            Ok((StatusCode::OK, body)) => {
-                verify_fill_response(&self.origin_key, self.geometry, clip_hash, pieces, body.into())
-                    .ok_or(FillError::VerificationFailed { address })
-            }
+        let body_bytes = count_body_bytes(self.geometry, parts);
+        match self.get_response(&address, format_parts_path(parts), grant, body_bytes).await {
+            Ok((StatusCode::OK, body)) => verify_fill_response(&self.origin_key, self.geometry, parts, body.into())
+                .ok_or(FillError::VerificationFailed { address }),
             Ok((status, body)) => {
                 let message =
                     serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
@@ -156,24 +163,27 @@ impl FillClient {
     }
 }
 
-/// Returns the pieces in `body` if `origin_key` has signed exactly these pieces of the clip.
+fn count_body_bytes(geometry: Geometry, parts: &[FillPart]) -> usize {
+    FILL_SIGNATURE_BYTES + parts.iter().map(|part| part.pieces.len()).sum::<usize>() * geometry.piece_bytes() as usize
+}
+
+/// Returns the pieces in `body` if `origin_key` has signed exactly the pieces of `parts`.
 pub fn verify_fill_response(
     origin_key: &VerifyingKey,
     geometry: Geometry,
-    clip_hash: &Hash,
-    pieces: &[PieceIndex],
+    parts: &[FillPart],
     body: Bytes,
 ) -> Option<Bytes> {
-    let piece_bytes = geometry.piece_bytes() as usize;
-    if body.len() != FILL_SIGNATURE_BYTES + pieces.len() * piece_bytes {
+    if body.len() != count_body_bytes(geometry, parts) {
         return None;
     }
     let (signature, data) = (*body.as_chunks().0.first_chunk()?, body.slice(FILL_SIGNATURE_BYTES..));
-    let digests: Vec<_> = pieces
+    let digests: Vec<_> = parts
         .iter()
-        .zip(data.chunks(piece_bytes))
-        .map(|(&piece, bytes)| digest_piece(clip_hash, piece, bytes))
+        .flat_map(|part| part.pieces.iter().map(|&piece| (part.clip_hash, piece)))
+        .zip(data.chunks(geometry.piece_bytes() as usize))
+        .map(|((clip_hash, piece), bytes)| digest_piece(clip_hash, piece, bytes))
         .collect();
-    origin_key.verify(&Signed { payload: digest_piece_list(clip_hash, &digests), signature }).ok()?;
+    origin_key.verify(&Signed { payload: digest_piece_list(parts.first()?.clip_hash, &digests), signature }).ok()?;
     Some(data)
 }

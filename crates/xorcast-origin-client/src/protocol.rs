@@ -15,9 +15,21 @@ pub const FILL_SIGNATURE_BYTES: usize = 64;
 pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
 pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
 
-/// Keeps a URL below the 8 kB that common proxies accept.
+/// Limit on the clips of one fill request.
+pub const MAX_FILL_PARTS: usize = 16;
+/// Separates the clip hashes of a fill path, and its piece lists.
+pub const FILL_PART_SEPARATOR: &str = ",";
+
+/// With [`MAX_FILL_PARTS`], keeps a URL below the 8 kB that common proxies accept.
 const MAX_FILL_PIECES: u64 = 2560;
 const MAX_FILL_BYTES: u64 = 4 << 20;
+
+/// The pieces of one clip in a fill request.
+#[derive(Clone, Copy, Debug)]
+pub struct FillPart<'a> {
+    pub clip_hash: &'a Hash,
+    pub pieces: &'a [PieceIndex],
+}
 
 /// Returns the limit on the pieces of one fill request.
 pub fn get_max_fill_pieces(geometry: Geometry) -> usize {
@@ -28,13 +40,22 @@ pub fn format_clip_path(clip_hash: &Hash) -> String {
     format!("/v1/clips/{}", format_hash(clip_hash))
 }
 
-/// The response depends only on this path, so a cache can keep it forever.
+/// Returns [`format_parts_path`] for one clip.
 pub fn format_fill_path(clip_hash: &Hash, pieces: &[PieceIndex]) -> String {
-    let list: Vec<u8> = pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect();
-    format!("{}/pieces/{}", format_clip_path(clip_hash), URL_SAFE_NO_PAD.encode(list))
+    format_parts_path(&[FillPart { clip_hash, pieces }])
 }
 
-/// Parses the last segment of [`format_fill_path`].
+/// The response depends only on this path, so a cache can keep it forever.
+pub fn format_parts_path(parts: &[FillPart]) -> String {
+    let format_list = |part: &FillPart| {
+        URL_SAFE_NO_PAD.encode(part.pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
+    };
+    let (hashes, lists): (Vec<_>, Vec<_>) =
+        parts.iter().map(|part| (format_hash(part.clip_hash), format_list(part))).unzip();
+    format!("/v1/clips/{}/pieces/{}", hashes.join(FILL_PART_SEPARATOR), lists.join(FILL_PART_SEPARATOR))
+}
+
+/// Parses one piece list of [`format_parts_path`].
 pub fn parse_piece_list(segment: &str) -> Option<Vec<PieceIndex>> {
     let list = URL_SAFE_NO_PAD.decode(segment).ok()?;
     let (pieces, []) = list.as_chunks() else { return None };

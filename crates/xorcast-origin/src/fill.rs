@@ -14,10 +14,11 @@ use futures_util::stream::{self, StreamExt};
 use xorcast_api::Phase;
 use xorcast_coding::digest_piece_list;
 use xorcast_origin_client::protocol::{
-    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, get_max_fill_pieces, parse_fill_grant, parse_piece_list,
+    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, MAX_FILL_PARTS, get_max_fill_pieces,
+    parse_fill_grant, parse_piece_list,
 };
 use xorcast_origin_core::{ClipPieces, OriginOutput, VerifiedFill, verify_fill};
-use xorcast_proto::{FetchRejection, OriginResponse, PieceIndex};
+use xorcast_proto::{FetchRejection, Hash, OriginResponse, PieceIndex};
 
 use crate::clip::StoredClip;
 use crate::http::{HttpError, parse_clip_hash};
@@ -31,28 +32,27 @@ const FREE_CHUNK_BYTES: usize = 64 << 10;
 
 pub async fn get_pieces(
     State(context): State<Arc<Context>>,
-    Path((clip_hash, piece_list)): Path<(String, String)>,
+    Path((clip_hashes, piece_lists)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let capped_fill = authorize_fill(&context, &headers)?;
-    let (clip_hash, max_pieces) = (parse_clip_hash(&clip_hash)?, get_max_fill_pieces(context.config.venue.geometry));
-    let pieces =
-        parse_piece_list(&piece_list).filter(|pieces| (1..=max_pieces).contains(&pieces.len())).ok_or_else(|| {
-            HttpError::new(
-                StatusCode::BAD_REQUEST,
-                format!("the piece list is not base64url of 1 to {max_pieces} indexes"),
-            )
-        })?;
-    let clip = context.library.load_pieces(clip_hash, &pieces).await?;
-    if pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
-        return Err(FetchRejection::InvalidQuery.into());
+    let parts = parse_parts(&clip_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
+    let (mut clips, mut pieces) = (Vec::new(), Vec::new());
+    for (clip_hash, clip_pieces) in &parts {
+        let clip = context.library.load_pieces(*clip_hash, clip_pieces).await?;
+        if clip_pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
+            return Err(FetchRejection::InvalidQuery.into());
+        }
+        pieces.extend(clip_pieces.iter().map(|&piece| (clips.len(), piece)));
+        clips.push(clip);
     }
-    if !pieces.iter().all(|&piece| clip.is_piece_intact(piece)) {
+    if !pieces.iter().all(|&(clip_index, piece)| clips[clip_index].is_piece_intact(piece)) {
         return Err(FetchRejection::Unavailable.into());
     }
-    let digests: Vec<_> = pieces.iter().map(|&piece| clip.get_piece_digest(piece)).collect();
-    let signature = context.signing_key.sign(digest_piece_list(&clip_hash, &digests)).signature;
-    let mut reader = BodyReader { signature, clip, pieces, offset: 0 };
+    let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
+    // The statement names the first clip, and each digest covers the hash of its own clip.
+    let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
+    let mut reader = BodyReader { signature, clips, pieces, offset: 0 };
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
@@ -68,6 +68,35 @@ pub async fn get_pieces(
         }))),
     };
     Ok((headers, body).into_response())
+}
+
+/// Returns at least one clip, each with at least one piece.
+fn parse_parts(
+    clip_hashes: &str,
+    piece_lists: &str,
+    max_pieces: usize,
+) -> Result<Vec<(Hash, Vec<PieceIndex>)>, HttpError> {
+    let (clip_hashes, piece_lists) = (clip_hashes.split(FILL_PART_SEPARATOR), piece_lists.split(FILL_PART_SEPARATOR));
+    let (hash_count, list_count) = (clip_hashes.clone().count(), piece_lists.clone().count());
+    if hash_count != list_count || hash_count > MAX_FILL_PARTS {
+        let message = format!(
+            "the path has {hash_count} clip hashes and {list_count} piece lists; \
+             expected equal counts of at most {MAX_FILL_PARTS}"
+        );
+        return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+    }
+    let (mut parts, mut remaining_count) = (Vec::new(), max_pieces);
+    for (clip_hash, piece_list) in clip_hashes.zip(piece_lists) {
+        let clip_hash = parse_clip_hash(clip_hash)?;
+        let Some(pieces) = parse_piece_list(piece_list).filter(|pieces| (1..=remaining_count).contains(&pieces.len()))
+        else {
+            let message = format!("expected non-empty base64url piece lists of at most {max_pieces} indexes in total");
+            return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+        };
+        remaining_count -= pieces.len();
+        parts.push((clip_hash, pieces));
+    }
+    Ok(parts)
 }
 
 /// Returns `None` for a free fill.
@@ -126,14 +155,15 @@ impl PacedReader {
 
 struct BodyReader {
     signature: [[u8; 32]; 2],
-    clip: Arc<StoredClip>,
-    pieces: Vec<PieceIndex>,
+    clips: Vec<Arc<StoredClip>>,
+    /// Each piece with its index in `clips`.
+    pieces: Vec<(usize, PieceIndex)>,
     offset: usize,
 }
 
 impl BodyReader {
     fn piece_bytes(&self) -> usize {
-        self.clip.get_manifest().geometry.piece_bytes() as usize
+        self.clips[0].get_manifest().geometry.piece_bytes() as usize
     }
 
     fn count_remaining(&self) -> usize {
@@ -145,7 +175,10 @@ impl BodyReader {
         let mut chunk = Vec::with_capacity(chunk_bytes);
         while chunk.len() < chunk_bytes {
             let available = match self.offset.checked_sub(FILL_SIGNATURE_BYTES) {
-                Some(offset) => &self.clip.get_piece(self.pieces[offset / piece_bytes])[offset % piece_bytes..],
+                Some(offset) => {
+                    let (clip_index, piece) = self.pieces[offset / piece_bytes];
+                    &self.clips[clip_index].get_piece(piece)[offset % piece_bytes..]
+                }
                 None => &self.signature.as_flattened()[self.offset..],
             };
             let byte_count = available.len().min(chunk_bytes - chunk.len());

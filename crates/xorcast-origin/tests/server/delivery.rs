@@ -1,7 +1,7 @@
 //! Fills, fetches, the cap and failover.
 
 use xorcast_net::{Scope, get_timestamp};
-use xorcast_origin_client::protocol::format_fill_path;
+use xorcast_origin_client::protocol::{FillPart, MAX_FILL_PARTS, format_fill_path, format_parts_path};
 use xorcast_origin_client::{FetchEvent, verify_fill_response};
 use xorcast_proto::{FetchRejection, FillGrant, PieceIndex};
 
@@ -31,8 +31,9 @@ async fn fill_response_is_immutable_and_any_change_fails_verification() {
     }
     assert_eq!(bodies[0], bodies[1]);
     let origin_key = &cluster.setup.config.trust.origin_key;
-    let is_valid =
-        |pieces: &[PieceIndex], body| verify_fill_response(origin_key, GEOMETRY, &clip.hash, pieces, body).is_some();
+    let is_valid = |pieces: &[PieceIndex], body| {
+        verify_fill_response(origin_key, GEOMETRY, &[FillPart { clip_hash: &clip.hash, pieces }], body).is_some()
+    };
     assert!(is_valid(&[3, 40], bodies[0].clone()));
     assert!(!is_valid(&[3, 41], bodies[0].clone()));
     for index in 0..bodies[0].len() {
@@ -43,10 +44,37 @@ async fn fill_response_is_immutable_and_any_change_fails_verification() {
 }
 
 #[tokio::test]
+async fn one_signature_binds_each_piece_to_its_own_clip() {
+    let cluster = Cluster::start(1).await;
+    let clips = [cluster.upload_clip(5000).await, cluster.upload_clip(6000).await];
+    let parts = [
+        FillPart { clip_hash: &clips[0].hash, pieces: &[3, 40] },
+        FillPart { clip_hash: &clips[1].hash, pieces: &[7] },
+    ];
+    let verified = cluster.create_fill_client().download_parts(&parts, None).await.unwrap();
+    assert!(verified == [clips[0].encode_pieces(&[3, 40]), clips[1].encode_pieces(&[7])].concat());
+
+    let request =
+        cluster.create_http_client(Scope::Phone(PHONE)).get(cluster.format_url(0, &format_parts_path(&parts)));
+    let body = request.send().await.unwrap().bytes().await.unwrap();
+    let origin_key = &cluster.setup.config.trust.origin_key;
+    let is_valid = |parts: &[FillPart]| verify_fill_response(origin_key, GEOMETRY, parts, body.clone()).is_some();
+    assert!(is_valid(&parts));
+    assert!(!is_valid(&[parts[0], FillPart { clip_hash: &clips[0].hash, ..parts[1] }]));
+}
+
+#[tokio::test]
 async fn malformed_fill_paths_get_client_errors() {
     let cluster = Cluster::start(1).await;
     let (clip, client) = (cluster.upload_clip(1).await, cluster.create_http_client(Scope::Phone(PHONE)));
+    let part = FillPart { clip_hash: &clip.hash, pieces: &[0] };
     for (path, expected_status) in [
+        (format_parts_path(&[part; MAX_FILL_PARTS + 1]), 400),
+        (format_parts_path(&[part, FillPart { pieces: &[0; 2560], ..part }]), 400),
+        (format_parts_path(&[part, FillPart { pieces: &[], ..part }]), 400),
+        (format_parts_path(&[part, FillPart { pieces: &[64], ..part }]), 400),
+        (format_parts_path(&[part, FillPart { clip_hash: &[0; 32], ..part }]), 404),
+        (format_parts_path(&[part]) + ",AAA", 400),
         (format_fill_path(&clip.hash, &[64]), 400),
         (format_fill_path(&clip.hash, &[u16::MAX]), 400),
         (format_fill_path(&clip.hash, &[0; 2561]), 400),

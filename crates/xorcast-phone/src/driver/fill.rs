@@ -6,16 +6,16 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use xorcast_origin_client::FillClient;
-use xorcast_phone_core::placement::{DownloadBatch, DownloadRange};
-use xorcast_placement::list_pieces;
+use xorcast_phone_core::placement::DownloadBatch;
 use xorcast_proto::ContentId;
 
 use super::Driver;
+use super::fill_chunks::{ChunkPart, split_batch};
 use crate::cache::PieceCache;
 use crate::files::run_blocking;
 use crate::{FillError, PhoneOptions};
 
-/// The bytes of one HTTP request and one write, rounded up to whole pieces. This bounds the fill's heap.
+/// The bytes of one HTTP request, rounded up to whole pieces. This bounds the fill's heap.
 const CHUNK_BYTES: usize = 256 << 10;
 /// A slow download commits at least this often, which bounds what a crash loses.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
@@ -101,24 +101,32 @@ impl CacheWriter {
         let mut client = self.client.take().map_or_else(|| self.create_client(), Ok)?;
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
-        let chunk_length = CHUNK_BYTES.div_ceil(self.options.cluster.venue.geometry.piece_bytes() as usize);
-        'batch: for &DownloadRange { entry, ref list_range } in &batch.ranges {
-            let mut pieces = Vec::new();
-            list_pieces(&entry.layout, role, list_range.end, &mut pieces);
-            let chunks = pieces.get(list_range.start as usize..).unwrap_or_default().chunks(chunk_length);
-            for (first_position, chunk) in list_range.clone().step_by(chunk_length).zip(chunks) {
-                let download = client.download_pieces(&entry.clip_hash, chunk, grant).await;
-                let data = download.map_err(|error| FillError::Origin(error.to_string()))?;
-                let byte_count = data.len() as u64;
-                self.write_cache(move |cache| {
-                    cache.require_free_space(min_free_bytes.saturating_add(byte_count))?;
-                    cache.store_pieces(role, &entry, first_position, &data)
-                })
-                .await?;
-                *stored_count += chunk.len() as u32;
-                if !self.driver.record_fill_progress(byte_count) || Instant::now() >= commit_at {
-                    break 'batch;
-                }
+        let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
+        for chunk in split_batch(batch, CHUNK_BYTES.div_ceil(piece_bytes)) {
+            let parts: Vec<_> = chunk.iter().map(ChunkPart::as_fill_part).collect();
+            let download = client.download_parts(&parts, grant).await;
+            let mut data = download.map_err(|error| FillError::Origin(error.to_string()))?;
+            let storage = self.driver.storage.clone();
+            // The parts before a failed write are in the index, so they count as stored.
+            let (piece_count, result) = run_blocking(move || {
+                let mut piece_count = 0;
+                let mut store_parts = || -> io::Result<()> {
+                    storage.cache.require_free_space(min_free_bytes.saturating_add(data.len() as u64))?;
+                    for ChunkPart { entry, first_position, pieces } in &chunk {
+                        let part_data = data.split_to(pieces.len() * piece_bytes);
+                        storage.cache.store_pieces(role, entry, *first_position, &part_data)?;
+                        piece_count += pieces.len();
+                    }
+                    Ok(())
+                };
+                let result = store_parts();
+                (piece_count, result)
+            })
+            .await;
+            *stored_count += piece_count as u32;
+            result?;
+            if !self.driver.record_fill_progress((piece_count * piece_bytes) as u64) || Instant::now() >= commit_at {
+                break;
             }
         }
         self.client = Some(client);

@@ -7,6 +7,7 @@
 mod connections;
 mod delivery;
 mod fill;
+mod fill_chunks;
 mod placement;
 mod radio;
 mod timer;
