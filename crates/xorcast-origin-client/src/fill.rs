@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use xorcast_api::ErrorBody;
-use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
+use xorcast_coding::{PieceInput, VerifyingKey, digest_piece_list, digest_pieces};
 use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
@@ -178,12 +178,13 @@ pub fn verify_fill_response(
         return None;
     }
     let (signature, data) = (*body.as_chunks().0.first_chunk()?, body.slice(FILL_SIGNATURE_BYTES..));
-    let digests: Vec<_> = parts
+    let inputs: Vec<_> = parts
         .iter()
         .flat_map(|part| part.pieces.iter().map(|&piece| (part.clip_hash, piece)))
         .zip(data.chunks(geometry.piece_bytes() as usize))
-        .map(|((clip_hash, piece), bytes)| digest_piece(clip_hash, piece, bytes))
+        .map(|((clip_hash, piece), bytes)| PieceInput { clip_hash, piece, bytes })
         .collect();
+    let digests = digest_pieces(&inputs);
     origin_key.verify(&Signed { payload: digest_piece_list(parts.first()?.clip_hash, &digests), signature }).ok()?;
     Some(data)
 }
