@@ -39,7 +39,12 @@ impl ServerRole {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/transport.md")]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // X25519 and AES-128 match the 128-bit strength of the certificates, at less CPU time (journal/fill.md).
+    // A rustls server selects P-384 whenever the client lists it, in any order.
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
 
 fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, ConfigError> {
