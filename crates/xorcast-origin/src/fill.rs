@@ -29,6 +29,10 @@ use crate::server::Context;
 const HTTP_HEADER_BYTES: usize = 200;
 /// A free fill is copied out of the store in chunks of this size, so a slow phone holds little memory.
 const FREE_CHUNK_BYTES: usize = 64 << 10;
+const PREFETCH_PIECES: usize = 32;
+/// Beyond this offset in a piece, the processor's own prefetcher has taken over.
+const PREFETCH_BYTES: usize = 2048;
+const CACHE_LINE_BYTES: usize = 64;
 
 pub async fn get_pieces(
     State(context): State<Arc<Context>>,
@@ -46,8 +50,11 @@ pub async fn get_pieces(
         pieces.extend(clip_pieces.iter().map(|&piece| (clips.len(), piece)));
         clips.push(clip);
     }
-    if !pieces.iter().all(|&(clip_index, piece)| clips[clip_index].is_piece_intact(piece)) {
-        return Err(FetchRejection::Unavailable.into());
+    for group in pieces.chunks(PREFETCH_PIECES) {
+        prefetch_pieces(&Vec::from_iter(group.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece(piece))));
+        if !group.iter().all(|&(clip_index, piece)| clips[clip_index].is_piece_intact(piece)) {
+            return Err(FetchRejection::Unavailable.into());
+        }
     }
     let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
     // The statement names the first clip, and each digest covers the hash of its own clip.
@@ -68,6 +75,13 @@ pub async fn get_pieces(
         }))),
     };
     Ok((headers, body).into_response())
+}
+
+/// Reads one byte of each leading cache line, so that the cache and TLB misses of scattered `pieces` overlap.
+fn prefetch_pieces(pieces: &[&[u8]]) {
+    for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
+        std::hint::black_box(pieces.iter().map_while(|piece| piece.get(offset)).fold(0, |parity, byte| parity ^ byte));
+    }
 }
 
 /// Returns at least one clip, each with at least one piece.
