@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http1;
 use hyper::{Request, StatusCode, header};
@@ -47,6 +47,8 @@ pub struct FillClient {
     geometry: Geometry,
     authorization: String,
     connection: Option<http1::SendRequest<Empty<Bytes>>>,
+    /// Reused once the caller has dropped the previous response, which avoids page faults.
+    body_buffer: BytesMut,
 }
 
 impl FillClient {
@@ -60,6 +62,7 @@ impl FillClient {
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
             connection: None,
+            body_buffer: BytesMut::new(),
         })
     }
 
@@ -112,7 +115,7 @@ impl FillClient {
         let address = self.addresses[self.origin_index].clone();
         let body_bytes = count_body_bytes(self.geometry, parts);
         match self.get_response(&address, format_parts_path(parts), grant, body_bytes).await {
-            Ok((StatusCode::OK, body)) => verify_fill_response(&self.origin_key, self.geometry, parts, body.into())
+            Ok((StatusCode::OK, body)) => verify_fill_response(&self.origin_key, self.geometry, parts, body)
                 .ok_or(FillError::VerificationFailed { address }),
             Ok((status, body)) => {
                 let message =
@@ -129,7 +132,7 @@ impl FillClient {
         path: String,
         grant: Option<&Signed<FillGrant>>,
         expected_bytes: usize,
-    ) -> Result<(StatusCode, Vec<u8>), TransportError> {
+    ) -> Result<(StatusCode, Bytes), TransportError> {
         let mut request = Request::get(path)
             .header(header::HOST, address.to_string())
             .header(header::AUTHORIZATION, &self.authorization);
@@ -138,7 +141,9 @@ impl FillClient {
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
         let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
-        let mut body = Vec::with_capacity(expected_bytes);
+        let body = &mut self.body_buffer;
+        body.clear();
+        body.reserve(expected_bytes);
         while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
             body.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
@@ -146,7 +151,7 @@ impl FillClient {
             }
         }
         self.connection = Some(connection);
-        Ok((response.status(), body))
+        Ok((response.status(), body.split().freeze()))
     }
 
     async fn take_connection(&mut self, address: &Address) -> Result<http1::SendRequest<Empty<Bytes>>, TransportError> {
