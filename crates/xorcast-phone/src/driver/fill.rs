@@ -15,8 +15,6 @@ use crate::cache::PieceCache;
 use crate::files::run_blocking;
 use crate::{FillError, PhoneOptions};
 
-/// The bytes of one HTTP request, rounded up to whole pieces. This bounds the fill's heap.
-const CHUNK_BYTES: usize = 256 << 10;
 /// A slow download commits at least this often, which bounds what a crash loses.
 const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
 /// During a live match, the planner needs new clips soon.
@@ -102,7 +100,7 @@ impl CacheWriter {
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };
         let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
-        for chunk in split_batch(batch, CHUNK_BYTES.div_ceil(piece_bytes)) {
+        for chunk in split_batch(batch, self.options.cluster.venue.geometry) {
             let parts: Vec<_> = chunk.iter().map(ChunkPart::as_fill_part).collect();
             let download = client.download_parts(&parts, grant).await;
             let mut data = download.map_err(|error| FillError::Origin(error.to_string()))?;
