@@ -23,6 +23,9 @@ pub fn digest_piece(clip_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> [u8; 3
     Sha256::new().chain_update(bytes).chain_update(clip_hash).chain_update(piece.to_le_bytes()).finalize().into()
 }
 
+/// [`digest_pieces`] is fastest on a multiple of this many pieces.
+pub const DIGEST_GROUP_LENGTH: usize = 16;
+
 /// The arguments of [`digest_piece`].
 #[derive(Clone, Copy, Debug)]
 pub struct PieceInput<'a> {

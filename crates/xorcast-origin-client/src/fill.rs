@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http1;
 use hyper::{Request, StatusCode, header};
@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use xorcast_api::ErrorBody;
-use xorcast_coding::{PieceInput, VerifyingKey, digest_piece_list, digest_pieces};
+use xorcast_coding::{DIGEST_GROUP_LENGTH, PieceInput, VerifyingKey, digest_piece_list, digest_pieces};
 use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
@@ -47,8 +47,6 @@ pub struct FillClient {
     geometry: Geometry,
     authorization: String,
     connection: Option<http1::SendRequest<Empty<Bytes>>>,
-    /// Reused once the caller has dropped the previous response, which avoids page faults.
-    body_buffer: BytesMut,
 }
 
 impl FillClient {
@@ -62,7 +60,6 @@ impl FillClient {
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
             connection: None,
-            body_buffer: BytesMut::new(),
         })
     }
 
@@ -113,10 +110,11 @@ impl FillClient {
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
         let address = self.addresses[self.origin_index].clone();
-        let body_bytes = count_body_bytes(self.geometry, parts);
-        match self.get_response(&address, format_parts_path(parts), grant, body_bytes).await {
-            Ok((StatusCode::OK, body)) => verify_fill_response(&self.origin_key, self.geometry, parts, body)
-                .ok_or(FillError::VerificationFailed { address }),
+        let mut verifier = FillVerifier::new(self.geometry, parts);
+        match self.get_response(&address, format_parts_path(parts), grant, &mut verifier).await {
+            Ok((StatusCode::OK, body)) => {
+                verifier.verify_body(&self.origin_key, body.into()).ok_or(FillError::VerificationFailed { address })
+            }
             Ok((status, body)) => {
                 let message =
                     serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
@@ -131,8 +129,8 @@ impl FillClient {
         address: &Address,
         path: String,
         grant: Option<&Signed<FillGrant>>,
-        expected_bytes: usize,
-    ) -> Result<(StatusCode, Bytes), TransportError> {
+        verifier: &mut FillVerifier<'_>,
+    ) -> Result<(StatusCode, Vec<u8>), TransportError> {
         let mut request = Request::get(path)
             .header(header::HOST, address.to_string())
             .header(header::AUTHORIZATION, &self.authorization);
@@ -141,17 +139,17 @@ impl FillClient {
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
         let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
-        let body = &mut self.body_buffer;
-        body.clear();
-        body.reserve(expected_bytes);
+        let expected_bytes = verifier.count_body_bytes();
+        let mut body = Vec::with_capacity(expected_bytes);
         while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
             body.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
                 return Err(format!("the response exceeds the expected {expected_bytes} bytes").into());
             }
+            verifier.hash_new_pieces(&body);
         }
         self.connection = Some(connection);
-        Ok((response.status(), body.split().freeze()))
+        Ok((response.status(), body))
     }
 
     async fn take_connection(&mut self, address: &Address) -> Result<http1::SendRequest<Empty<Bytes>>, TransportError> {
@@ -162,14 +160,55 @@ impl FillClient {
         }
         let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, address.connect().await?);
         let stream = Box::pin(self.tls.connect(address.host.clone().try_into()?, stream)).await?;
-        let (connection, driver) = http1::handshake(TokioIo::new(Box::new(stream))).await?;
+        let (connection, driver) = http1::Builder::new()
+            .read_buf_exact_size(Some(SOCKET_BUFFER_BYTES))
+            .handshake(TokioIo::new(Box::new(stream)))
+            .await?;
         tokio::spawn(driver);
         Ok(connection)
     }
 }
 
-fn count_body_bytes(geometry: Geometry, parts: &[FillPart]) -> usize {
-    FILL_SIGNATURE_BYTES + parts.iter().map(|part| part.pieces.len()).sum::<usize>() * geometry.piece_bytes() as usize
+/// Hashes the pieces of one response as they arrive, while they are in the processor's cache.
+struct FillVerifier<'a> {
+    pieces: Vec<(&'a Hash, PieceIndex)>,
+    piece_bytes: usize,
+    digests: Vec<[u8; 32]>,
+}
+
+impl<'a> FillVerifier<'a> {
+    fn new(geometry: Geometry, parts: &[FillPart<'a>]) -> Self {
+        let pieces = parts.iter().flat_map(|part| part.pieces.iter().map(|&piece| (part.clip_hash, piece))).collect();
+        Self { pieces, piece_bytes: geometry.piece_bytes() as usize, digests: Vec::new() }
+    }
+
+    fn count_body_bytes(&self) -> usize {
+        FILL_SIGNATURE_BYTES + self.pieces.len() * self.piece_bytes
+    }
+
+    /// `body_prefix` extends that of the previous call.
+    fn hash_new_pieces(&mut self, body_prefix: &[u8]) {
+        let data = body_prefix.get(FILL_SIGNATURE_BYTES + self.digests.len() * self.piece_bytes..).unwrap_or_default();
+        let mut inputs: Vec<_> = self.pieces[self.digests.len()..]
+            .iter()
+            .zip(data.chunks_exact(self.piece_bytes))
+            .map(|(&(clip_hash, piece), bytes)| PieceInput { clip_hash, piece, bytes })
+            .collect();
+        if body_prefix.len() < self.count_body_bytes() {
+            inputs.truncate(inputs.len() - inputs.len() % DIGEST_GROUP_LENGTH);
+        }
+        self.digests.extend(digest_pieces(&inputs));
+    }
+
+    fn verify_body(mut self, origin_key: &VerifyingKey, body: Bytes) -> Option<Bytes> {
+        if body.len() != self.count_body_bytes() {
+            return None;
+        }
+        self.hash_new_pieces(&body);
+        let payload = digest_piece_list(self.pieces.first()?.0, &self.digests);
+        origin_key.verify(&Signed { payload, signature: *body.as_chunks().0.first_chunk()? }).ok()?;
+        Some(body.slice(FILL_SIGNATURE_BYTES..))
+    }
 }
 
 /// Returns the pieces in `body` if `origin_key` has signed exactly the pieces of `parts`.
@@ -179,17 +218,5 @@ pub fn verify_fill_response(
     parts: &[FillPart],
     body: Bytes,
 ) -> Option<Bytes> {
-    if body.len() != count_body_bytes(geometry, parts) {
-        return None;
-    }
-    let (signature, data) = (*body.as_chunks().0.first_chunk()?, body.slice(FILL_SIGNATURE_BYTES..));
-    let inputs: Vec<_> = parts
-        .iter()
-        .flat_map(|part| part.pieces.iter().map(|&piece| (part.clip_hash, piece)))
-        .zip(data.chunks(geometry.piece_bytes() as usize))
-        .map(|((clip_hash, piece), bytes)| PieceInput { clip_hash, piece, bytes })
-        .collect();
-    let digests = digest_pieces(&inputs);
-    origin_key.verify(&Signed { payload: digest_piece_list(parts.first()?.clip_hash, &digests), signature }).ok()?;
-    Some(data)
+    FillVerifier::new(geometry, parts).verify_body(origin_key, body)
 }

@@ -10,7 +10,9 @@ use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use xorcast_coding::{Coder, PieceInput, digest_pieces, get_stripe_range, hash_bytes, validate_manifest};
+use xorcast_coding::{
+    Coder, DIGEST_GROUP_LENGTH, PieceInput, digest_pieces, get_stripe_range, hash_bytes, validate_manifest,
+};
 use xorcast_origin_core::ClipPieces;
 use xorcast_proto::{Hash, Manifest, PieceIndex, StripeIndex, wire};
 
@@ -21,8 +23,6 @@ use crate::store::{Store, StoreError};
 const MIN_STRIPES_PER_JOB: usize = 5;
 /// Waking other threads costs more than it saves on less data.
 const MIN_HASHED_BYTES_PER_JOB: usize = 4 << 20;
-/// `digest_pieces` hashes up to this many pieces at once.
-const HASHED_PIECES_PER_GROUP: usize = 16;
 
 pub struct StoredClip {
     manifest: Manifest,
@@ -47,9 +47,9 @@ impl Segment {
             .zip(data.chunks(piece_bytes))
             .map(|(piece, bytes)| PieceInput { clip_hash: &manifest.clip_hash, piece: piece as PieceIndex, bytes })
             .collect();
-        let groups = inputs.par_chunks(HASHED_PIECES_PER_GROUP);
+        let groups = inputs.par_chunks(DIGEST_GROUP_LENGTH);
         let (digests, checksums) = groups
-            .with_min_len(MIN_HASHED_BYTES_PER_JOB / (HASHED_PIECES_PER_GROUP * piece_bytes))
+            .with_min_len(MIN_HASHED_BYTES_PER_JOB / (DIGEST_GROUP_LENGTH * piece_bytes))
             .flat_map_iter(|group| digest_pieces(group).into_iter().zip(group))
             .map(|(digest, input)| (digest, crc32fast::hash(input.bytes)))
             .unzip();

@@ -50,16 +50,12 @@ pub async fn get_pieces(
         pieces.extend(clip_pieces.iter().map(|&piece| (clips.len(), piece)));
         clips.push(clip);
     }
-    for group in pieces.chunks(PREFETCH_PIECES) {
-        prefetch_pieces(&Vec::from_iter(group.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece(piece))));
-        if !group.iter().all(|&(clip_index, piece)| clips[clip_index].is_piece_intact(piece)) {
-            return Err(FetchRejection::Unavailable.into());
-        }
-    }
     let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
     // The statement names the first clip, and each digest covers the hash of its own clip.
     let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
-    let mut reader = BodyReader { signature, clips, pieces, offset: 0 };
+    let mut reader = BodyReader { signature, clips, pieces, checked_count: 0, offset: 0 };
+    // Damage in the first group becomes a status code. Later damage aborts the body.
+    reader.check_next_group()?;
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
@@ -71,7 +67,7 @@ pub async fn get_pieces(
     let body = match capped_fill {
         Some(fill) => pace_body(&context, fill, reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
-            (reader.count_remaining() > 0).then(|| Ok::<_, FetchRejection>(reader.read_chunk(FREE_CHUNK_BYTES)))
+            (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES))
         }))),
     };
     Ok((headers, body).into_response())
@@ -159,7 +155,7 @@ impl PacedReader {
             Some(OriginOutput::SendFill { byte_count, charged_bytes, .. }) => {
                 self.connection.report_flush(charged_bytes).await;
                 self.permitted_bytes += byte_count as usize;
-                Ok(self.reader.read_chunk(self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset))
+                self.reader.read_chunk(self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset)
             }
             Some(OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. }) => Err(reason),
             _ => Err(FetchRejection::Unavailable),
@@ -172,6 +168,8 @@ struct BodyReader {
     clips: Vec<Arc<StoredClip>>,
     /// Each piece with its index in `clips`.
     pieces: Vec<(usize, PieceIndex)>,
+    /// This many leading `pieces` have passed their checksum.
+    checked_count: usize,
     offset: usize,
 }
 
@@ -184,14 +182,31 @@ impl BodyReader {
         FILL_SIGNATURE_BYTES + self.pieces.len() * self.piece_bytes() - self.offset
     }
 
-    fn read_chunk(&mut self, max_bytes: usize) -> Bytes {
+    fn get_piece(&self, (clip_index, piece): (usize, PieceIndex)) -> &[u8] {
+        self.clips[clip_index].get_piece(piece)
+    }
+
+    /// A group is checked just before it is copied, so that it is read from memory only once.
+    fn check_next_group(&mut self) -> Result<(), FetchRejection> {
+        let group = &self.pieces[self.checked_count..self.pieces.len().min(self.checked_count + PREFETCH_PIECES)];
+        prefetch_pieces(&Vec::from_iter(group.iter().map(|&piece| self.get_piece(piece))));
+        if !group.iter().all(|&(clip_index, piece)| self.clips[clip_index].is_piece_intact(piece)) {
+            return Err(FetchRejection::Unavailable);
+        }
+        self.checked_count += group.len();
+        Ok(())
+    }
+
+    fn read_chunk(&mut self, max_bytes: usize) -> Result<Bytes, FetchRejection> {
         let (chunk_bytes, piece_bytes) = (max_bytes.min(self.count_remaining()), self.piece_bytes());
         let mut chunk = Vec::with_capacity(chunk_bytes);
         while chunk.len() < chunk_bytes {
             let available = match self.offset.checked_sub(FILL_SIGNATURE_BYTES) {
                 Some(offset) => {
-                    let (clip_index, piece) = self.pieces[offset / piece_bytes];
-                    &self.clips[clip_index].get_piece(piece)[offset % piece_bytes..]
+                    if offset / piece_bytes >= self.checked_count {
+                        self.check_next_group()?;
+                    }
+                    &self.get_piece(self.pieces[offset / piece_bytes])[offset % piece_bytes..]
                 }
                 None => &self.signature.as_flattened()[self.offset..],
             };
@@ -199,6 +214,6 @@ impl BodyReader {
             chunk.extend_from_slice(&available[..byte_count]);
             self.offset += byte_count;
         }
-        chunk.into()
+        Ok(chunk.into())
     }
 }

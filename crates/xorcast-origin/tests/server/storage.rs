@@ -7,6 +7,7 @@ use std::time::Duration;
 use xorcast_api::Clip;
 use xorcast_net::Scope;
 use xorcast_origin::{OriginServer, StartError, StoreError};
+use xorcast_origin_client::FillError;
 use xorcast_proto::FetchRejection;
 
 use crate::cluster::*;
@@ -70,6 +71,18 @@ async fn damage_to_an_open_clip_is_never_served_and_is_repaired() {
     client = client.with_first_origin(0);
     assert!(client.download_pieces(&clip.hash, &[129], None).await.unwrap() == clip.encode_pieces(&[129]));
     cluster.assert_pieces_are_served(0, &clip, &[129]).await;
+}
+
+#[tokio::test]
+async fn damage_late_in_a_fill_aborts_the_response() {
+    let cluster = Cluster::start(1).await;
+    let (clip, mut client) = (cluster.upload_clip(100_000).await, cluster.create_fill_client());
+    let pieces = Vec::from_iter(0..260);
+    client.download_pieces(&clip.hash, &pieces, None).await.unwrap();
+    let file = fs::File::options().write(true).open(cluster.get_clip_path(0, &clip)).unwrap();
+    file.write_all_at(b"damage", 90_000).unwrap();
+    let error = client.download_pieces(&clip.hash, &pieces, None).await.err();
+    assert!(matches!(error, Some(FillError::Transport { .. })), "{error:?}");
 }
 
 #[tokio::test]
