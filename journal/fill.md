@@ -74,6 +74,61 @@ phone's final fetch and its deadline. When a cell loses its radio, about 100 suc
 only on demand was therefore wrong for large clips. From 10 MB, the origin now encodes the primary pieces in the background,
 which takes 2.8 times a typical clip's size on disk.
 
-## Not tried
+## Reducing the CPU time
 
-Several clips per request would save most of the signatures and context switches at scale 50. It gains nothing at full size.
+Placement was 82% of a run's CPU time, at 100 MB/s per phone core. The tables give the CPU seconds of the placement stage,
+for all processes, in three alternating runs at load averages of 58 to 108. The 200 phones have their caches on tmpfs.
+
+```sh
+xorcast workload generate --preset reference --cells 1 --cell-size 200 --seed 8 --first-half-s 1 --burst-s 2 --demand 0.02 --output fill
+```
+
+| Version | Total | Phones | Origin |
+| --- | --- | --- | --- |
+| One clip and at most 256 KiB per request | 56.1, 55.2, 57.9 | 36.4, 35.8, 38.0 | 16.9, 16.8, 17.1 |
+| Up to 16 clips per request, with one signature | 54.9, 50.1, 52.8 | 35.1, 31.6, 33.9 | 16.9, 15.6, 16.2 |
+| A: that, and the first five changes below | 38.0, 38.2, 37.4 | 21.6, 21.7, 21.5 | 13.8, 13.7, 13.2 |
+| B: all adopted changes | 30.3, 32.9, 31.5 | 17.8, 19.2, 18.2 | 10.7, 11.7, 11.4 |
+
+Each change was measured by turning it off alone, in version A or B:
+
+| Change | Version | Total without it | Gain of the median |
+| --- | --- | --- | --- |
+| 1 MiB per request | A | 44.3, 44.9, 45.0 | 15% |
+| SHA-256 of 16 pieces at once, with AVX-512 | A | 40.6, 41.9, 38.5 | 6% |
+| The origin touches the cache lines of 32 pieces before it reads them | A | 37.9, 40.2, 40.8 | 5%, noisy |
+| A fixed HTTP read buffer of 64 KiB | A | 38.6, 38.9, 39.4 | 2% |
+| The phone reuses its response buffer | A | 36.4, 39.3, 38.7 | Within the noise; removed |
+| X25519 and AES-128 instead of P-384 and AES-256 | B | 33.2, 35.4, 34.3 | 8% |
+| The phone hashes pieces as they arrive | B | 32.4, 34.7, 32.7 | 4% |
+| The origin checks a CRC just before the copy | B | 31.2, 32.9, 32.2 | 2%; 7% of the origin's time |
+
+The AVX-512 code helps origins and simulated phones. A phone with an ARM processor hashes one piece at a time.
+
+These were measured by turning them on, and not adopted:
+
+| Change | Version | Total with it | Why not |
+| --- | --- | --- | --- |
+| 2 MiB per request | B | 29.7, 30.4, 32.2 | Within the noise, for twice the memory |
+| TLS writes of 256 KiB at the origin instead of 64 KiB | A | 36.2, 36.3, 37.7 | 192 KiB more for each slow phone |
+| glibc's trim and mmap thresholds at 8 and 4 MiB | A | 35.9, 35.9, 39.0 | Within the noise |
+
+Wrong guesses:
+
+- Several clips per request were expected to save most signatures. Most bytes belong to clips that fill a request of 256 KiB
+  alone, so Ed25519 fell by only a third until the requests grew.
+- Listing X25519 first left P-384 in the profile. A rustls server ranks the groups itself, so P-384 had to be removed.
+- The origin's CRC was 15% of its samples. Most of that was the wait for scattered pieces, and not the arithmetic.
+- Requests of 1 MiB made hashing and copying slower, probably because a response no longer fits the L2 cache. The last two
+  adopted changes answer that.
+
+Costs:
+
+- A filling phone holds 1 MiB instead of 256 KiB. Its private memory afterwards rose from 1.33 to 1.38 MB.
+- Phones share a URL only if their role, quota and resume point agree. Before, small clips needed only equal piece lists.
+- A clip that no origin can serve now also delays up to 15 clips before it. Under a grant, a request therefore still names one
+  clip and 256 KiB.
+- Damage after a response's 32nd piece aborts the body instead of giving status 503. The phone tries the next origin either way.
+
+In version A's profile, a phone spends 20% in `pwrite` on tmpfs, 14% in SHA-256, 8% in `memmove`, 6% in `recvfrom` and 6% in
+AES-GCM.

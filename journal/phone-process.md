@@ -40,6 +40,10 @@ that the disk refuses to the heap. The same acceptances took 0.08 s.
 bus's batching and the planner's orders decide, and the emulated round trip adds one to each message. At scale 1 it is
 bytes: page allocation and file copies 46%, decoding 23%, BLAKE3 5%.
 
+A second profile, of 500 phones in a 30 s burst, by system call: `epoll_wait` 16%, socket calls 13%, page faults 7%, `preadv`
+7%. Tokio's runtime is 12%, and no function of the phone exceeds 4.1%. Delaying only one direction by the whole round trip would
+save a wakeup per message in the other. It was not tried, because it changes the emulated latency of orders by 20 ms.
+
 During a fill, 8% went to page faults and `brk`. Raising glibc's trim and mmap thresholds gave 5.2, 5.5 and 5.1 CPU
 seconds for 60 phones against 5.7, 5.6 and 5.6, but 2.9 MB of private memory after the fill against 1.8 MB. Not adopted.
 
