@@ -132,3 +132,7 @@ Costs:
 
 In version A's profile, a phone spends 20% in `pwrite` on tmpfs, 14% in SHA-256, 8% in `memmove`, 6% in `recvfrom` and 6% in
 AES-GCM.
+
+One run of a whole reference cell (`--seed 211`) with version B, at a load average of about 80, took 156 CPU seconds for
+placement (phones 96, origin 52) and 116 for halftime, and broke no promise. A build with fat LTO and one codegen unit was
+stopped after 5 minutes, against 2 for the whole default build, and was not measured.
