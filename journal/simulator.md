@@ -48,3 +48,55 @@ Three faults in the generator were wrong themselves:
 - `origin-crash` chose an origin at random, and so killed the idle standby half of the time.
 - A schedule beyond the envelope could wipe every replica's disk. Only a backup recovers from that, so those schedules
   crash replicas without wiping them.
+
+A passing range of seeds does not prove the envelope. While the planner and the allocation changed, about one schedule in
+a thousand had one late request, and the seed moved with each build: 1262 (21.05 s), 147 at a 300 ms round trip (20.44 s),
+933 (20.69 s). In seed 933 the origin ran at 99% of its cap for 21 s. To provoke that condition we ran
+
+```sh
+xorcast workload stress --count 300 --seed 3001 --republish-count 8 --unplaced-share 0.3 --malicious-share 0.02 --max-clip-mb 60
+```
+
+Two schedules failed. In 3252 the relay of a new clip lied to two receivers, one fewer than a quarantine needs, and their
+reports were lost in a takeover (9 late). Phones now repeat their reports to a new planner, which fixes only the second
+part. In 3114 the sharers crashed while new clips filled the origin's share (2 late).
+
+## The full venue under faults
+
+Reference venue, seed 2, one run each, before the last changes to admission and allocation.
+
+| Faults or preset | Served | Coded | Longest wait | Late |
+| --- | --- | --- | --- | --- |
+| `leader-crash`, `mass-crash` | 86.4% | 78.9% | 18.96 s | 0 |
+| `follower-pause`, `mass-opt-out` | 87.1% | 79.7% | 18.89 s | 0 |
+| `leader-crash`, `cell-outage` | 86.2% | 78.3% | 19.06 s | 0 |
+| `origin-crash`, `cell-outage` | 86.2% | 78.4% | 19.50 s | 0 |
+| `leader-partition-inbound`, `cell-opt-out` | 86.2% | 78.1% | 18.78 s | 0 |
+| `rolling-restart`, `sender-crash` | 87.3% | 79.2% | 18.78 s | 0 |
+| `malicious` | 86.8% | 78.4% | 18.75 s | 0 |
+| `unplaced` (1.08 origin copies per cell) | 98.8% | 48.2% | 18.79 s | 0 |
+| `overload` (21,434 served) | 47.6% | 31.2% | 18.75 s | 0 |
+| `mixed` | 72.3% | 42.3% | 19.05 s | 0 |
+| `realistic` | 72.2% | 54.8% | 18.81 s | 0 |
+| `total-crash` with `tolerated_sharer_loss = 1` | 49.1% | 0% | 14.13 s | 0 |
+| `quorum-loss` (beyond the envelope) | 64.3% | 57.7% | 19.05 s | 0 |
+| `total-opt-out` (beyond the envelope) | 49.1% | 44.0% | 39.60 s | 1,954 |
+
+## Speed
+
+All runs shared 32 cores with other jobs, so wall times are upper bounds. Each row is one run of a release build.
+
+| Venue | Load average | Wall time | CPU time | Peak memory |
+| --- | --- | --- | --- | --- |
+| 40,000 phones | 95 to 78 | 56 s | 399 s | 3.5 GB |
+| 40,000 phones, an earlier build under `perf` | 64 to 123 | 114 s | 471 s | 3.8 GB |
+| 100,000 phones | 78 to 73 | 114 s | 950 s | 8.4 GB |
+
+We had feared that the barrier would leave most cores idle, because only some cells plan a round in each window. Thread
+CPU clocks gave 329 s of work in cells, whose greedy schedule on 32 cores takes 37 s, against 10 s without barriers.
+The serial parts are small: 2.2 s of set-up and 1.3 s between windows. The barrier is therefore the bottleneck, but meets
+the target, so we kept it. The largest CPU costs are the planner's `load_group` (13%), cache lookups (10%) and the
+phones' receive path (6%).
+
+In the 45 idle minutes of `realistic`, context switches took 15% of the CPU. The main loop now runs inside the thread
+pool, and windows with few messages run on one thread; the largest scheduler symbol fell from 6.5% to 1.6%.
