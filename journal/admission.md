@@ -48,3 +48,9 @@ A cell cannot refuse a handover, so it subtracts the measured net inflow from it
 ## Measuring the bus
 
 An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from crashed senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.
+An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from dead senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.
+
+## Two errors that the independent check found
+
+- **Requesters of one clip do not always share transmissions.** When phones hold most of a clip that has no surplus pieces, each lacks different ones, and the cost is the union of their needs. Charging the maximum made 55 requests late with no fault. The schedule now limits sharing to the pieces that earlier requesters lack too.
+- **Availability was refreshed only after 8% of the sharers had changed.** In a small cell the last few opt-outs were never noticed, and a request waited for pieces that nobody could send. Any change now counts within 2 s.

@@ -141,7 +141,7 @@ impl Cell {
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {
-            clip.refresh_availability(&self.phones, sharer_count, survival_probability);
+            clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }
         // Each receiver's weight is capped, so that one lossy or lying receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();
@@ -196,9 +196,10 @@ impl Cell {
             let shared_ratio = if request.is_piece_set_needed { demand.delivery_ratio } else { 1.0 };
             let common_count =
                 f64::from(bits::count_common(lacking, &request.unsent)) * shared_ratio + demand.shortfall;
-            let unshared_count = (demand.bus_piece_count.min(*largest_count) - common_count).max(0.0);
-            demand.shareable_count = demand.bus_piece_count - unshared_count;
-            *largest_count = largest_count.max(demand.shareable_count);
+            if common_count < demand.bus_piece_count.min(*largest_count) {
+                demand.shareable_count = common_count;
+            }
+            *largest_count = largest_count.max(demand.shareable_count.min(demand.bus_piece_count));
             bits::unite(lacking, &request.unsent);
             bits::intersect(lacking, &clip.available);
         }

@@ -3,8 +3,10 @@
 //! A phone holds a piece if the committed placement says so, if it offers the completed clip as a seed, or if it has
 //! reported fetching the piece under a grant.
 
+use std::time::Duration;
+
 use xorcast_placement::list_pieces;
-use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, count_code_pieces};
+use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
 
 use crate::bits::{self, BitMatrix};
 use crate::phones::{Phone, PhoneSlot, PhoneTable};
@@ -13,6 +15,9 @@ use crate::{PlacementView, RequestSpec};
 
 /// A clip counts as surviving if the loss of all its seeds is less probable than this.
 const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
+
+/// A clip's available pieces lag behind its sharers by at most this long.
+const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
 /// Identifies what has been loaded for one phone, so that an unchanged phone is not loaded again.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,8 +83,8 @@ pub struct Clip {
     sources: Vec<Source>,
     /// Phones that hold pieces outside their cache.
     seeders: Vec<u64>,
-    /// The phone table's change count and the sharing seeders at the last refresh; `None` if a refresh is due.
-    refreshed_at: Option<(u64, u32)>,
+    /// The time, the phone table's change count and the sharing seeders at the last refresh; `None` if a refresh is due.
+    refreshed_at: Option<(Timestamp, u64, u32)>,
     is_loaded: bool,
 }
 
@@ -246,16 +251,24 @@ impl Clip {
         self.refreshed_at = None;
     }
 
-    /// Recomputes `available` and `surviving_share` if a seeder or more than a few other sharers have changed.
-    pub fn refresh_availability(&mut self, phones: &PhoneTable, sharer_count: usize, survival_probability: f64) {
+    /// Recomputes `available` and `surviving_share` after a change of the sharers. A small change can wait.
+    pub fn refresh_availability(
+        &mut self,
+        now: Timestamp,
+        phones: &PhoneTable,
+        sharer_count: usize,
+        survival_probability: f64,
+    ) {
         let seeder_count = bits::count_common(&self.seeders, phones.sharers());
-        let is_current = self.refreshed_at.is_some_and(|(change_count, old_seeder_count)| {
-            old_seeder_count == seeder_count && (phones.change_count() - change_count) * 12 <= sharer_count as u64
+        let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_seeder_count)| {
+            let change_count = phones.change_count() - old_change_count;
+            let can_wait = change_count * 12 <= sharer_count as u64 && now - time < MAX_REFRESH_DELAY;
+            old_seeder_count == seeder_count && (change_count == 0 || can_wait)
         });
         if is_current || !self.is_loaded {
             return;
         }
-        self.refreshed_at = Some((phones.change_count(), seeder_count));
+        self.refreshed_at = Some((now, phones.change_count(), seeder_count));
         // A seeder's pieces vanish together, so they count only if there are many seeds.
         let mut caching_sharers = phones.sharers().to_vec();
         bits::subtract(&mut caching_sharers, &self.seeders);

@@ -41,6 +41,8 @@ pub(super) struct FailureDetector {
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
     congested_until: Timestamp,
+    /// Acknowledgments from before this time have expired, and a longer timeout does not renew them.
+    expired_before: Timestamp,
     /// What each cell's controller was last told.
     views: Vec<OwnershipView>,
 }
@@ -56,6 +58,7 @@ impl FailureDetector {
             eligible_since: None,
             leader_lost_since: None,
             congested_until: now,
+            expired_before: Timestamp::default(),
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
             config,
         }
@@ -103,9 +106,13 @@ impl FailureDetector {
     }
 
     fn list_reachable_peers(&self, now: Timestamp) -> impl Iterator<Item = &Heartbeat> {
-        let timeout = if self.is_congested(now) { CONGESTED_TIMEOUT } else { REPLICA_TIMEOUT };
-        let is_recent = move |sent_at: Timestamp| now - sent_at < timeout;
+        let expiry_limit = self.get_expiry_limit(now);
+        let is_recent = move |sent_at: Timestamp| sent_at > expiry_limit;
         self.heartbeats.values().filter(move |peer| peer.acknowledged.is_some_and(is_recent))
+    }
+
+    fn get_expiry_limit(&self, now: Timestamp) -> Timestamp {
+        self.expired_before.max(now - if self.is_congested(now) { CONGESTED_TIMEOUT } else { REPLICA_TIMEOUT })
     }
 
     fn is_congested(&self, now: Timestamp) -> bool {
@@ -128,6 +135,7 @@ impl FailureDetector {
 
     fn update_views(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         let ControlConfig { replica: own_index, replica_count, .. } = *self.config;
+        self.expired_before = self.get_expiry_limit(now);
         let has_majority = 2 * (self.list_reachable_peers(now).count() + 1) > replica_count.into();
         let has_lost_leader =
             !self.reaches_leader(now) && self.list_reachable_peers(now).any(|peer| peer.reaches_leader);
