@@ -53,4 +53,4 @@ An acknowledgment per order would double the control messages. Receivers' report
 ## Two errors that the independent check found
 
 - **Requesters of one clip do not always share transmissions.** When phones hold most of a clip that has no surplus pieces, each lacks different ones, and the cost is the union of their needs. Charging the maximum made 55 requests late with no fault. The schedule now limits sharing to the pieces that earlier requesters lack too.
-- **Availability was refreshed only after 8% of the sharers had changed.** In a small cell the last few opt-outs were never noticed, and a request waited for pieces that nobody could send. Any change now counts within 2 s.
+- **A top-up evicted a clip from under an accepted request.** A republication during the burst took its space from another clip, whose requester was then 3 s late. New allocations now wait for the end of a burst, and the replicated state rejects one that shrinks a clip with an open request. The first guess, that the planner had missed the last few opt-outs, was wrong; that gap existed too, and any change of the sharers now counts within 2 s.

@@ -83,8 +83,10 @@ pub struct Clip {
     sources: Vec<Source>,
     /// Phones that hold pieces outside their cache.
     seeders: Vec<u64>,
-    /// The time, the phone table's change count and the sharing seeders at the last refresh; `None` if a refresh is due.
+    /// The time, the count of changes and the sharing seeders at the last refresh; `None` if a refresh is due.
     refreshed_at: Option<(Timestamp, u64, u32)>,
+    /// Counts the changes of what a phone holds, which age `available` as changes of the sharers do.
+    reload_count: u64,
     is_loaded: bool,
 }
 
@@ -113,6 +115,7 @@ impl Clip {
             sources,
             seeders: vec![0; phones.sharers().len()],
             refreshed_at: None,
+            reload_count: 0,
             is_loaded: false,
         }
     }
@@ -192,6 +195,7 @@ impl Clip {
             bits::remove(&mut self.seeders, slot);
             self.invalidate_availability();
         }
+        self.reload_count += 1;
         if self.is_loaded {
             self.holders.rows_mut().for_each(|row| bits::remove(row, slot));
             self.insert_source(slot, &mut Vec::new());
@@ -261,14 +265,14 @@ impl Clip {
     ) {
         let seeder_count = bits::count_common(&self.seeders, phones.sharers());
         let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_seeder_count)| {
-            let change_count = phones.change_count() - old_change_count;
+            let change_count = phones.change_count() + self.reload_count - old_change_count;
             let can_wait = change_count * 12 <= sharer_count as u64 && now - time < MAX_REFRESH_DELAY;
             old_seeder_count == seeder_count && (change_count == 0 || can_wait)
         });
         if is_current || !self.is_loaded {
             return;
         }
-        self.refreshed_at = Some((now, phones.change_count(), seeder_count));
+        self.refreshed_at = Some((now, phones.change_count() + self.reload_count, seeder_count));
         // A seeder's pieces vanish together, so they count only if there are many seeds.
         let mut caching_sharers = phones.sharers().to_vec();
         bits::subtract(&mut caching_sharers, &self.seeders);

@@ -137,3 +137,12 @@ fn fixed_random_fault_schedules_pass() {
         }
     });
 }
+
+#[test]
+fn republishing_during_the_burst_makes_no_request_late() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        let demo = GeneratorOptions::from_preset(Preset::Demo);
+        let options = GeneratorOptions { seed, demand: 3.0, republish_count: 6, ..demo };
+        assert_promises(&build_workload(&options), Scheme::Coded, seed);
+    });
+}

@@ -41,7 +41,7 @@ pub(super) struct FailureDetector {
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
     congested_until: Timestamp,
-    /// Acknowledgments from before this time have expired, and a longer timeout does not renew them.
+    /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
     expired_before: Timestamp,
     /// What each cell's controller was last told.
     views: Vec<OwnershipView>,
@@ -135,8 +135,11 @@ impl FailureDetector {
 
     fn update_views(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         let ControlConfig { replica: own_index, replica_count, .. } = *self.config;
-        self.expired_before = self.get_expiry_limit(now);
+
         let has_majority = 2 * (self.list_reachable_peers(now).count() + 1) > replica_count.into();
+        if has_majority {
+            self.expired_before = self.get_expiry_limit(now);
+        }
         let has_lost_leader =
             !self.reaches_leader(now) && self.list_reachable_peers(now).any(|peer| peer.reaches_leader);
         self.leader_lost_since = has_lost_leader.then(|| self.leader_lost_since.unwrap_or(now));

@@ -10,6 +10,9 @@ use xorcast_proto::{ContentId, VenueParameters};
 use super::VenueState;
 use crate::{Command, CommandError, Output, Phase, ReplicaInput};
 
+/// A live venue is in a burst while it has more than one open request per this many phones.
+const BURST_PHONES_PER_REQUEST: usize = 200;
+
 /// The optimizer's result, with what it assumed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AllocationUpdate {
@@ -88,6 +91,12 @@ impl VenueState {
         Command::SetAllocation(self.create_allocation_job(parameters).compute_update())
     }
 
+    /// A new allocation waits for the end of a burst. It would send every phone an assignment and evict pieces, while
+    /// the origin has no capacity to fill their space.
+    pub(crate) fn is_in_burst(&self) -> bool {
+        self.phase == Phase::Live && self.open_requests.len() * BURST_PHONES_PER_REQUEST > self.count_enrolled_phones()
+    }
+
     /// Tells whether the allocation has a retired version whose requests have all ended.
     pub(crate) fn has_evictable_version(&self) -> bool {
         let contents = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
@@ -129,8 +138,14 @@ impl VenueState {
         let changes_layout = |clip: &ClipAllocation| {
             self.allocation.get_clip(clip.layout.content).is_some_and(|current| current.layout != clip.layout)
         };
+        let evicts_requested_pieces = |clip: &ClipAllocation| {
+            let content = clip.layout.content;
+            self.allocation.get_clip(content).is_some_and(|current| clip.millipiece_count < current.millipiece_count)
+                && self.open_requests.values().any(|request| request.content == content)
+        };
         // The first phone can have enrolled while the optimizer ran.
         if update.base_revision != self.allocation.revision
+            || clips.iter().any(evicts_requested_pieces)
             || (self.count_enrolled_phones() > 0 && clips.iter().any(changes_layout))
         {
             return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
