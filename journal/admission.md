@@ -48,9 +48,12 @@ A cell cannot refuse a handover, so it subtracts the measured net inflow from it
 ## Measuring the bus
 
 An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from crashed senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.
-An acknowledgment per order would double the control messages. Receivers' reports alone cannot separate a slow bus from dead senders, and one lying receiver could steer them. So three orders per round report when they left the radio. The first estimator raised its rate quadratically with time and measured 74% on a bus at 50%. It now creeps up by 2% a second, and rises fast only when samples arrive early.
 
 ## Two errors that the independent check found
 
 - **Requesters of one clip do not always share transmissions.** When phones hold most of a clip that has no surplus pieces, each lacks different ones, and the cost is the union of their needs. Charging the maximum made 55 requests late with no fault. The schedule now limits sharing to the pieces that earlier requesters lack too.
 - **A top-up evicted a clip from under an accepted request.** A republication during the burst took its space from another clip, whose requester was then 3 s late. New allocations now wait for the end of a burst, and the replicated state rejects one that shrinks a clip with an open request. The first guess, that the planner had missed the last few opt-outs, was wrong; that gap existed too, and any change of the sharers now counts within 2 s.
+
+## Open: many unplaced clips together with lying senders
+
+`workload generate --preset random --republish-count 8 --unplaced-share 0.3 --max-clip-mb 60 --malicious-share 0.02` keeps a small venue's origin saturated with relayed clips. A lying relay with only two receivers was never quarantined (seed 3252, 9 late), so one report now ends a phone's use as a relay. The reserve for a sharer loss also got 10% of slack (seed 3114 without liars, 5 late). Both seeds now pass, but 2 of seeds 4001 to 4200 do not: 4179 (1 late) and 4130 (62 late, with a mass crash and two leader pauses). The likely cause is that a liar's copy must be fetched and broadcast again, for which admission reserves nothing. It is not confirmed.

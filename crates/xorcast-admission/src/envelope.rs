@@ -18,6 +18,8 @@ const MIN_RESERVATION_TIME_S: f64 = 2.0;
 const OUTAGE_RATE_PER_BUS_RATE: f64 = 2.0;
 /// Share of the cap that stays out of the pool even without an outage reserve, for repairs, losses and handovers.
 const MIN_RESERVE_SHARE: f64 = 0.2;
+/// Share of the cap that a sharer loss may need. The remainder replaces the grants of phones that vanish in mid-fetch.
+const SHARER_LOSS_UTILIZATION: f64 = 0.9;
 /// Limit on the outage reserve's share of the origin cap.
 const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.66;
 
@@ -113,7 +115,7 @@ impl Envelope {
         Occupancy {
             bus: divide(bus.total_count(), bus_rate * time_s),
 
-            sharer_loss: rate_after_loss / self.origin_rate.max(f64::MIN_POSITIVE),
+            sharer_loss: rate_after_loss / (SHARER_LOSS_UTILIZATION * self.origin_rate).max(f64::MIN_POSITIVE),
             outage: self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S))),
             origin_piece_count: relayed.total_count() + direct_count,
         }

@@ -104,7 +104,8 @@ impl GrantLedger {
         let grant = self.open.swap_remove(index);
         let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
         let is_sharer = cell.phones.is_sharer(phone);
-        if grant.priority == Priority::Rescue && (is_sharer || grant.request.is_some()) {
+        let is_holder = if is_sharer { cell.phones.can_relay(phone) } else { grant.request.is_some() };
+        if grant.priority == Priority::Rescue && is_holder {
             cell.clips[grant.clip].insert_fetched_pieces(phone, fetched, is_sharer);
         }
         if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
@@ -174,7 +175,7 @@ impl GrantLedger {
         let is_waiting =
             |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
         let waiting = clip.requesters.iter().copied().filter(is_waiting);
-        if cell.phones.is_sharer(cell.requests[slot].phone) {
+        if cell.phones.can_relay(cell.requests[slot].phone) {
             return Fetcher::SharingRequester;
         }
         // A relay's buffer must not evict a piece while its clip has requesters.
@@ -183,8 +184,10 @@ impl GrantLedger {
             loads.map(|load| load.piece_count).sum::<usize>() + piece_count <= RELAY_BUFFER_PIECES
                 && clip.requesters.iter().all(|&other| cell.requests[other].phone != phone)
         };
-        let relays =
-            bits::iterate(cell.phones.sharers()).filter(has_room).take(if waiting.count() > 1 { 16 } else { 0 });
+        let relays = bits::iterate(cell.phones.sharers())
+            .filter(|&phone| cell.phones.can_relay(phone))
+            .filter(has_room)
+            .take(if waiting.count() > 1 { 16 } else { 0 });
         cell.phones.select_least_used(relays).map_or(Fetcher::Requester, Fetcher::Relay)
     }
 
@@ -297,6 +300,6 @@ enum Fetcher {
 
 impl OpenGrant {
     fn is_relaying(&self, cell: &Cell, clip: ClipSlot) -> bool {
-        self.clip == clip && self.is_relayed && cell.phones.is_sharer(self.phone)
+        self.clip == clip && self.is_relayed && cell.phones.can_relay(self.phone)
     }
 }

@@ -85,6 +85,11 @@ impl PhoneTable {
         bits::contains(&self.sharers, slot)
     }
 
+    /// Returns whether `slot` shares and no receiver has reported it, so that it may be a piece's only holder.
+    pub fn can_relay(&self, slot: PhoneSlot) -> bool {
+        self.is_sharer(slot) && !self.reporters_by_sender.contains_key(&self.phones[slot].id)
+    }
+
     pub fn count_sharers(&self) -> usize {
         bits::count_common(&self.sharers, &self.sharers) as usize
     }

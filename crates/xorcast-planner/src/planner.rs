@@ -281,6 +281,12 @@ impl Planner {
     /// Tells the other requesters of each sender against which the report counts.
     fn handle_sender_report(&mut self, reporter: PhoneId, mut senders: Vec<PhoneId>, outputs: &mut Vec<PlannerOutput>) {
         senders.retain(|&sender| self.cell.phones.report_sender(reporter, sender));
+        // A relay can have too few receivers for a quarantine. One report has its pieces fetched again by another phone.
+        for slot in senders.iter().filter_map(|&sender| self.cell.phones.find_slot(sender)) {
+            for (_, request) in self.cell.requests.iter().filter(|(_, request)| request.id.phone == reporter) {
+                self.cell.clips[request.clip].remove_fetched_pieces(slot);
+            }
+        }
         let requesters = self.cell.requests.iter().map(|(_, request)| request.id.phone);
         for phone in requesters.filter(|&phone| phone != reporter && !senders.is_empty()) {
             let message = CoordinatorMessage::SuspectSenders { senders: senders.clone() };
