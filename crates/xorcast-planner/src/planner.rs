@@ -163,7 +163,11 @@ impl Planner {
     }
 
     /// Takes over a request of a known phone that some planner has accepted. Idempotent.
-    pub fn resume(&mut self, now: Timestamp, view: &dyn PlacementView, spec: RequestSpec, progress: &Progress) {
+    pub fn resume(&mut self, now: Timestamp, view: &dyn PlacementView, mut spec: RequestSpec, progress: &Progress) {
+        // A phone that was suspended returns with an overdue request. Served first, it would make others late too.
+        if spec.deadline <= now {
+            spec.deadline = now + self.cell.parameters.deadline();
+        }
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));

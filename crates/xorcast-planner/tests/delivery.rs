@@ -199,3 +199,18 @@ fn accepted_requests_finish_on_the_radio_after_peering_is_switched_off() {
     drain_and_assert_all_served(&mut cell);
     assert_eq!(cell.order_count, order_count);
 }
+
+#[test]
+fn overdue_requests_of_resumed_phones_make_no_other_request_late() {
+    let mut cell = create_cell(create_parameters(), 11);
+    cell.run_for(15.0, 4.0);
+    let suspended = std::mem::take(&mut cell.open);
+    let suspended_ids: Vec<_> = suspended.iter().map(|download| download.spec.id).collect();
+    suspended_ids.iter().for_each(|&id| cell.planner.close(id));
+    cell.run_for(21.0, 4.0);
+    suspended.into_iter().for_each(|download| cell.resume_download(download));
+    cell.run_for(40.0, 4.0);
+    let resumed = cell.finished.extract_if(.., |download| suspended_ids.contains(&download.spec.id));
+    assert_eq!(resumed.count(), suspended_ids.len());
+    drain_and_assert_all_served(&mut cell);
+}

@@ -22,7 +22,8 @@ use std::path::Path;
 
 use xorcast_proto::{PhoneId, Scheme};
 use xorcast_workload::{
-    DEFAULT_SCALE, GeneratorOptions, Report, Workload, WorkloadError, generate_workload, prepare_output_directory,
+    DEFAULT_SCALE, FaultKind, GeneratorOptions, Report, Workload, WorkloadError, generate_workload,
+    prepare_output_directory,
 };
 
 use crate::context::Context;
@@ -84,7 +85,9 @@ pub fn test_fault_schedule(
 ) -> Result<Option<Report>, SimulationError> {
     let workload = generate_workload(options)?;
     let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
-    let is_permitted = |rule| !is_inside_envelope && ["late", "publish_time_mismatch"].contains(&rule);
+    let loses_quorum = options.faults.iter().any(|fault| fault.kind == FaultKind::QuorumLoss);
+    let is_permitted =
+        |rule| !is_inside_envelope && (rule == "late" || (loses_quorum && rule == "publish_time_mismatch"));
     let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
     Ok(violations.any(|violation| !is_permitted(violation.rule.as_str())).then_some(report))
 }

@@ -242,6 +242,13 @@ impl MockCell {
         result.is_ok()
     }
 
+    /// Returns a download that was taken out of `open`, as a phone does after a suspension.
+    pub fn resume_download(&mut self, download: Download) {
+        let progress = Progress { pieces: Some(download.pieces.clone()), ..download.progress.clone() };
+        self.planner.resume(self.now, &self.placement, download.spec.clone(), &progress);
+        self.open.push(download);
+    }
+
     /// Runs for `duration_s` with Poisson arrivals at `demand` times the forecast rate, and with consent churn.
     pub fn run_for(&mut self, duration_s: f64, demand: f64) {
         let phone_count = self.phones.len();

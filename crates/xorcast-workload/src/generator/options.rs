@@ -284,10 +284,6 @@ impl GeneratorOptions {
                 let start_s = rng.f64() * 30.0;
                 add_fault(&mut rng, kinds, start_s, 25);
             }
-            // A wipe empties every crashed replica's disk. With overlapping crashes, only a backup could restore them.
-            for fault in options.faults.iter_mut().filter(|fault| fault.kind == FaultKind::LeaderWipe) {
-                fault.kind = FaultKind::LeaderCrash;
-            }
         }
         options
     }
