@@ -2,7 +2,8 @@
 
 The project's generator, harness and checker share their authors' assumptions. A model that wrote none of the code
 therefore checked the promises with its own client, checker and workloads, which are not in this repository. It started
-shortly before commit a966050 and ended at 2e16a19. The states below are those of that commit.
+shortly before commit a966050 and ended at 2e16a19. A second model, which wrote none of the code either, repeated the
+check at e3e7e57 and reviewed the changes to fault tests. The findings' states are those of e3e7e57.
 
 ## Promises
 
@@ -26,7 +27,7 @@ publishes 60 files of 0.5 to 1.5 MB. It sends 10 requests a second to gateways a
 and 7 Mbit/s of origin, and redraws 4 phones' consent a second. The first runs had faster links and refused almost
 nothing, so they were no overload test.
 
-| Faults, in the last run of each scenario | Commit | Completed | Refused | Violations |
+| Faults, in the first check's last run of each scenario | Commit | Completed | Refused | Violations |
 | --- | --- | --- | --- | --- |
 | All replicas killed 4 times during placement; then one killed or paused every 9 s; same, empty and old disks | 2e16a19 | 707 | 92 | none |
 | Opt-outs while the planner is paused for 0.3 to 3 s | 2e16a19 | 698 | 77 | none |
@@ -46,29 +47,74 @@ real processes. They cover cells of 0 to 1,000 phones, 1 to 5 replicas, clips of
 of these had late requests. The most serious finding came from the combinations: no workload with one unusual property
 had shown it.
 
+## Repetition at e3e7e57
+
+Each scenario ran once, with the unchanged client, three at a time. Load averages were 73 to 370 on 32 cores, beside
+simulations at the lowest priority. The client's timer did not stall during any late request inside the envelope.
+
+| Faults | Completed | Refused | Violations |
+| --- | --- | --- | --- |
+| Replicas killed, paused and given empty or old disks | 673 | 75 | none |
+| Opt-outs while the planner is paused | 650 | 96 | none |
+| 64% of sharers and the leader killed, and later paused for 20 s | 688 | 126 | **4 late**, by up to 4.3 s (finding 14) |
+| New: up to half of the phones, those with open requests, paused for 22 s; no server fault | 759 | 116 | **1 late**, by 1.2 s (finding 14) |
+| Peering switched off | 251 | 193 | none |
+| Origins killed, paused and emptied | 726 | 101 | none |
+| The serving origin's files damaged | 465 | 42 | none |
+| Publications and takedowns racing with requests and leader crashes; 3 replicas per phone | 614 | 279 | none |
+| Lying senders and damaged caches | 664 | 88 | none |
+| Phase changes, a rolling restart, a radio restart | 611 | 92 | none |
+| Tokens revoked during requests | 170 | 9 | none; 5 explicit failures |
+| Takedowns sent to paused replicas | 747 | 68 | **3 of 6 took effect**, and caused one wrong 404 (finding 10) |
+| Beyond the envelope: two replicas, all replicas, both origins, then every server killed | 615 | 437 | 109 late, no other |
+
+Of the 124 unusual workloads, 119 passed in the simulator. Two of the others lose their only replica or its disk, which
+is beyond the envelope, and three show findings 6, 9 and 13. Five workloads also ran on real processes, and passed.
+Of the 600 seeded combinations, 3 had late requests (findings 6 and 7); all three had them in the first check too.
+
+**Finding 14.** The planner forgets a request whose phone has not reported for 6 s, and admission reuses its airtime.
+When the phone returns, the request resumes with its original deadline, so it sorts before every request that can still
+be on time. In the cell with the 4 late requests, about 20 overdue requests finished in the 7 s after the phones resumed.
+Every bus sent at its full rate from the acceptance of those 4 to their completion, which rules out a lack of CPU. The
+first check passed this scenario at 2e16a19; its phones and requests are drawn without a seed. The simulator cannot
+find this, because workloads have no event that pauses a phone.
+
 ## Findings
 
 | | Finding | State |
 | --- | --- | --- |
-| 1 | Late requests **without any fault**. Admission charged a clip's requesters the maximum of their needs. If they lack different pieces and the cell has only about k, the cost is the union. One 150 MB clip, a 60 Mbit/s bus, a 10 Mbit/s origin and 130 MB quotas on a third of 300 phones: 55 late simulated, 57 on real processes | **Partly fixed**: 6 late, by up to 0.6 s |
+| 1 | Late requests **without any fault**. Admission charged a clip's requesters the maximum of their needs. If they lack different pieces and the cell has only about k, the cost is the union. One 150 MB clip, a 60 Mbit/s bus, a 10 Mbit/s origin and 130 MB quotas on a third of 300 phones: 55 late simulated, 57 on real processes | Fixed at the second attempt; the first left 6 late. The longest wait is 18.1 s, simulated and on real processes |
 | 2 | A running origin served damaged files indefinitely, although the other had intact copies: 7 accepted requests failed, 33 were late | Fixed by a CRC at each read |
 | 3 | Accepted requests of a phone with a revoked token stayed open, without an event | Fixed: they fail explicitly |
 | 4 | `peering off` made 25 accepted requests late, by up to 9 s | Fixed: they finish on the radio |
 | 5 | An equal origin share per cell refused most requests for a new highlight: 67 of 302 served in a burst, 16 of 730 for a 600 MB clip, and 0 of 183 with four empty cells | Fixed by pooling the reserve. The served shares rose from 44%, 52% and 34% to 100%, 88% and 76% |
-| 6 | A requester can be late after a move to an empty cell, or when many move at once. With finding 5 fixed, its third workload has 5 such requests, late by up to 14 s | **Open**. The empty cell is documented as using the outage reserve |
-| 7 | Admission trusts the record of the requester's own cache. Undiscovered damage there makes that request late if bus and origin are slow for the clip | **Open** |
-| 8 | One request took 23.1 s after 60% of 200 phones opted out, with an origin of 50 Mbit/s and a round trip of 120 ms | **Open**; cause unknown |
-| 9 | With `origin_mbit_s = 0`, three lying senders left 69 requests open, because a repair needs the origin's symbol hashes | Documented only |
-| 10 | A takedown on an open connection to a paused replica took effect when it resumed, and removed a newer version (3 of 3; 0 of 3 if the client had closed the connection) | Documented only |
+| 6 | A requester can be late after a move to an empty cell, or when many move at once. With finding 5 fixed, its third workload has 5 such requests, late by up to 14 s | **Open**, documented as a known gap. That workload still has 5 late, and two seeded combinations have 1 and 7 (longest wait 36.6 s) |
+| 7 | Admission trusts the record of the requester's own cache. Undiscovered damage there makes that request late if bus and origin are slow for the clip | **Open**, documented as a known gap: 1 late request in the 600 combinations |
+| 8 | One request took 23.1 s after 60% of 200 phones opted out, with an origin of 50 Mbit/s and a round trip of 120 ms | Fixed: the longest wait is 18.1 s. The repetition did not isolate which change fixed it |
+| 9 | With `origin_mbit_s = 0`, three lying senders left 69 requests open, because a repair needs the origin's symbol hashes | **Open**: 65 unfinished. The manual says that a repair needs an origin |
+| 10 | A takedown on an open connection to a paused replica took effect when it resumed, and removed a newer version (3 of 3; 0 of 3 if the client had closed the connection) | **Open**, with the same counts. The manual says to close the connection before a retry, as the project's client does |
 | 11 | The simulator never recovered after two of three replicas were emptied (17% served; real processes 93%), and kept its majority after two leader crashes (100%; real 53%) | Fixed: 86% and 52% |
 | 12 | Bytes by source included padding, so the cache bytes of tiny clips exceeded what any cache could supply | Fixed |
-| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | **Open**, minor |
+| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | **Open**, minor. Only the negative IDs were repeated |
+| 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | **Open** |
 
 No run gave a wrong or stale clip, a lost placement record, a transmission without consent, or a panic.
 
+## Review of changed fault tests
+
+The authors of these tests changed them. A wrong test may only be replaced by one that is as strict.
+
+| Change | Was the old test wrong? | Is the new test as strict? |
+| --- | --- | --- |
+| A crashed mock phone no longer changes its consent (bad3897) | Yes. A crashed phone opted out without a message, and the test failed the planner for not knowing | **Yes.** The random sequence is unchanged. The assertions on consent, on lease expiry and on orders to crashed senders after 1 s remain |
+| Mass crashes keep the request load constant (fe96018) | Too lenient. The crash removed its victims' requests, and so freed airtime | **Stricter.** In two reference cells, 925 phones crash and none of 750 requests is excused. Crashes of requesters remain in `sender-crash` (15 of 750) and in the planner's test |
+| `origin-crash` kills origin 0 (a070644) | Too lenient. Half of the draws killed the idle standby | **Stricter.** Origin 0 holds the cap lease and takes it back after a restart. The removed draw changes the workload of every seed with this fault, so regression seed 363 no longer replays the workload that failed |
+| Schedules beyond the envelope wipe no disk (fe96018) | Partly. A wipe could empty a majority of the disks, which promise 3 excludes | **No.** It also removed the wipes of a minority. The exclusion is unnecessary for seeds 1 to 200: the 112 with a replica crash pass with a wipe at every recovery. Wipes remain tested inside the envelope and on real processes |
+| Schedules beyond the envelope accept `publish_time_mismatch` (c5a2532) | Yes. No publication can commit without a majority, which is lost for up to 25 s | **No.** It accepts early publications, any delay, and schedules that keep their majority. Only 4 of seeds 1 to 200 need it; each has `quorum-loss`, and publishes within 2.8 s of the replicas' restart. A limit of 10 s from the majority's return would be as strict |
+
 ## Failures attributed to the machine
 
-Nine real-process runs had 3 to 43 late requests, by up to 3.9 s, and two had refusals that took over 3 s, at load
+In the first check, nine real-process runs had 3 to 43 late requests, by up to 3.9 s, and two had refusals that took over 3 s, at load
 averages of 110 to 264 on 32 cores. In the five runs whose frame logs were examined, the throughput of all buses and of
 the origin fell together. Two unrelated clusters showed this in the same 13 s, and the client's own timers were 1 to 2 s
 late wherever they were measured. Those fault sequences passed under less load, except the one of finding 10, which was not
@@ -81,4 +127,5 @@ signal's source was not found.
 
 Power loss, full disks, network partitions, clock skew, lying receivers, UDP multicast, and more than 300 real or 4,000
 simulated phones. That a phone verifies and syncs pieces before it reports them was only read in the code. The records of
-frames, orders and egress are the product's own logs.
+frames, orders and egress are the product's own logs. The review read the changed tests and ran the generator and the
+simulator; it did not run the tests' earlier versions.
