@@ -37,6 +37,27 @@ One reference cell (`--seed 101`, the same files for both commits), caches on tm
 | Halftime, median CPU s of phones; coordinators; radio | 68; 39; 10 | 64; 22; 6 | |
 | Placement, median CPU s of phones; origin; coordinators | 363; 164; 23 | 294; 115; 15 | |
 
-The goal was a ratio of 0.5, and it is missed.
+The goal was a ratio of 0.5, and 5da3e29 missed it.
 
 A profile of the phones at halftime is flat, and mostly the kernel's cost of wakeups; see phone-process.md and fill.md.
+
+### Commit e3e7e57
+
+The same method, on a 32-core AMD EPYC VM (family 25, model 1), with `baseline` measured again. All six runs passed every check.
+
+```sh
+xorcast workload generate --preset reference --cells 1 --seed 101 --output cell  # once, with the baseline's build
+xorcast run cell --output results --trace-frames --work-directory /dev/shm
+```
+
+| | `baseline` | e3e7e57 | Ratio of medians |
+| --- | --- | --- | --- |
+| Served requests of 375 | 324, 321, 324 | 330, 329, 330 | |
+| Whole run, CPU s per served request | 2.425, 1.780, 1.773 | 0.924, 0.862, 0.881 | 0.495 |
+| Halftime, CPU s per served request | 0.373, 0.343, 0.343 | 0.304, 0.284, 0.295 | 0.86 |
+| Placement, CPU s per served request | 2.031, 1.417, 1.410 | 0.603, 0.563, 0.571 | 0.40 |
+| Halftime, median CPU s of phones; coordinators; radio | 63; 37; 9 | 66; 23; 7 | |
+| Placement, median CPU s of phones; origin; coordinators | 294; 144; 20 | 116; 64; 8 | |
+| CPU s of the whole VM, measured by its host, harness included | 820, 634, 642 | 361, 338, 345 | 0.54 |
+
+The whole run is at the goal of 0.5, with a margin smaller than the variation between runs. Nearly all of the gain is in placement. Halftime alone misses the goal, and the phones' CPU time at halftime has not fallen.
