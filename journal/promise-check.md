@@ -3,7 +3,7 @@
 The project's generator, harness and checker share their authors' assumptions. A model that wrote none of the code
 therefore checked the promises with its own client, checker and workloads, which are not in this repository. It started
 shortly before commit a966050 and ended at 2e16a19. A second model, which wrote none of the code either, repeated the
-check at e3e7e57 and reviewed the changes to fault tests. The findings' states are those of e3e7e57.
+check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. The findings' states are those of 13aec20.
 
 ## Promises
 
@@ -79,6 +79,23 @@ Every bus sent at its full rate from the acceptance of those 4 to their completi
 first check passed this scenario at 2e16a19; its phones and requests are drawn without a seed. The simulator cannot
 find this, because workloads have no event that pauses a phone.
 
+## Repetition at 13aec20
+
+This commit gives an overdue resumed request a new scheduling deadline. The two scenarios of finding 14 ran three times
+each, and the other eleven once, at load averages of 50 to 200.
+
+| Runs | Result |
+| --- | --- |
+| The six runs for finding 14 | 4,277 completed, no violation. The longest wait of a request that was not itself paused fell from 24.3 s to 18.5 s |
+| Nine other scenarios inside the envelope | No violation; longest wait 18.7 s |
+| Takedowns sent to paused replicas | 3 of 6 took effect, and caused three wrong 404s (finding 10) |
+| Beyond the envelope | 596 completed, 121 late, no other violation |
+| 124 unusual workloads and 600 combinations, simulated | The same 5 and 3 fail as at e3e7e57, with the same counts |
+| `xorcast workload stress --beyond-envelope --count 200`, with wipes restored | All pass |
+
+The fix does not cover a request that resumes shortly before its deadline, or the resumed phone's own origin fetch: both
+keep the original deadline. The pauses here lasted 20 and 22 s; pauses of 6 to 20 s were not tested.
+
 ## Findings
 
 | | Finding | State |
@@ -96,7 +113,7 @@ find this, because workloads have no event that pauses a phone.
 | 11 | The simulator never recovered after two of three replicas were emptied (17% served; real processes 93%), and kept its majority after two leader crashes (100%; real 53%) | Fixed: 86% and 52% |
 | 12 | Bytes by source included padding, so the cache bytes of tiny clips exceeded what any cache could supply | Fixed |
 | 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | **Open**, minor. Only the negative IDs were repeated |
-| 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | **Open** |
+| 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | Fixed for requests that are overdue when they resume |
 
 No run gave a wrong or stale clip, a lost placement record, a transmission without consent, or a panic.
 
@@ -111,6 +128,9 @@ The authors of these tests changed them. A wrong test may only be replaced by on
 | `origin-crash` kills origin 0 (a070644) | Too lenient. Half of the draws killed the idle standby | **Stricter.** Origin 0 holds the cap lease and takes it back after a restart. The removed draw changes the workload of every seed with this fault, so regression seed 363 no longer replays the workload that failed |
 | Schedules beyond the envelope wipe no disk (fe96018) | Partly. A wipe could empty a majority of the disks, which promise 3 excludes | **No.** It also removed the wipes of a minority. The exclusion is unnecessary for seeds 1 to 200: the 112 with a replica crash pass with a wipe at every recovery. Wipes remain tested inside the envelope and on real processes |
 | Schedules beyond the envelope accept `publish_time_mismatch` (c5a2532) | Yes. No publication can commit without a majority, which is lost for up to 25 s | **No.** It accepts early publications, any delay, and schedules that keep their majority. Only 4 of seeds 1 to 200 need it; each has `quorum-loss`, and publishes within 2.8 s of the replicas' restart. A limit of 10 s from the majority's return would be as strict |
+
+Commit 13aec20 restored the wipes, and accepts `publish_time_mismatch` only in schedules with `quorum-loss`. In those
+schedules, the time of a publication is still unchecked.
 
 ## Failures attributed to the machine
 
