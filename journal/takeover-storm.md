@@ -32,7 +32,7 @@ Starting the new planner from the standby's copy of the phones' consent would ne
 
 ## Result
 
-The same workload and fault then served 88.8%, with none late and one takeover per cell of the lost replica. The surviving machines handled 54,000 packets a second in and 58,000 out, at 75% CPU. The changes were measured only together, because each run needs 59 machines.
+The same workload and fault then served 88.8%, with none late and one takeover per cell of the lost replica. A repetition on a later commit served 89.0%, also with none late. The surviving machines handled 54,000 packets a second in and 58,000 out, at 75% CPU. The changes were measured only together, because each run needs 59 machines.
 
 ## Two limits of the test machines
 

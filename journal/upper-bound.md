@@ -28,3 +28,11 @@ with seed 1 gave 98.2%. With 4 cells and a 17 s deadline, about what the fault r
 So the bound says nothing about `coded` at the reference rate, except that the placement alone does not rule out serving everyone.
 Where it is below 100%, the simulator is 9 to 16 points under it, for `multicast` too, so much of the gap is foresight and
 reserves. It could be tightened by letting each cached piece serve only one set, and by starting seeds at completion.
+
+For `xorcast workload generate --cells 4 --seed 1000`, with `--set bus_mbit_s=RATE`:
+
+| Mbit/s | `coded` simulated | `coded` bound | `multicast` simulated | `multicast` bound |
+| --- | --- | --- | --- | --- |
+| 400 | 42.7% | 53.1% | 43.1% | 53.1% |
+| 800 | 61.5% | 77.6% | 52.9% | 64.2% |
+| 1,600 | 89.1% | 100% | 73.7% | 82.8% |
