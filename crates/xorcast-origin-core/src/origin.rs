@@ -137,10 +137,6 @@ impl<S: PieceSource> Origin<S> {
         }
     }
 
-    pub fn source_mut(&mut self) -> &mut S {
-        &mut self.source
-    }
-
     pub fn holds_lease(&self, now: Timestamp) -> bool {
         self.lease.is_held(now)
     }

@@ -127,27 +127,6 @@ impl Placement {
         }
     }
 
-    /// Returns the placement of a phone that has finished the fill of `revision`, and whose `holdings` the report
-    /// with `report_sequence` has recorded.
-    pub fn from_recorded(
-        config: PlacementConfig,
-        holdings: impl IntoIterator<Item = Holding>,
-        role: Role,
-        revision: u64,
-        report_sequence: u64,
-    ) -> Self {
-        let started = Self::new(config, holdings);
-        Self {
-            role: Some(role),
-            revision,
-            report_sequence,
-            recorded_sequence: report_sequence,
-            is_full_report_due: false,
-            enrol_at: None,
-            ..started
-        }
-    }
-
     /// Returns whether `message` belongs to [`Self::handle_message`].
     pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
         use CoordinatorMessage::{AllocationChanged, Assignment, PlacementRecorded, PlacementRejected};
