@@ -142,6 +142,11 @@ impl PhoneProcess {
         .await
     }
 
+    /// Sends SIGSTOP or SIGCONT.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.process.send_signal(if is_paused { Signal::STOP } else { Signal::CONT });
+    }
+
     /// Sends SIGKILL and waits for the exit.
     pub async fn kill(self) {
         self.process.terminate(Signal::KILL).await;

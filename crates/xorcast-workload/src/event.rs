@@ -44,6 +44,13 @@ pub enum EventKind {
     PhoneRestart {
         phone: usize,
     },
+    /// Suspends the phone's process until it resumes or crashes.
+    PhonePause {
+        phone: usize,
+    },
+    PhoneResume {
+        phone: usize,
+    },
     PhoneCorrupt {
         phone: usize,
         share: f64,
@@ -118,6 +125,8 @@ impl EventKind {
             | Self::Move { phone, .. }
             | Self::PhoneCrash { phone }
             | Self::PhoneRestart { phone }
+            | Self::PhonePause { phone }
+            | Self::PhoneResume { phone }
             | Self::PhoneCorrupt { phone, .. }
             | Self::PhoneMalicious { phone }
             | Self::PhoneLoss { phone, .. } => Some(phone),
@@ -143,6 +152,8 @@ impl Event {
             Move { cell, .. } => ("move", None, Some(cell), None),
             PhoneCrash { .. } => ("phone_crash", None, None, None),
             PhoneRestart { .. } => ("phone_restart", None, None, None),
+            PhonePause { .. } => ("phone_pause", None, None, None),
+            PhoneResume { .. } => ("phone_resume", None, None, None),
             PhoneCorrupt { share, .. } => ("phone_corrupt", None, None, Some(share.to_string())),
             PhoneMalicious { .. } => ("phone_malicious", None, None, None),
             PhoneLoss { loss, .. } => ("phone_loss", None, None, Some(loss.to_string())),
@@ -217,6 +228,8 @@ impl EventParser<'_> {
             "move" => Move { phone: parse_phone()?, cell: CellId(parse_index(row, "cell", self.scenario.cell_count)?) },
             "phone_crash" => PhoneCrash { phone: parse_phone()? },
             "phone_restart" => PhoneRestart { phone: parse_phone()? },
+            "phone_pause" => PhonePause { phone: parse_phone()? },
+            "phone_resume" => PhoneResume { phone: parse_phone()? },
             "phone_corrupt" => PhoneCorrupt { phone: parse_phone()?, share: parse_share()? },
             "phone_malicious" => PhoneMalicious { phone: parse_phone()? },
             "phone_loss" => PhoneLoss { phone: parse_phone()?, loss: parse_share()? },

@@ -5,6 +5,7 @@ use std::path::Path;
 use xorcast_dashboard::{CellView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_crowds};
 
 use crate::check::{RequestSummary, summarize_requests};
+use crate::process_state::ProcessState;
 use crate::{
     EventKind, Figures, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records,
 };
@@ -96,7 +97,7 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
 /// Replays the phones' events. The cells keep the crowds of the last interval.
 fn add_crowds(view: &mut VenueView, workload: &Workload) {
     let mut phones = workload.phones.clone();
-    let mut is_running = vec![true; phones.len()];
+    let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
     let mut events = workload.events.iter().peekable();
     for interval in &mut view.intervals {
         while let Some(event) = events.next_if(|event| event.time_s < interval.end_s) {
@@ -104,14 +105,15 @@ fn add_crowds(view: &mut VenueView, workload: &Workload) {
                 EventKind::OptOut { phone } => phones[phone].is_sharing = false,
                 EventKind::OptIn { phone } => phones[phone].is_sharing = true,
                 EventKind::Move { phone, cell } => phones[phone].cell = Some(cell),
-                EventKind::PhoneCrash { phone } => is_running[phone] = false,
-                EventKind::PhoneRestart { phone } => is_running[phone] = true,
                 _ => {}
+            }
+            if let Some(phone) = event.kind.get_phone() {
+                process_states[phone].apply_event(event.kind);
             }
         }
         view.cells.iter_mut().for_each(|cell| cell.crowd = Default::default());
-        for (phone, &is_running) in phones.iter().zip(&is_running) {
-            if let Some(cell) = phone.cell.filter(|_| is_running) {
+        for (phone, state) in phones.iter().zip(&process_states) {
+            if let Some(cell) = phone.cell.filter(|_| state.is_running()) {
                 let crowd = &mut view.cells[cell.0 as usize].crowd;
                 crowd.phone_count += 1;
                 crowd.sharer_count += u64::from(phone.is_sharing);

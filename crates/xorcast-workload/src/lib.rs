@@ -8,6 +8,7 @@ mod event;
 mod figures;
 mod generator;
 mod html_report;
+mod process_state;
 mod records;
 mod report;
 mod scenario;

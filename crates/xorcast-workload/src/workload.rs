@@ -9,6 +9,7 @@ use xorcast_proto::{CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, Phon
 
 use crate::error::{WorkloadError, check_range};
 use crate::event::{EVENT_COLUMNS, EventParser};
+use crate::process_state::ProcessState;
 use crate::{Event, EventKind, Scenario};
 
 /// The default of `--scale`.
@@ -83,12 +84,18 @@ impl Workload {
             }
         }
         let mut previous_s = f64::NEG_INFINITY;
+        let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
         let events = CsvReader::open(&directory.join("events.csv"), &EVENT_COLUMNS)?.map_rows(|row| {
             let event = parser.parse_row(row)?;
             if event.time_s < previous_s {
                 return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
             }
             previous_s = event.time_s;
+            if let Some(phone) = event.kind.get_phone() {
+                let make_error = |cause| row.make_error(format!("phone_id {}: {cause}", phones[phone].id));
+                process_states[phone].validate_event(event.kind).map_err(make_error)?;
+                process_states[phone].apply_event(event.kind);
+            }
             Ok(event)
         })?;
         Self { scenario, clips, phones, events, scale: 1, overrides: overrides.to_vec() }.apply_scale(scale)

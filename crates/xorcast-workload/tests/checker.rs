@@ -8,10 +8,11 @@ bus_loss = 0\nbus_loss_burst_frames = 1\norigin_mbit_s = 0.008\ncontrol_rtt_ms =
 const CLIPS: &str = "clip_id,size_bytes,forecast_weight,published_at_s\ngoal,1000,2,\nsave,3000,1,\n";
 const PHONES: &str = "phone_id,ticket_cell,storage_bytes,fill_fraction,cell,sharing
 1,0,500,1,0,false\n2,0,500,1,0,true\n3,1,500,1,1,true\n4,1,500,1,,true\n";
-const EVENTS: &str = "time_s,event,phone_id,clip_id,cell,value
-1,republish,,goal,,\n2,request,1,goal,,\n3,request,3,save,,\n4,request,2,save,,\n5,cancel,2,save,,\n10,opt_out,2,,,\n";
+const EVENTS: &str = "1,republish,,goal,,\n2,request,1,goal,,\n3,request,3,save,,\n4,request,2,save,,\n5,cancel,2,save,,\n10,opt_out,2,,,\n";
 
 struct Records {
+    /// Rows of events.csv in addition to [`EVENTS`].
+    extra_events: &'static str,
     versions: Vec<VersionRecord>,
     requests: Vec<RequestRecord>,
     origin: Vec<OriginRecord>,
@@ -42,6 +43,7 @@ fn build_valid_records() -> Records {
     completed.set_source_bytes(SourceBytes { cache: 100, origin: 100, xor: 800, plain: 0 });
     let (phone_id, cell) = (PhoneId(2), CellId(0));
     Records {
+        extra_events: "",
         versions: vec![
             build_version("goal", 1, 1000, None),
             build_version("save", 1, 3000, None),
@@ -70,8 +72,12 @@ fn build_valid_records() -> Records {
 fn check_records(records: &Records) -> Report {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
+    let mut rows: Vec<_> = EVENTS.lines().chain(records.extra_events.lines()).collect();
+    let parse_time = |row: &str| row.split(',').next().unwrap().parse::<f64>().unwrap();
+    rows.sort_by(|left, right| parse_time(left).total_cmp(&parse_time(right)));
+    let events = format!("time_s,event,phone_id,clip_id,cell,value\n{}\n", rows.join("\n"));
     for (name, text) in
-        [("scenario.toml", SCENARIO), ("clips.csv", CLIPS), ("phones.csv", PHONES), ("events.csv", EVENTS)]
+        [("scenario.toml", SCENARIO), ("clips.csv", CLIPS), ("phones.csv", PHONES), ("events.csv", &events)]
     {
         std::fs::write(path.join(name), text).unwrap();
     }
@@ -126,6 +132,45 @@ fn wrong_or_stale_clip_breaks_integrity() {
 fn late_completion_breaks_the_deadline() {
     assert_violation(Promise::Deadline, "late", |records| records.requests[0].finished_at_s = Some(22.001));
     assert_violation(Promise::Deadline, "late", |records| records.requests[1].outcome = Outcome::Cancelled);
+}
+
+#[test]
+fn own_pause_excuses_a_late_request_which_is_not_served() {
+    let mut records = build_valid_records();
+    records.extra_events = "6,phone_pause,1,,,\n7,phone_resume,1,,,\n30,cancel,1,goal,,";
+    for outcome in [Outcome::Completed, Outcome::Cancelled] {
+        (records.requests[0].outcome, records.requests[0].finished_at_s) = (outcome, Some(30.0));
+        let report = check_records(&records);
+        assert!(report.has_passed(), "{report}");
+        assert_eq!((report.figures.served_count, report.figures.request_count), (0, 2));
+    }
+}
+
+#[test]
+fn pause_of_another_phone_or_outside_the_request_excuses_nothing() {
+    for events in [
+        "6,phone_pause,3,,,\n7,phone_resume,3,,,",
+        "0,phone_pause,1,,,\n1.9,phone_resume,1,,,",
+        "22.1,phone_pause,1,,,\n23,phone_resume,1,,,",
+    ] {
+        assert_violation(Promise::Deadline, "late", |records| {
+            (records.extra_events, records.requests[0].finished_at_s) = (events, Some(30.0));
+        });
+    }
+}
+
+#[test]
+fn own_pause_excuses_only_the_deadline() {
+    let assert_despite_pause = |promise, rule, damage: fn(&mut RequestRecord)| {
+        assert_violation(promise, rule, |records| {
+            records.extra_events = "3,phone_pause,1,,,\n21,phone_resume,1,,,";
+            damage(&mut records.requests[0]);
+        });
+    };
+    assert_despite_pause(Promise::Integrity, "wrong_hash", |record| record.hash = None);
+    assert_despite_pause(Promise::NoSilentDrop, "dropped", |record| record.outcome = Outcome::Unfinished);
+    assert_despite_pause(Promise::NoSilentDrop, "slow_refusal", |record| record.outcome = Outcome::Refused);
+    assert_despite_pause(Promise::Deadline, "late", |record| record.outcome = Outcome::Cancelled);
 }
 
 #[test]

@@ -35,7 +35,7 @@ fn every_event_survives_saving_and_loading() {
     workload.save(directory.path()).unwrap();
     let text = std::fs::read_to_string(directory.path().join("events.csv")).unwrap();
     let event_names: BTreeSet<_> = text.lines().skip(1).map(|line| line.split(',').nth(1)).collect();
-    assert_eq!(event_names.len(), 22, "{event_names:?}");
+    assert_eq!(event_names.len(), 24, "{event_names:?}");
     assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
 }
 
@@ -63,6 +63,8 @@ fn invalid_input_is_rejected_with_its_cause() {
         ("events.csv", "99,request,9999,clip-000,,\n", "phone_id 9999 is not in phones.csv"),
         ("events.csv", "99,request,1,missing,,\n", "clip_id \"missing\" is not in clips.csv"),
         ("events.csv", "99,coordinator_crash,,,,3\n", "value is 3; expected a value from 0 to 2"),
+        ("events.csv", "98,phone_pause,1,,,\n99,opt_out,1,,,\n", "phone_id 1: a paused phone accepts no"),
+        ("events.csv", "98,phone_crash,1,,,\n99,phone_pause,1,,,\n", "phone_id 1: a crashed or absent phone"),
         ("events.csv", "99,reboot,1,,,\n", "unknown event \"reboot\""),
     ] {
         let message = load_with_line(file_name, line, &[]).unwrap_err().to_string();
@@ -122,4 +124,27 @@ fn mass_faults_raise_refusals_to_77_percent_and_keep_the_demand() {
         assert!((refusal_share - 0.77).abs() < 0.02, "{kind:?}: {refusal_share}");
         assert_eq!(workload.list_requests().count(), 1500);
     }
+}
+
+#[test]
+fn phone_pause_suspends_half_of_the_requesters_and_postpones_their_events() {
+    let (original, workload) =
+        (generate_preset(Preset::Churn, &[]), generate_preset(Preset::Churn, &[FaultKind::PhonePause]));
+    let (start_s, end_s) = (36.0, 61.0);
+    let recent_requests = original.list_requests().filter(|(time_s, ..)| (start_s - 20.0..start_s).contains(time_s));
+    let requesters: BTreeSet<_> = recent_requests.map(|(_, phone, _)| phone).collect();
+    let (mut paused_phones, mut pause_count) = (BTreeSet::new(), 0);
+    for event in &workload.events {
+        match event.kind {
+            EventKind::PhonePause { phone } => {
+                assert!(event.time_s == start_s && requesters.contains(&phone) && paused_phones.insert(phone));
+                pause_count += 1;
+            }
+            EventKind::PhoneResume { phone } => assert!(event.time_s == end_s && paused_phones.remove(&phone)),
+            kind => assert!(kind.get_phone().is_none_or(|phone| !paused_phones.contains(&phone)), "{event:?}"),
+        }
+    }
+    let paused_share = pause_count as f64 / requesters.len() as f64;
+    assert!((0.3..0.55).contains(&paused_share), "{paused_share}");
+    assert_eq!(workload.events.len(), original.events.len() + 2 * pause_count);
 }

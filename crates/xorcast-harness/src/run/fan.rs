@@ -159,6 +159,11 @@ impl Fan {
                 self.is_crashed = true;
                 self.observations.lock().close_all_requests(Outcome::Interrupted, time_s);
             }
+            EventKind::PhonePause { .. } | EventKind::PhoneResume { .. } => {
+                if let Some(process) = &self.process {
+                    process.set_paused(matches!(kind, EventKind::PhonePause { .. }));
+                }
+            }
             EventKind::PhoneCorrupt { share, .. } => {
                 let directory = self.context.launcher.get_data_directory(self.options.id);
                 let seed = workload.scenario.seed ^ tag;

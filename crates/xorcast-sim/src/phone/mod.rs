@@ -2,6 +2,7 @@
 
 mod cache;
 mod client;
+mod pause;
 mod placement;
 mod process;
 
@@ -14,6 +15,7 @@ use xorcast_radio::{Bus, RadioEvent, Station};
 use xorcast_workload::{EventKind, Outcome};
 
 use self::client::Client;
+use self::pause::InputBacklog;
 use self::placement::PlacementDriver;
 pub(crate) use self::placement::count_held_pieces;
 use self::process::Process;
@@ -40,6 +42,8 @@ pub(crate) struct PhoneNode {
     rng: fastrand::Rng,
     start_count: u32,
     process: Option<Process>,
+    /// Present exactly while the process is paused.
+    pause_backlog: Option<InputBacklog>,
     /// The time of this phone's valid entry in the cell's timer heap.
     scheduled_timeout: Option<Timestamp>,
 }
@@ -64,6 +68,7 @@ impl PhoneNode {
             rng,
             start_count: 0,
             process: None,
+            pause_backlog: None,
             scheduled_timeout: None,
         };
         (node, reports)
@@ -128,11 +133,14 @@ impl PhoneNode {
         bus: &mut Bus,
         runtime: &mut Runtime,
     ) {
+        if let Some(backlog) = self.pause_backlog.as_mut().filter(|_| !matches!(input, PhoneInput::Event(_))) {
+            return backlog.push_message(input);
+        }
         if self.is_traced {
             tracing::info!("{:.3} s: phone {} in cell {} <- {input:?}", to_seconds(now), self.id, runtime.cell);
         }
         match input {
-            PhoneInput::Event(index) => self.handle_event(now, index, bus, runtime),
+            PhoneInput::Event(index) => self.handle_event(now, index, statuses, bus, runtime),
             PhoneInput::Connect(replica) if self.is_connected(replica) => {}
             PhoneInput::Connect(replica) => match statuses[usize::from(replica.0)] {
                 status if status.is_reachable() => self.open_session(now, replica, runtime),
@@ -145,7 +153,14 @@ impl PhoneNode {
         }
     }
 
-    fn handle_event(&mut self, now: Timestamp, index: usize, bus: &mut Bus, runtime: &mut Runtime) {
+    fn handle_event(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        statuses: &[ReplicaStatus],
+        bus: &mut Bus,
+        runtime: &mut Runtime,
+    ) {
         let workload = runtime.context.workload;
         match workload.events[index].kind {
             EventKind::Request { clip, .. } => {
@@ -172,12 +187,14 @@ impl PhoneNode {
             EventKind::OptOut { .. } => self.set_consent(now, false, runtime),
             EventKind::OptIn { .. } => self.set_consent(now, true, runtime),
             EventKind::PhoneCrash { .. } => {
-                self.process = None;
+                (self.process, self.pause_backlog) = (None, None);
                 self.placement.reset();
                 self.client.close_requests(now, Outcome::Interrupted, |_, _| true, runtime);
                 bus.detach_phone(now, self.id);
             }
             EventKind::PhoneRestart { .. } => self.start_process(now, bus, runtime),
+            EventKind::PhonePause { .. } => _ = self.pause_backlog.get_or_insert_default(),
+            EventKind::PhoneResume { .. } => self.resume_process(now, statuses, bus, runtime),
             EventKind::PhoneCorrupt { share, .. } => self.placement.cache.damage_pieces(share, self.rng.u64(..)),
             EventKind::PhoneMalicious { .. } => self.is_malicious = true,
             EventKind::PhoneLoss { loss, .. } => {

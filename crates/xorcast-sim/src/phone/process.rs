@@ -64,6 +64,9 @@ impl PhoneNode {
     }
 
     pub fn handle_radio_event(&mut self, now: Timestamp, event: RadioEvent<'_>, runtime: &mut Runtime) {
+        if let Some(backlog) = &mut self.pause_backlog {
+            return backlog.push_radio_event(event);
+        }
         let Some(process) = &mut self.process else { return };
         process.phone.handle_radio_event(now, event, &mut runtime.phone_outputs);
         if !(runtime.phone_outputs.is_empty() && matches!(event, RadioEvent::Frame { .. })) {
@@ -73,9 +76,13 @@ impl PhoneNode {
 
     /// `scheduled` is the time of the timer heap's entry, which can be obsolete.
     pub fn handle_timer(&mut self, now: Timestamp, scheduled: Timestamp, runtime: &mut Runtime) {
-        if self.scheduled_timeout != Some(scheduled) {
-            return;
+        if self.scheduled_timeout == Some(scheduled) && self.pause_backlog.is_none() {
+            self.handle_timeouts(now, runtime);
         }
+    }
+
+    /// Runs the timeouts that are due, and schedules the next one.
+    pub(super) fn handle_timeouts(&mut self, now: Timestamp, runtime: &mut Runtime) {
         let is_due = |timeout: Option<Timestamp>| timeout.is_some_and(|time| time <= now);
         self.call_phone(now, runtime, |phone, outputs| {
             if is_due(phone.next_timeout()) {

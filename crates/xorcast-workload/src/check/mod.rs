@@ -8,7 +8,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use requests::RequestSummary;
+pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
 
 use crate::{Figures, Workload, WorkloadError, read_records};
 

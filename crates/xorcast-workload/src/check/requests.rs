@@ -8,7 +8,7 @@ use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
 use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload};
 
-const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
+pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
 const MAX_PUBLISH_DELAY_S: f64 = 10.0;
 
 /// One request with its record and the checker's classification.
@@ -20,6 +20,10 @@ pub(crate) struct RequestSummary<'a> {
     pub cell: CellId,
     /// The workload cancels the request, or crashes its phone, before the deadline.
     pub is_abandoned: bool,
+    /// The workload pauses the request's own phone before the deadline.
+    is_paused: bool,
+    /// The time of the first cancel or crash that can end the request.
+    abandoned_at_s: Option<f64>,
     pub is_served: bool,
 }
 
@@ -38,19 +42,25 @@ pub(super) fn check_requests<'a>(
     let mut end_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
     let mut cells: Vec<_> =
         workload.phones.iter().map(|phone| Timeline::new(phone.cell.unwrap_or(phone.ticket_cell))).collect();
+    let mut pause_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
     for event in &workload.events {
         match event.kind {
             EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
             EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
+            EventKind::PhonePause { phone } => pause_times.entry(phone).or_default().push(event.time_s),
             EventKind::Move { phone, cell } => cells[phone].push(event.time_s, cell),
             _ => {}
         }
     }
     let summarize = |((start_s, phone, clip), record): ((f64, usize, usize), &'a RequestRecord)| {
-        let mut times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
-        let is_abandoned = times.any(|time_s| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s)));
+        let is_before_deadline = |time_s: &f64| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s));
+        let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
+        let abandoned_at_s = times.copied().filter(|&time_s| time_s >= start_s).reduce(f64::min);
+        let is_abandoned = abandoned_at_s.as_ref().is_some_and(is_before_deadline);
+        let is_paused = pause_times.get(&phone).is_some_and(|times| times.iter().any(is_before_deadline));
         let cell = cells[phone].get_value(start_s);
-        let mut summary = RequestSummary { record, start_s, clip, cell, is_abandoned, is_served: false };
+        let mut summary =
+            RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, is_served: false };
         summary.is_served = check_request(workload, phone, &summary, &versions[clip], findings);
         summary
     };
@@ -67,7 +77,9 @@ fn check_request(
 ) -> bool {
     let RequestSummary { record, start_s, cell, .. } = *summary;
     let (phone_id, clip) = (workload.phones[phone].id, &workload.clips[summary.clip]);
-    let mut is_served = record.outcome == Outcome::Completed;
+    let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
+    let is_on_time = finish_s <= start_s + workload.scenario.deadline_s;
+    let mut is_served = record.outcome == Outcome::Completed && is_on_time;
     let mut require = |is_satisfied, promise, rule| {
         is_served &= is_satisfied;
         findings.require(is_satisfied, promise, rule, || {
@@ -88,20 +100,22 @@ fn check_request(
             );
             let is_stale = versions.iter().any(|other| other.version > version && get_publish_time_s(other) < start_s);
             require(!is_stale, Integrity, "stale_version");
-            let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
             let earliest_s = published.map_or(start_s, |published| get_publish_time_s(published).max(start_s));
             require(finish_s >= earliest_s, ConsistentRecords, "invalid_finish_time");
             let bytes = record.get_source_bytes();
             let byte_count =
                 [bytes.cache, bytes.origin, bytes.xor, bytes.plain].into_iter().fold(0, u64::saturating_add);
             require(byte_count >= clip.size_bytes, ConsistentRecords, "missing_bytes");
-            require(finish_s <= start_s + workload.scenario.deadline_s, Deadline, "late");
+            require(is_on_time || summary.is_paused, Deadline, "late");
         }
         Outcome::Refused => {
             let is_prompt = record.decided_at_s.is_some_and(|time_s| time_s - start_s <= MAX_REFUSAL_DELAY_S);
             require(is_prompt, NoSilentDrop, "slow_refusal");
         }
-        Outcome::Cancelled | Outcome::Interrupted => require(summary.is_abandoned, Deadline, "late"),
+        Outcome::Cancelled | Outcome::Interrupted => {
+            let has_cause = summary.abandoned_at_s.is_some_and(|time_s| time_s <= finish_s);
+            require(summary.is_abandoned || summary.is_paused && has_cause, Deadline, "late");
+        }
         Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
     }
     is_served

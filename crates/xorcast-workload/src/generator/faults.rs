@@ -51,6 +51,8 @@ pub enum FaultKind {
     MassOptOut,
     /// The tolerated share of the sharers crashes within 1 s.
     MassCrash,
+    /// About half of the phones with an open request are suspended.
+    PhonePause,
     /// The tolerated number of cells lose their radio.
     CellOutage,
     /// The tolerated number of cells fall to a quarter of their rate.
@@ -107,6 +109,13 @@ impl FaultKind {
     }
 }
 
+impl Fault {
+    pub(super) fn get_period(&self, burst_s: f64) -> Range<f64> {
+        let start_s = self.start_s.unwrap_or(0.4 * burst_s);
+        start_s..start_s + self.duration_s
+    }
+}
+
 impl From<FaultKind> for Fault {
     fn from(kind: FaultKind) -> Self {
         Self { kind, start_s: None, duration_s: DEFAULT_DURATION_S }
@@ -132,8 +141,8 @@ impl FromStr for Fault {
 
 impl Generator<'_> {
     pub(super) fn add_fault(&mut self, fault: Fault) {
-        let start_s = fault.start_s.unwrap_or(0.4 * self.options.burst_s);
-        let period = start_s..start_s + fault.duration_s;
+        let period = fault.get_period(self.options.burst_s);
+        let start_s = period.start;
         let scenario = self.workload.scenario.clone();
         let mut cells: Vec<_> = (0..scenario.cell_count).map(CellId).collect();
         if fault.kind.is_cell_fault() {
@@ -167,6 +176,8 @@ impl Generator<'_> {
                 }
                 return;
             }
+            // A later stage adds these, in `add_phone_pauses`.
+            FaultKind::PhonePause => return,
             FaultKind::SenderCrash => return self.crash_sharers(0.1, period, 10.0, 0.0),
             FaultKind::MassCrash => {
                 return self.crash_sharers(scenario.tolerated_sharer_loss, period, 1.0, scenario.deadline_s);

@@ -5,6 +5,7 @@
 
 mod faults;
 mod options;
+mod pauses;
 
 use std::ops::Range;
 
@@ -82,11 +83,12 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_consent_changes,
         Generator::add_requests,
         Generator::add_republications,
+        Generator::add_phone_pauses,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);
     }
-    generator.workload.events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    generator.sort_events();
     Ok(generator.workload)
 }
 
@@ -133,6 +135,11 @@ fn round_time(time_s: f64) -> f64 {
 impl Generator<'_> {
     fn add_event(&mut self, time_s: f64, kind: EventKind) {
         self.workload.events.push(Event { time_s: round_time(time_s), kind });
+    }
+
+    /// Events of equal time keep their order.
+    fn sort_events(&mut self) {
+        self.workload.events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
     }
 
     fn draw_bool(&mut self, probability: f64) -> bool {

@@ -7,6 +7,8 @@ use crate::error::{WorkloadError, check_range};
 
 const MAX_PHONE_COUNT: f64 = 1e6;
 const MAX_EVENT_COUNT: f64 = 1e7;
+/// An earlier pause would find almost no accepted request.
+const MIN_PAUSE_START_S: f64 = 5.0;
 
 #[derive(Clone, Debug, PartialEq, clap::Args)]
 pub struct GeneratorOptions {
@@ -141,6 +143,8 @@ pub enum Preset {
     Random,
     /// Like random, with further faults beyond the envelope
     RandomExcessive,
+    /// Like random, with a phone pause of 1 to 25 s instead of the fault of sharers or cells
+    RandomPauses,
 }
 
 impl GeneratorOptions {
@@ -233,6 +237,14 @@ impl GeneratorOptions {
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
             Preset::Random | Preset::RandomExcessive => Self::draw_fault_schedule(self.seed, preset == Preset::Random),
+            Preset::RandomPauses => {
+                let mut options = self.apply_preset(Preset::Random);
+                for fault in options.faults.iter_mut().filter(|fault| FaultKind::PEER_FAULTS.contains(&fault.kind)) {
+                    fault.kind = FaultKind::PhonePause;
+                    fault.start_s = fault.start_s.map(|start_s| start_s + MIN_PAUSE_START_S);
+                }
+                options
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use clap::{ArgMatches, FromArgMatches};
+use clap::{ArgMatches, FromArgMatches, ValueEnum};
 use rayon::prelude::*;
 use xorcast_sim::test_fault_schedule;
 use xorcast_workload::{FaultKind, GeneratorOptions, Preset, generate_workload};
@@ -36,6 +36,9 @@ enum Command {
         /// Add faults beyond the envelope, and accept late requests.
         #[arg(long)]
         beyond_envelope: bool,
+        /// Pause half of the phones with an open request for 1 to 25 s, instead of the fault of sharers or cells.
+        #[arg(long, conflicts_with = "beyond_envelope")]
+        phone_pauses: bool,
         #[command(flatten)]
         overrides: GeneratorOverrides,
     },
@@ -84,20 +87,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             Ok(())
         }
-        Command::Stress { count, beyond_envelope, overrides } => run_schedules(count, !beyond_envelope, &overrides.0),
+        Command::Stress { count, beyond_envelope, phone_pauses, overrides } => {
+            let preset = match (beyond_envelope, phone_pauses) {
+                (true, _) => Preset::RandomExcessive,
+                (_, true) => Preset::RandomPauses,
+                _ => Preset::Random,
+            };
+            run_schedules(count, preset, &overrides.0)
+        }
     }
 }
 
-fn run_schedules(count: u32, is_inside_envelope: bool, overrides: &ArgMatches) -> anyhow::Result<()> {
-    let preset = if is_inside_envelope { "random" } else { "random-excessive" };
+fn run_schedules(count: u32, preset: Preset, overrides: &ArgMatches) -> anyhow::Result<()> {
+    let preset_value = preset.to_possible_value().expect("every preset has a name");
+    let (preset_name, is_inside_envelope) = (preset_value.get_name(), preset != Preset::RandomExcessive);
     let progress = indicatif::ProgressBar::new(count.into());
     let run_schedule = |seed| {
-        let mut options = GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope);
+        let mut options = GeneratorOptions::from_seeded_preset(preset, seed);
         options.update_from_arg_matches(overrides)?;
         let failure = test_fault_schedule(&GeneratorOptions { seed, ..options }, is_inside_envelope)
-            .with_context(|| format!("--preset {preset} --seed {seed}"))?;
+            .with_context(|| format!("--preset {preset_name} --seed {seed}"))?;
         if let Some(report) = &failure {
-            progress.suspend(|| println!("FAILED: --preset {preset} --seed {seed}\n{report}\n"));
+            progress.suspend(|| println!("FAILED: --preset {preset_name} --seed {seed}\n{report}\n"));
         }
         progress.inc(1);
         anyhow::Ok(u32::from(failure.is_some()))

@@ -1,0 +1,53 @@
+//! The model of a suspended phone.
+
+use xorcast_sim::{SimulationOptions, simulate};
+use xorcast_workload::*;
+
+const PAUSE_S: f64 = 1.2;
+
+/// Simulates the demo venue with one more request, at 1 s, of a sharing phone that is paused at [`PAUSE_S`] and
+/// then gets `list_later_events`. Returns that request's record and the times of the phone's frames.
+fn simulate_pause(list_later_events: impl Fn(usize) -> Vec<(f64, EventKind)>) -> (RequestRecord, Vec<f64>) {
+    let mut workload = generate_workload(&GeneratorOptions::from_preset(Preset::Demo)).unwrap();
+    let phone = workload.phones.iter().position(|phone| phone.is_sharing).unwrap();
+    let phone_id = workload.phones[phone].id;
+    workload.events.retain(|event| event.kind.get_phone() != Some(phone));
+    let events = [(1.0, EventKind::Request { phone, clip: 0 }), (PAUSE_S, EventKind::PhonePause { phone })];
+    workload
+        .events
+        .extend(events.into_iter().chain(list_later_events(phone)).map(|(time_s, kind)| Event { time_s, kind }));
+    workload.events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+    let (options, directory) =
+        (SimulationOptions { is_tracing_frames: true, ..Default::default() }, tempfile::tempdir().unwrap());
+    let report = simulate(&workload.apply_scale(DEFAULT_SCALE).unwrap(), &options, directory.path()).unwrap();
+    assert!(report.has_passed(), "{report}");
+    let mut requests = read_records::<RequestRecord>(directory.path()).unwrap().into_iter();
+    let frames = read_records::<FrameRecord>(directory.path()).unwrap().into_iter();
+    let frame_times = frames.filter(|frame| frame.sender == phone_id).map(|frame| frame.time_s).collect();
+    (requests.find(|record| record.phone_id == phone_id).unwrap(), frame_times)
+}
+
+/// Frames that the radio has queued before the pause still go on air.
+#[track_caller]
+fn assert_silence_until(frame_times: &[f64], end_s: f64) {
+    let start_s = PAUSE_S + xorcast_proto::timing::FRAME_LIFETIME.as_secs_f64();
+    let next_frame_s = frame_times.iter().find(|&&time_s| time_s > start_s);
+    assert!(next_frame_s >= Some(&end_s), "the first frame after the pause is at {next_frame_s:?} s");
+}
+
+#[test]
+fn paused_phone_is_silent_and_completes_its_request_after_it_resumes() {
+    for resume_s in [4.0, 12.0, 25.0] {
+        let (record, frame_times) = simulate_pause(|phone| vec![(resume_s, EventKind::PhoneResume { phone })]);
+        assert!(record.outcome == Outcome::Completed && record.finished_at_s > Some(resume_s), "{record:?}");
+        assert_silence_until(&frame_times, resume_s);
+    }
+}
+
+#[test]
+fn crash_ends_a_pause() {
+    let (record, frame_times) =
+        simulate_pause(|phone| vec![(5.0, EventKind::PhoneCrash { phone }), (8.0, EventKind::PhoneRestart { phone })]);
+    assert_eq!(record.outcome, Outcome::Interrupted);
+    assert_silence_until(&frame_times, 8.0);
+}

@@ -1,0 +1,45 @@
+//! The state of a phone's process, as the workload's events determine it.
+
+use crate::{EventKind, Phone};
+
+pub(crate) struct ProcessState {
+    is_present: bool,
+    is_crashed: bool,
+    is_paused: bool,
+}
+
+impl ProcessState {
+    pub fn new(phone: &Phone) -> Self {
+        Self { is_present: phone.cell.is_some(), is_crashed: false, is_paused: false }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.is_present && !self.is_crashed && !self.is_paused
+    }
+
+    /// Fails for an event of this phone that is impossible in the current state.
+    pub fn validate_event(&self, kind: EventKind) -> Result<(), &'static str> {
+        use EventKind::*;
+        match kind {
+            Request { .. } | Cancel { .. } | OptOut { .. } | OptIn { .. } if self.is_paused => {
+                Err("a paused phone accepts no request, cancel, opt_out or opt_in")
+            }
+            PhonePause { .. } if self.is_crashed || !self.is_present => {
+                Err("a crashed or absent phone has no process for phone_pause")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn apply_event(&mut self, kind: EventKind) {
+        use EventKind::*;
+        match kind {
+            PhonePause { .. } => self.is_paused = true,
+            PhoneResume { .. } => self.is_paused = false,
+            PhoneCrash { .. } => (self.is_crashed, self.is_paused) = (true, false),
+            PhoneRestart { .. } => self.is_crashed = false,
+            Move { .. } => self.is_present = true,
+            _ => {}
+        }
+    }
+}
