@@ -26,8 +26,9 @@ pub enum Command {
     /// Publishes all clips or none. A clip whose current version has the same hash keeps that version.
     /// The proposer has verified the manifests. The response is `Published`.
     Publish(Vec<Publication>),
+    /// Takes down all clips or none.
     TakeDown {
-        clip_id: String,
+        clip_ids: Vec<String>,
     },
     /// Changes all weights or none.
     SetForecast(Vec<Forecast>),
@@ -65,6 +66,11 @@ pub enum Command {
     /// After a restore from a backup, skips the allocation revisions and content IDs that phones may have seen since.
     SkipIdentifiers {
         now: Timestamp,
+    },
+    /// Applies `command` unless an API write after `base_revision` has named one of its clips or settings.
+    ApiWrite {
+        base_revision: u64,
+        command: Box<Command>,
     },
 }
 
@@ -110,4 +116,6 @@ pub enum CommandError {
     NotEnrolled(PhoneId),
     #[error("the state has changed since the allocation was computed from revision {base_revision}")]
     StaleAllocation { base_revision: u64 },
+    #[error("this request can be older than another write to {0}, and has changed nothing; repeat it to apply it")]
+    WriteConflict(String),
 }

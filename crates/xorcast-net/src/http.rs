@@ -4,7 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -21,23 +23,56 @@ const MAX_PENDING_HANDSHAKES: usize = 4096;
 pub struct HttpsListener {
     listener: TcpListener,
     tls: TlsAcceptor,
-    handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, SocketAddr)>>,
+    handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, HttpsEndpoint)>>,
+    revisions: watch::Receiver<u64>,
+    /// The value of `revisions` when the listen backlog was last found empty.
+    backlog_revision: u64,
+}
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct HttpsEndpoint {
+    pub address: SocketAddr,
+    /// A value of [`HttpsListener::with_revisions`] from before the client connected, or 0.
+    pub prior_revision: u64,
 }
 
 impl HttpsListener {
     pub fn new(listener: TcpListener, identity: &TlsIdentity) -> Result<Self, ConfigError> {
-        Ok(Self { listener, tls: build_server_tls(identity, None)?.into(), handshakes: JoinSet::new() })
+        Ok(Self {
+            listener,
+            tls: build_server_tls(identity, None)?.into(),
+            handshakes: JoinSet::new(),
+            revisions: watch::channel(0).1,
+            backlog_revision: 0,
+        })
+    }
+
+    /// Sets the source of [`HttpsEndpoint::prior_revision`].
+    pub fn with_revisions(self, revisions: watch::Receiver<u64>) -> Self {
+        Self { revisions, ..self }
+    }
+
+    /// Asks the kernel, because the runtime's record of the socket's readiness is stale after a pause.
+    fn is_backlog_empty(&self) -> bool {
+        poll(&mut [PollFd::new(&self.listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
     }
 }
 
 impl axum::serve::Listener for HttpsListener {
     type Io = TlsStream<TcpStream>;
-    type Addr = SocketAddr;
+    type Addr = HttpsEndpoint;
 
-    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+    async fn accept(&mut self) -> (Self::Io, HttpsEndpoint) {
         loop {
+            let revision = *self.revisions.borrow_and_update();
+            if revision != self.backlog_revision && self.is_backlog_empty() {
+                self.backlog_revision = revision;
+            }
             tokio::select! {
-                (stream, peer) = accept_connection(&self.listener), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
+                Ok(()) = self.revisions.changed() => {}
+                (stream, address) = accept_connection(&self.listener), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
+                    let peer = HttpsEndpoint { address, prior_revision: self.backlog_revision };
                     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream));
                     self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
                 }
@@ -49,8 +84,8 @@ impl axum::serve::Listener for HttpsListener {
         }
     }
 
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+    fn local_addr(&self) -> io::Result<HttpsEndpoint> {
+        Ok(HttpsEndpoint { address: self.listener.local_addr()?, prior_revision: self.backlog_revision })
     }
 }
 

@@ -94,11 +94,11 @@ impl Catalog {
         version
     }
 
-    pub(super) fn take_down_clip(&mut self, clip_id: &str) -> Result<(), CommandError> {
-        self.require_current(clip_id)?;
-        self.retire_current(clip_id);
+    pub(super) fn take_down_clips(&mut self, clip_ids: &[String]) -> Result<(), CommandError> {
+        clip_ids.iter().try_for_each(|clip_id| self.require_current(clip_id).map(drop))?;
+        clip_ids.iter().for_each(|clip_id| self.retire_current(clip_id));
         self.update_weight_sum();
-        self.revision += 1;
+        self.revision += clip_ids.len() as u64;
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod catalog;
 mod phones;
 mod queries;
 mod readiness;
+mod write_revisions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,6 +17,7 @@ pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
+use write_revisions::WriteRevisions;
 use xorcast_admission::{OriginBooking, OriginPool};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
@@ -48,6 +50,7 @@ pub struct VenueState {
     placement_revision: u64,
     /// The phones of the latest reports, newest first.
     changed_phones: VecDeque<PhoneId>,
+    write_revisions: WriteRevisions,
 }
 
 impl Default for VenueState {
@@ -64,6 +67,7 @@ impl Default for VenueState {
             origin_pool: OriginPool::default(),
             placement_revision: 0,
             changed_phones: VecDeque::new(),
+            write_revisions: WriteRevisions::default(),
         }
     }
 }
@@ -90,7 +94,7 @@ impl VenueState {
                 }
                 return self.catalog.publish_clips(publications).map(Response::Published);
             }
-            Command::TakeDown { ref clip_id } => self.catalog.take_down_clip(clip_id)?,
+            Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken { token_id } => _ = self.revoked_token_ids.insert(token_id),
@@ -115,6 +119,12 @@ impl VenueState {
             }
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
+            }
+            Command::ApiWrite { base_revision, ref command } => {
+                self.write_revisions.check_conflicts(command, base_revision)?;
+                let result = self.try_apply(command);
+                self.write_revisions.record_write(command, result.is_err());
+                return result;
             }
         }
         Ok(Response::Done)
@@ -150,6 +160,11 @@ impl VenueState {
         let allocated = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
         let used_contents = allocated.chain(self.open_requests.values().map(|request| request.content)).collect();
         self.phones.clear_slots(&self.catalog.purge_versions(&used_contents));
+    }
+
+    /// Returns the revision of the latest [`Command::ApiWrite`].
+    pub fn get_write_revision(&self) -> u64 {
+        self.write_revisions.latest
     }
 
     pub(crate) fn get_catalog_revision(&self) -> u64 {

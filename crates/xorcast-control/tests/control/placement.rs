@@ -98,7 +98,7 @@ fn clip_that_is_taken_down_stays_assigned_until_its_requests_end() {
     cluster.state.apply(&Command::SetPhase(Phase::Live));
     cluster.send_request(0, 1, "clip-20");
     cluster.advance_ms(100);
-    cluster.state.apply(&Command::TakeDown { clip_id: "clip-20".into() });
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["clip-20".into()] });
     cluster.advance_ms(4000);
     assert!(cluster.state.get_layout(ContentId(20)).is_some());
     let list_retired = |cluster: &Cluster| {

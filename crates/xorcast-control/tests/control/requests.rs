@@ -57,7 +57,7 @@ fn lagging_replica_decides_by_the_committed_catalog() {
     cluster
         .state
         .apply(&Command::Publish(vec![create_publication("clip-20", 100, None), create_publication("new", 101, None)]));
-    cluster.state.apply(&Command::TakeDown { clip_id: "clip-21".into() });
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["clip-21".into()] });
     assert_eq!(request_clip(&mut cluster, 0, "clip-20").unwrap().payload.version, 2);
     assert_eq!(request_clip(&mut cluster, 1, "new").unwrap().payload.version, 1);
     assert_eq!(request_clip(&mut cluster, 2, "clip-21"), Err(RefusalReason::UnknownClip));

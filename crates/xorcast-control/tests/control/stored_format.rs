@@ -60,7 +60,8 @@ fn list_commands() -> Vec<Command> {
         Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },
         Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
         Command::ExpireRequests { deadline_before: deadline },
-        Command::TakeDown { clip_id: "b".into() },
+        Command::TakeDown { clip_ids: vec!["b".into()] },
+        Command::ApiWrite { base_revision: 0, command: Box::new(Command::SetPeering(false)) },
         Command::RevokeToken { token_id: 9 },
         Command::SkipIdentifiers { now: deadline },
     ]

@@ -4,11 +4,12 @@ use axum::Json;
 use axum::extract::State;
 use xorcast_api::{Clip, Forecast, Publication};
 use xorcast_coding::verify_manifest;
-use xorcast_control::{ClipVersion, Command, CommandError, Response};
+use xorcast_control::{ClipVersion, Command, Response};
 use xorcast_net::ClusterConfig;
 
+use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, commit_command, query_state};
+use super::{ContextState, JsonResult, query_state};
 
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
     query_state(context, |context, state| state.list_clips(&context.config.venue)).await
@@ -16,6 +17,7 @@ pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
 
 pub async fn publish_clips(
     State(context): ContextState,
+    committer: Committer,
     Json(publications): Json<Vec<Publication>>,
 ) -> JsonResult<Vec<Clip>> {
     for publication in &publications {
@@ -24,7 +26,7 @@ pub async fn publish_clips(
         tokio::task::coop::consume_budget().await;
     }
     let clip_ids: Vec<_> = publications.iter().map(|publication| publication.clip_id.clone()).collect();
-    let Response::Published(versions) = commit_command(&context, Command::Publish(publications)).await? else {
+    let Response::Published(versions) = committer.commit_command(Command::Publish(publications)).await? else {
         unreachable!("the response to Publish is Published or Rejected");
     };
     query_state(context, |context, state| {
@@ -58,16 +60,10 @@ fn check_manifest(config: &ClusterConfig, publication: &Publication) -> Result<(
     }
 }
 
-/// Takes down nothing if a clip is unknown.
-pub async fn take_down_clips(State(context): ContextState, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
-    let is_unknown = |clip_id: &&String| context.venue.read_state().get_current_version(clip_id).is_none();
-    if let Some(clip_id) = clip_ids.iter().find(is_unknown) {
-        return Err(CommandError::UnknownClip(clip_id.clone()).into());
-    }
-    let commits = clip_ids.into_iter().map(|clip_id| commit_command(&context, Command::TakeDown { clip_id }));
-    futures_util::future::try_join_all(commits).await.map(|_| Json(()))
+pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
+    committer.commit_command(Command::TakeDown { clip_ids }).await.map(|_| Json(()))
 }
 
-pub async fn set_forecast(State(context): ContextState, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
-    commit_command(&context, Command::SetForecast(forecast)).await.map(|_| Json(()))
+pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
+    committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }

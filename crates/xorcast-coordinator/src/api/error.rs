@@ -34,6 +34,7 @@ impl From<CommandError> for HttpError {
             CommandError::UnknownClip(_) | CommandError::NotEnrolled(_) => {
                 Self(StatusCode::NOT_FOUND, error.to_string())
             }
+            CommandError::WriteConflict(_) => Self::unavailable(error),
             _ => Self::invalid(error),
         }
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod catalog;
+mod committer;
 pub mod dashboard;
 mod error;
 mod exposition;
@@ -18,10 +19,11 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
 use xorcast_api::MAX_BODY_BYTES;
-use xorcast_control::{Command, Response, VenueState};
+use xorcast_control::VenueState;
 use xorcast_net::HttpsListener;
 
 use self::access::{Consistency, Permission, check_access};
+use self::committer::{BaseRevision, advance_base_revision};
 use self::error::HttpError;
 use crate::context::Context;
 
@@ -32,8 +34,10 @@ type ContextState = State<Arc<Context>>;
 type JsonResult<T> = Result<axum::Json<T>, HttpError>;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
+    let listener = listener.with_revisions(context.venue.write_revision.subscribe());
+    let service = build_router(context.clone()).into_make_service_with_connect_info::<BaseRevision>();
     tokio::select! {
-        result = axum::serve(listener, build_router(context.clone())) => result?,
+        result = axum::serve(listener, service) => result?,
         result = dashboard::sample_cluster(&context) => return result,
     }
     Err(io::Error::other("the HTTP server has stopped"))
@@ -74,19 +78,13 @@ fn build_router(context: Arc<Context>) -> Router {
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(error::convert_to_json))
+        .layer(from_fn_with_state(context.clone(), advance_base_revision))
         .with_state(context)
 }
 
 async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {
     let response = tokio::time::timeout(COMMIT_TIMEOUT, commit).await.ok().flatten();
     response.ok_or_else(|| HttpError::unavailable("no majority of the replicas is reachable"))
-}
-
-async fn commit_command(context: &Context, command: Command) -> Result<Response, HttpError> {
-    match wait_for_commit(context.proposer.commit_command(&command)).await? {
-        Response::Rejected(error) => Err(error.into()),
-        response => Ok(response),
-    }
 }
 
 /// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.

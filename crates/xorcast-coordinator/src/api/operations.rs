@@ -12,33 +12,34 @@ use xorcast_csv::{CsvError, CsvReader};
 use xorcast_net::{Claims, Scope, Token};
 use xorcast_proto::CellId;
 
+use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, commit_command, query_state};
+use super::{ContextState, JsonResult, query_state};
 
 const MAX_SEAT_COUNT: usize = 500_000;
 const MAX_SEAT_BYTES: usize = 100;
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 
-pub async fn set_phase(State(context): ContextState, Json(phase): Json<Phase>) -> JsonResult<()> {
-    commit_command(&context, Command::SetPhase(phase)).await.map(|_| Json(()))
+pub async fn set_phase(committer: Committer, Json(phase): Json<Phase>) -> JsonResult<()> {
+    committer.commit_command(Command::SetPhase(phase)).await.map(|_| Json(()))
 }
 
-pub async fn set_peering(State(context): ContextState, Json(is_enabled): Json<bool>) -> JsonResult<()> {
-    commit_command(&context, Command::SetPeering(is_enabled)).await.map(|_| Json(()))
+pub async fn set_peering(committer: Committer, Json(is_enabled): Json<bool>) -> JsonResult<()> {
+    committer.commit_command(Command::SetPeering(is_enabled)).await.map(|_| Json(()))
 }
 
 pub async fn list_seats(State(context): ContextState) -> JsonResult<BTreeMap<String, CellId>> {
     query_state(context, |_, state| state.get_seats().clone()).await
 }
 
-pub async fn import_seats(State(context): ContextState, body: Bytes) -> JsonResult<SeatImport> {
+pub async fn import_seats(State(context): ContextState, committer: Committer, body: Bytes) -> JsonResult<SeatImport> {
     let cell_count = context.config.venue.cell_count;
     let parse_task = tokio::task::spawn_blocking(move || parse_seats(&body, cell_count));
     let seats = parse_task.await.map_err(HttpError::unavailable)?.map_err(HttpError::invalid)?;
     if seats.is_empty() {
         return Err(HttpError::invalid("the seat map has no rows below its header"));
     }
-    commit_command(&context, Command::ImportSeats(seats)).await?;
+    committer.commit_command(Command::ImportSeats(seats)).await?;
     query_state(context, move |_, state| {
         let mut seat_counts = vec![0; cell_count as usize];
         state.get_seats().values().for_each(|cell| seat_counts[cell.0 as usize] += 1);
@@ -100,8 +101,8 @@ pub async fn issue_token(State(context): ContextState, Json(request): Json<Token
     }))
 }
 
-pub async fn revoke_token(State(context): ContextState, Path(token_id): Path<u64>) -> JsonResult<()> {
-    commit_command(&context, Command::RevokeToken { token_id }).await.map(|_| Json(()))
+pub async fn revoke_token(committer: Committer, Path(token_id): Path<u64>) -> JsonResult<()> {
+    committer.commit_command(Command::RevokeToken { token_id }).await.map(|_| Json(()))
 }
 
 pub async fn create_backup(State(context): ContextState) -> Result<Vec<u8>, HttpError> {

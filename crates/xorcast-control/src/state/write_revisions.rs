@@ -1,0 +1,64 @@
+//! Optimistic concurrency control for API writes (journal/delayed-writes.md).
+//!
+//! Each write gets the next *write revision*. Its *base revision* is one that was committed before its client sent it.
+//! If a target's last write is newer than that, it can have been sent later, and must not be overridden.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, CommandError};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct WriteRevisions {
+    pub(super) latest: u64,
+    by_target: BTreeMap<Target, u64>,
+    /// The revision of every target without an entry. It keeps rejected writes from growing the state.
+    default_revision: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Target {
+    Phase,
+    Peering,
+    Seats,
+    Clip(String),
+}
+
+impl WriteRevisions {
+    pub(super) fn check_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
+        let is_newer = |target: &Target| *self.by_target.get(target).unwrap_or(&self.default_revision) > base_revision;
+        let Some(target) = list_targets(command).into_iter().find(is_newer) else { return Ok(()) };
+        Err(CommandError::WriteConflict(match target {
+            Target::Phase => "the phase".to_owned(),
+            Target::Peering => "the peering switch".to_owned(),
+            Target::Seats => "the seat map".to_owned(),
+            Target::Clip(clip_id) => format!("clip {clip_id:?}"),
+        }))
+    }
+
+    /// A rejected write counts too: a takedown that finds no clip must still supersede a delayed publication.
+    pub(super) fn record_write(&mut self, command: &Command, is_rejected: bool) {
+        self.latest += 1;
+        for target in list_targets(command) {
+            if is_rejected && !self.by_target.contains_key(&target) {
+                self.default_revision = self.latest;
+            } else {
+                self.by_target.insert(target, self.latest);
+            }
+        }
+    }
+}
+
+/// A revocation has no target, because no write reverses it.
+fn list_targets(command: &Command) -> Vec<Target> {
+    match command {
+        Command::SetPhase(_) => vec![Target::Phase],
+        Command::SetPeering(_) => vec![Target::Peering],
+        Command::ImportSeats(_) => vec![Target::Seats],
+        Command::Publish(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
+        Command::SetForecast(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
+        Command::TakeDown { clip_ids } => clip_ids.iter().cloned().map(Target::Clip).collect(),
+        _ => Vec::new(),
+    }
+}

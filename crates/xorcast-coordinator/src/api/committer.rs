@@ -1,0 +1,67 @@
+//! Commits the API's writes so that a delayed one cannot override a later one (journal/delayed-writes.md).
+//!
+//! A replica cannot know for how long a request has waited in a socket or in the network. It does know that the client
+//! sent the request after it connected, and after the connection's previous response. The write revision of that time
+//! is the base revision of the request.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use axum::extract::connect_info::Connected;
+use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::serve::IncomingStream;
+use xorcast_control::{Command, Response};
+use xorcast_net::HttpsListener;
+
+use super::error::HttpError;
+use super::{ContextState, wait_for_commit};
+use crate::context::Context;
+
+/// The base revision of a connection's current or next request.
+#[derive(Clone)]
+pub struct BaseRevision(Arc<AtomicU64>);
+
+impl Connected<IncomingStream<'_, HttpsListener>> for BaseRevision {
+    fn connect_info(stream: IncomingStream<'_, HttpsListener>) -> Self {
+        Self(Arc::new(stream.remote_addr().prior_revision.into()))
+    }
+}
+
+pub async fn advance_base_revision(
+    State(context): ContextState,
+    ConnectInfo(base_revision): ConnectInfo<BaseRevision>,
+    request: Request,
+    next: Next,
+) -> axum::response::Response {
+    let response = next.run(request).await;
+    base_revision.0.store(*context.venue.write_revision.borrow(), Ordering::Relaxed);
+    response
+}
+
+/// The extractor through which a handler changes the replicated state.
+pub struct Committer {
+    context: Arc<Context>,
+    base_revision: u64,
+}
+
+impl FromRequestParts<Arc<Context>> for Committer {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
+        let ConnectInfo(BaseRevision(revision)) = parts.extensions.get().expect("serve_api adds the connection's info");
+        Ok(Self { context: context.clone(), base_revision: revision.load(Ordering::Relaxed) })
+    }
+}
+
+impl Committer {
+    pub async fn commit_command(self, command: Command) -> Result<Response, HttpError> {
+        let command = Command::ApiWrite { base_revision: self.base_revision, command: Box::new(command) };
+        match wait_for_commit(self.context.proposer.commit_command(&command)).await? {
+            Response::Rejected(error) => Err(error.into()),
+            response => Ok(response),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! An API write that a fault delays does not override the writes that its client has made since.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use xorcast_api::{Forecast, Phase};
+use xorcast_harness::NodeId;
+use xorcast_net::{Scope, ServerRole, build_https_client};
+use xorcast_proto::CellId;
+use xorcast_workload::PartitionDirection;
+
+use crate::scripted_phone::create_publication;
+use crate::{CLIP_COUNT, TIMEOUT, connect_to_replica, find_leader, start_cluster};
+
+/// Time for a signal or a request to arrive.
+const DELIVERY_TIME: Duration = Duration::from_millis(200);
+
+/// Where the writes wait.
+#[derive(Clone, Copy, PartialEq)]
+enum Delay {
+    SocketOfPausedLeader,
+    BacklogOfPausedFollower,
+    PartitionedFollower,
+}
+
+async fn check_delayed_writes(delay: Delay) -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let (setup, leader) = (cluster.setup.clone(), find_leader(&cluster).await?);
+    let replica = if delay == Delay::SocketOfPausedLeader { leader } else { (leader + 1) % 3 };
+    let (address, token) = (&setup.config.coordinators[replica].api_address, setup.issue_token(Scope::Operator));
+    connect_to_replica(&cluster, replica)?.list_clips().await?;
+    let mut requests = Vec::new();
+    for (method, path, body) in [
+        ("POST", "/v1/takedowns", json!(["3", "0"]).to_string()),
+        ("POST", "/v1/clips", json!([create_publication(&setup, 1)]).to_string()),
+        ("POST", "/v1/clips", json!([create_publication(&setup, CLIP_COUNT)]).to_string()),
+        ("PATCH", "/v1/forecast", json!([{"clip_id": "2", "forecast_weight": 5}]).to_string()),
+        ("PUT", "/v1/phase", json!("closed").to_string()),
+        ("PUT", "/v1/peering", "false".to_owned()),
+        ("PUT", "/v1/seats", "seat,cell\nA,0\n".to_owned()),
+    ] {
+        let client = build_https_client(&setup.config, ServerRole::Coordinator, Some(&token))?;
+        if delay != Delay::BacklogOfPausedFollower {
+            client.get(address.format_url("/healthz")).send().await?.text().await?;
+        }
+        let request = client.request(method.parse()?, address.format_url(path));
+        requests.push((path, request.header("content-type", "application/json").body(body)));
+    }
+
+    match delay {
+        Delay::PartitionedFollower => cluster.partition_replica(replica, PartitionDirection::Both)?,
+        _ => cluster.pause_node(NodeId::Coordinator(replica)),
+    }
+    sleep(DELIVERY_TIME).await;
+    let responses: JoinSet<_> =
+        requests.into_iter().map(|(path, request)| async move { (path, request.send().await) }).collect();
+    sleep(DELIVERY_TIME).await;
+
+    // Three of these writes leave the state unchanged, and must still supersede the delayed ones.
+    let api = connect_to_replica(&cluster, (leader + 2) % 3)?;
+    api.publish_clips(&[create_publication(&setup, 0), create_publication(&setup, 1)]).await?;
+    assert!(api.take_down_clips(&[CLIP_COUNT.to_string()]).await.unwrap_err().to_string().contains("404"));
+    api.set_forecast(&[Forecast { clip_id: "2".into(), forecast_weight: 7.0 }]).await?;
+    api.set_phase(Phase::Placement).await?;
+    api.set_peering(true).await?;
+    api.import_seats(b"seat,cell\nA,1\n").await?;
+    let list_versions = async || {
+        let clips = api.list_clips().await?.into_iter();
+        anyhow::Ok(clips.map(|clip| (clip.clip_id, clip.version, clip.forecast_weight)).collect::<Vec<_>>())
+    };
+    let expected_versions = list_versions().await?;
+
+    cluster.heal_partitions();
+    cluster.recover_node(NodeId::Coordinator(replica)).await?;
+    let mut statuses = Vec::new();
+    for (path, response) in timeout(TIMEOUT, responses.join_all()).await? {
+        statuses.push((path, response?.status().as_u16()));
+    }
+    assert!(statuses.iter().all(|&(_, status)| status == 503), "{statuses:?}");
+    assert_eq!(list_versions().await?, expected_versions);
+    assert_eq!(api.list_seats().await?, [("A".to_owned(), CellId(1))].into());
+    let status = api.get_status().await?;
+    assert_eq!((status.phase, status.is_peering_enabled), (Phase::Placement, true));
+
+    // A write that is sent after the fault takes effect.
+    connect_to_replica(&cluster, replica)?.take_down_clips(&["3".into(), "0".into()]).await?;
+    assert_eq!(api.list_clips().await?.len(), CLIP_COUNT - 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn write_in_the_socket_of_a_paused_leader_does_not_override_a_later_write() -> Result<()> {
+    check_delayed_writes(Delay::SocketOfPausedLeader).await
+}
+
+#[tokio::test]
+async fn write_in_the_listen_backlog_of_a_paused_follower_does_not_override_a_later_write() -> Result<()> {
+    check_delayed_writes(Delay::BacklogOfPausedFollower).await
+}
+
+#[tokio::test]
+async fn write_that_a_partitioned_follower_has_read_does_not_override_a_later_write() -> Result<()> {
+    check_delayed_writes(Delay::PartitionedFollower).await
+}
+
+#[tokio::test]
+async fn consecutive_writes_to_one_replica_need_no_retry() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Operator));
+    let url = config.coordinators[0].api_address.format_url("/v1/peering");
+    for _ in 0..20 {
+        let client = build_https_client(config, ServerRole::Coordinator, Some(&token))?;
+        for is_enabled in [false, true] {
+            assert_eq!(client.put(&url).json(&is_enabled).send().await?.text().await?, "null");
+        }
+    }
+    Ok(())
+}
