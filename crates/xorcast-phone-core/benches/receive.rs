@@ -98,7 +98,12 @@ impl Delivery {
         };
         let mut phone = Phone::new(config, Arc::new(UniformCache::new(geometry)));
         let acceptance = self.key.sign(Acceptance { request, content: TARGET, version: 1, clip_hash, deadline: NOW });
-        let accepted = Box::new(Accepted { acceptance, manifest: self.manifest.clone(), seed_piece_count: 0 });
+        let accepted = Box::new(Accepted {
+            acceptance,
+            manifest: self.manifest.clone(),
+            seed_piece_count: 0,
+            admitted_deficit: u32::MAX,
+        });
         phone.request_clip(NOW, request.serial, String::new(), &mut Vec::new());
         phone.handle_coordinator_message(NOW, ReplicaIndex(0), CoordinatorMessage::Accepted(accepted), &mut Vec::new());
         phone

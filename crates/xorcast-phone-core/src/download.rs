@@ -29,6 +29,8 @@ pub(crate) struct Download {
     pub store: SymbolStore,
     pub clip: Arc<dyn Buffer>,
     pub source_bytes: SourceBytes,
+    /// The first job verifies the cached pieces or the completed clip, and has not ended.
+    pub is_cache_unverified: bool,
     /// The cached pieces, until their job starts.
     unloaded_pieces: Vec<PieceIndex>,
     undecoded_stripes: Vec<StripeIndex>,
@@ -74,6 +76,7 @@ impl Download {
         Ok(Self {
             id,
             content,
+            is_cache_unverified: completed_clip.is_some() || !pieces.is_empty(),
             seed_piece_count: source_piece_count,
             store: SymbolStore::new(&manifest.payload, &pieces, log_buffer),
             manifest,

@@ -193,6 +193,12 @@ impl SymbolStore {
         pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
     }
 
+    /// Returns the cached pieces that have not been found damaged.
+    pub fn list_cached_pieces(&self) -> PieceSet {
+        let entries = self.list_entries(0)[..self.log.cached_count].iter();
+        entries.filter(|entry| entry.validity == Validity::Verified).map(|entry| entry.piece).collect()
+    }
+
     /// Adds a symbol that is absent or verified. A verified one confirms or replaces an unverified one.
     pub fn append_symbol(&mut self, stripe_index: StripeIndex, entry: Entry, symbol: &[u8]) -> io::Result<()> {
         let stripe = &self.stripes[usize::from(stripe_index)];

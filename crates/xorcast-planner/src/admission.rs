@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use xorcast_admission::time_budget::get_usable_time_s;
 use xorcast_admission::{AirtimePricing, Demand, Occupancy, OriginBooking, Reservation};
+use xorcast_proto::timing::MIN_SUSPENSION;
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::bus_clock::BusClock;
@@ -116,6 +117,19 @@ pub fn is_still_feasible(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot
     let (position, demands) = list_demands(now, cell, clock, slot);
     demands[position].piece_count == 0.0
         || measure_from(cell, &demands, position, clock.get_transmission_rate()).get_maximum() <= ACTIVATION_LIMIT
+}
+
+/// Returns whether `slot`, which has missed a part of its reserved capacity, can keep its deadline at no risk to others.
+pub fn is_harmless_to_resume(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
+    let (position, demands) = list_demands(now, cell, clock, slot);
+    let (request, demand) = (&cell.requests[slot], demands[position]);
+    // A suspension that is too short to be reported leaves the same backlog.
+    let negligible_count = f64::from(cell.clips[request.clip].source_piece_count) * MIN_SUSPENSION.as_secs_f64()
+        / cell.parameters.deadline_s;
+    let has_latest_deadline = request.deadline >= now + cell.parameters.deadline();
+    demand.piece_count <= negligible_count
+        || ((has_latest_deadline || demand.shortfall + demand.booked_count <= negligible_count)
+            && measure_from(cell, &demands, position, clock.get_transmission_rate()).get_maximum() <= 1.0)
 }
 
 /// Returns the position of `slot` among the cell's demands, and those demands.

@@ -83,10 +83,13 @@ impl Cell {
                 self.clips.insert(clip)
             }
         };
-        if count_held_pieces(view, &self.phones[phone], spec.content) < spec.source_piece_count {
+        if spec.intact_pieces.is_some()
+            || count_held_pieces(view, &self.phones[phone], spec.content) < spec.source_piece_count
+        {
             self.clips[clip].load_holders();
         }
         self.clips[clip].list_held_pieces(phone, &mut pieces);
+        pieces.retain(|&piece| spec.intact_pieces.as_ref().is_none_or(|intact| intact.contains(piece)));
         let clip_bytes = u64::from(spec.source_piece_count) * self.parameters.geometry.piece_bytes();
         let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes, self.parameters.control_rtt());
         let mut request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
@@ -96,9 +99,22 @@ impl Cell {
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
         self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
-        let position = self.queue.partition_point(|&other| self.requests[other].delivery_deadline <= delivery_deadline);
-        self.queue.insert(position, slot);
+        self.enqueue_request(slot);
         slot
+    }
+
+    fn enqueue_request(&mut self, slot: RequestSlot) {
+        let deadline = self.requests[slot].delivery_deadline;
+        let position = self.queue.partition_point(|&other| self.requests[other].delivery_deadline <= deadline);
+        self.queue.insert(position, slot);
+    }
+
+    pub fn postpone_request(&mut self, slot: RequestSlot, deadline: Timestamp) {
+        let request = &mut self.requests[slot];
+        request.delivery_deadline += deadline - request.deadline;
+        request.deadline = deadline;
+        self.queue.retain(|&other| other != slot);
+        self.enqueue_request(slot);
     }
 
     fn estimate_overlap(&self, forecast_share: f64) -> f64 {

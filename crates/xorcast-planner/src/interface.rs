@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use xorcast_proto::{
-    ContentId, CoordinatorMessage, Grant, Hash, Layout, PhoneId, PieceIndex, RefusalReason, RequestId, Role, Timestamp,
+    ContentId, CoordinatorMessage, Grant, Hash, Layout, PhoneId, PieceIndex, PieceSet, RefusalReason, RequestId, Role,
+    Timestamp,
 };
 
 /// Read access to the committed placement. The planner orders only pieces that it finds here.
@@ -38,6 +39,8 @@ pub struct RequestSpec {
     /// When the fan must have the clip: the time of the fan's request plus the venue's deadline.
     /// The planner subtracts its own time reserves.
     pub deadline: Timestamp,
+    /// If present, the phone holds only these of the pieces in its record.
+    pub intact_pieces: Option<PieceSet>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +54,7 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Activation {
     pub seed_piece_count: u32,
+    pub admitted_deficit: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]

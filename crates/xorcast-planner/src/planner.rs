@@ -8,7 +8,7 @@ use xorcast_proto::{
     Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
 };
 
-use crate::admission::{Admission, Overloaded, is_still_feasible};
+use crate::admission::{Admission, Overloaded, is_harmless_to_resume, is_still_feasible};
 use crate::bus_clock::{BusClock, ROUND_DURATION, SAMPLES_PER_ROUND};
 use crate::cell::Cell;
 use crate::clip::Clip;
@@ -25,6 +25,8 @@ use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal
 const MAX_OPEN_REQUESTS: usize = 2048;
 /// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
+/// A rescheduled request's deadline is at most this many times the venue's deadline away.
+const MAX_RESCHEDULING_WINDOWS: u32 = 4;
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 /// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
@@ -159,25 +161,43 @@ impl Planner {
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let cached_supply = clip.cached_fraction * self.cell.phones.count_sharers() as f64;
         let count = clip.source_piece_count;
-        Ok(Activation { seed_piece_count: if cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count } })
+        Ok(Activation {
+            seed_piece_count: if cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count },
+            admitted_deficit: self.cell.requests[slot].reported_deficit,
+        })
     }
 
-    /// Takes over a request of a known phone that some planner has accepted. Idempotent.
-    pub fn resume(&mut self, now: Timestamp, view: &dyn PlacementView, mut spec: RequestSpec, progress: &Progress) {
-        // A phone that was suspended returns with an overdue request. Served first, it would make others late too.
-        if spec.deadline <= now {
-            spec.deadline = now + self.cell.parameters.deadline();
-        }
-        let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return };
+    /// Takes over a request of a known phone that some planner has accepted, and returns its deadline. Idempotent.
+    ///
+    /// An overdue request, or one of a suspended phone, has missed the capacity that was reserved for it. It gets a
+    /// later deadline if the original one would take capacity from other requests.
+    pub fn resume(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        mut spec: RequestSpec,
+        progress: &Progress,
+        was_suspended: bool,
+    ) -> Timestamp {
+        let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         self.handle_progress(now, slot, progress);
-        if known_slot.is_none() {
+        if was_suspended || spec.deadline <= now {
+            for window_count in 1..=MAX_RESCHEDULING_WINDOWS {
+                if is_harmless_to_resume(now, &mut self.cell, &self.clock, slot) {
+                    break;
+                }
+                spec.deadline = spec.deadline.max(now + self.cell.parameters.deadline() * window_count);
+                self.cell.postpone_request(slot, spec.deadline);
+            }
+        } else if known_slot.is_none() {
             self.admission.record_inflow(now, self.cell.requests[slot].estimate_remaining());
         }
+        spec.deadline
     }
 
     /// Forgets a request, whether admitted or active. Idempotent.

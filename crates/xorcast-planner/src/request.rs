@@ -79,8 +79,8 @@ pub struct Request {
     /// Transmissions and granted pieces that the request may still cost.
     pub airtime_allowance: i64,
     pub grant_allowance: i64,
+    pub reported_deficit: u32,
     source_piece_count: u32,
-    reported_deficit: u32,
     /// Useful transmissions that the last report does not reflect.
     in_flight_count: f64,
     in_flight_rounds: VecDeque<InFlightRound>,

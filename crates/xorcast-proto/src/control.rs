@@ -38,9 +38,10 @@ pub enum PhoneMessage {
     /// To the planner, while the phone consents. A `Status` that consents also renews the lease.
     RenewLease,
     /// To the planner; repeated to a new planner while undecided. `age` is the time since the fan's request.
-    Request { serial: RequestSerial, clip_id: String, age: Duration },
-    /// To a new planner, after `Status`, for each accepted request.
-    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress },
+    /// With `intact_pieces`, the phone has discarded an `Accepted` that assumed too small a deficit.
+    Request { serial: RequestSerial, clip_id: String, age: Duration, intact_pieces: Option<Box<IntactPieces>> },
+    /// To a new planner, after `Status`, for each accepted request. Also to the planner after a suspension of the phone.
+    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress, was_suspended: bool },
     /// To the planner, periodically for each accepted request until `Close`.
     Progress(Progress),
     /// To the planner: the request is complete, cancelled, or unknown to the phone.
@@ -107,6 +108,15 @@ pub enum CoordinatorMessage {
     SuspectSenders {
         senders: Vec<PhoneId>,
     },
+    /// Answers a `Resume` that would make other requests late. The acceptance replaces one with an earlier deadline.
+    Rescheduled(Box<Signed<Acceptance>>),
+}
+
+/// The cached pieces of one clip version that the phone has just read and verified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntactPieces {
+    pub content: ContentId,
+    pub pieces: PieceSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +155,8 @@ pub struct Accepted {
     pub manifest: Arc<Signed<Manifest>>,
     /// After completion, the phone encodes this many pieces (at least the source pieces) and offers a [`Seed`].
     pub seed_piece_count: u32,
+    /// The admission has reserved capacity for this many pieces. A phone that lacks more repeats its `Request`.
+    pub admitted_deficit: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]

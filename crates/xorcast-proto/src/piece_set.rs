@@ -22,6 +22,10 @@ impl PieceSet {
         self.0.chunks(8).map(|bytes| bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)))
     }
 
+    pub fn count_pieces(&self) -> u32 {
+        self.0.iter().map(|byte| byte.count_ones()).sum()
+    }
+
     pub fn contains(&self, piece: PieceIndex) -> bool {
         self.0.get(usize::from(piece / 8)).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
     }

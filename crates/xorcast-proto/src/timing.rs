@@ -14,6 +14,8 @@ pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);
 pub const FALLBACK_TIMEOUT: Duration = Duration::from_millis(2500);
 /// This long before decoding must start, a phone fetches what it still lacks from the origin with its acceptance.
 pub const FINAL_FETCH_MARGIN: Duration = Duration::from_millis(1000);
+/// A phone whose progress report is overdue by this long has been suspended.
+pub const MIN_SUSPENSION: Duration = Duration::from_secs(1);
 /// The coordinator refuses a request whose admission has not committed within this time of the request.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_millis(2400);
 /// A phone refuses a request itself when no decision has arrived within this time.

@@ -38,8 +38,8 @@ fn phone_messages_match_their_vectors() {
     assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
     assert_encoding(PhoneMessage::RenewLease, "03");
     assert_encoding(
-        PhoneMessage::Request { serial: SERIAL, clip_id: "é".into(), age: Duration::new(1, 2) },
-        "04 04 02c3a9 0102",
+        PhoneMessage::Request { serial: SERIAL, clip_id: "é".into(), age: Duration::new(1, 2), intact_pieces: None },
+        "04 04 02c3a9 0102 00",
     );
     assert_encoding(PhoneMessage::Close { serial: SERIAL, outcome: CloseOutcome::Cancelled }, "07 04 01");
     assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "0c 03 0902");

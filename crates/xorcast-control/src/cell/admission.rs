@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use xorcast_planner::{Refusal, RequestSpec};
+use xorcast_planner::{Activation, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    Acceptance, Accepted, CoordinatorMessage, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, RefusalReason, RequestId,
-    Timestamp,
+    Acceptance, Accepted, CoordinatorMessage, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
+    RefusalReason, RequestId, Timestamp,
 };
 
 use super::tenure::{ActiveRequest, Tenure, get_request_range};
@@ -27,6 +27,7 @@ const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
 
 pub(super) struct PendingRequest {
     clip_id: String,
+    intact_pieces: Option<Box<IntactPieces>>,
     /// The time of the fan's request.
     requested_at: Timestamp,
     /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
@@ -46,13 +47,25 @@ struct Proposal {
 pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
     let manifest = &version.manifest.payload;
     let (clip_hash, source_piece_count) = (manifest.clip_hash, manifest.source_piece_count);
-    RequestSpec { id, content: version.content, clip_hash, source_piece_count, deadline }
+    RequestSpec { id, content: version.content, clip_hash, source_piece_count, deadline, intact_pieces: None }
 }
 
 impl Tenure {
-    pub(super) fn handle_request(&mut self, context: &mut Context, id: RequestId, clip_id: String, age: Duration) {
-        if let Some(request) = self.active_requests.get(&id) {
-            return context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(request.accepted.clone())));
+    pub(super) fn handle_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        clip_id: String,
+        age: Duration,
+        intact_pieces: Option<Box<IntactPieces>>,
+    ) {
+        if let Some(ActiveRequest { accepted, .. }) = self.active_requests.get(&id) {
+            let assumed_count = accepted.manifest.payload.source_piece_count.saturating_sub(accepted.admitted_deficit);
+            if intact_pieces.as_ref().is_none_or(|intact| intact.pieces.count_pieces() >= assumed_count) {
+                return context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(accepted.clone())));
+            }
+            self.active_requests.remove(&id);
+            self.planner.close(id);
         }
         if self.pending_requests.contains_key(&id) {
             return;
@@ -74,7 +87,8 @@ impl Tenure {
         }
         let requested_at = context.now - (age + context.shared.config.parameters.control_rtt() / 2);
         let acknowledge_at = context.now + PROGRESS_INTERVAL;
-        self.pending_requests.insert(id, PendingRequest { clip_id, requested_at, acknowledge_at, proposal: None });
+        let request = PendingRequest { clip_id, intact_pieces, requested_at, acknowledge_at, proposal: None };
+        self.pending_requests.insert(id, request);
         if self.warm_up.is_none() {
             self.admit_local_version(context, id);
         }
@@ -96,7 +110,13 @@ impl Tenure {
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
         let request = self.pending_requests.get_mut(&id).expect("the caller passes a pending request");
         let deadline = request.requested_at + context.shared.config.parameters.deadline();
-        let spec = version.as_ref().map(|version| build_request_spec(id, version, deadline));
+        let spec = version.as_ref().map(|version| {
+            let intact = request.intact_pieces.as_ref().filter(|intact| intact.content == version.content);
+            RequestSpec {
+                intact_pieces: intact.map(|intact| intact.pieces.clone()),
+                ..build_request_spec(id, version, deadline)
+            }
+        });
         let booking = match spec.map_or(Ok(None), |spec| self.planner.admit(context.now, context.state, spec)) {
             Ok(booking) => booking,
             Err(refusal) => return self.refuse_request(context, id, refusal),
@@ -130,8 +150,8 @@ impl Tenure {
     }
 
     fn activate_request(&mut self, context: &mut Context, id: RequestId, version: ClipVersion) {
-        let seed_piece_count = match self.planner.activate(context.now, id) {
-            Ok(activation) => activation.seed_piece_count,
+        let Activation { seed_piece_count, admitted_deficit } = match self.planner.activate(context.now, id) {
+            Ok(activation) => activation,
             Err(refusal) => return self.refuse_request(context, id, refusal),
         };
         let request = self.pending_requests.remove(&id).expect("the caller passes a pending request");
@@ -143,7 +163,7 @@ impl Tenure {
             clip_hash: version.manifest.payload.clip_hash,
             deadline: request.requested_at + config.parameters.deadline(),
         });
-        let accepted = Accepted { acceptance, manifest: version.manifest, seed_piece_count };
+        let accepted = Accepted { acceptance, manifest: version.manifest, seed_piece_count, admitted_deficit };
         context.shared.counters.accepted_count += 1;
         context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(accepted.clone())));
         self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use xorcast_proto::{Acceptance, Accepted, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed, Timestamp};
+use xorcast_proto::{
+    Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed, Timestamp,
+};
 
 use super::Context;
 use super::admission::build_request_spec;
@@ -29,13 +31,23 @@ impl Tenure {
         phone: PhoneId,
         acceptance: Signed<Acceptance>,
         progress: &Progress,
+        was_suspended: bool,
     ) {
-        let Acceptance { request: id, content, clip_hash, deadline, .. } = acceptance.payload;
+        let Acceptance { request: id, content, clip_hash, .. } = acceptance.payload;
         let Some(version) = context.state.get_version(content) else { return };
         if id.phone != phone || version.manifest.payload.clip_hash != clip_hash {
             return;
         }
-        if self.active_requests.get(&id).is_none_or(|request| request.accepted.acceptance != acceptance) {
+        // A later deadline for the same version is a `Rescheduled` that the phone has not received yet.
+        let is_known = self.active_requests.get(&id).is_some_and(|request| {
+            let known = &request.accepted.acceptance;
+            *known == acceptance
+                || (was_suspended
+                    && known.payload.content == content
+                    && known.payload.deadline > acceptance.payload.deadline)
+        });
+        let presented_deadline = acceptance.payload.deadline;
+        if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
                 return;
             }
@@ -43,12 +55,19 @@ impl Tenure {
             self.pending_requests.remove(&id);
             self.planner.close(id);
             let manifest = version.manifest.clone();
-            let accepted = Accepted { acceptance, seed_piece_count: manifest.payload.source_piece_count, manifest };
+            let seed_piece_count = manifest.payload.source_piece_count;
+            let accepted = Accepted { acceptance, manifest, seed_piece_count, admitted_deficit: progress.deficit };
             self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });
             self.phones.entry(phone).and_modify(|announcements| announcements.repeat_count = 0);
             context.shared.counters.resumed_count += 1;
         }
-        self.planner.resume(context.now, context.state, build_request_spec(id, version, deadline), progress);
+        let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
+        let spec = build_request_spec(id, version, acceptance.payload.deadline);
+        let deadline = self.planner.resume(context.now, context.state, spec, progress, was_suspended);
+        if deadline != presented_deadline {
+            *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
+            context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(acceptance.clone())));
+        }
     }
 
     fn authorize_resumption(&mut self, context: &Context, acceptance: &Signed<Acceptance>) -> bool {

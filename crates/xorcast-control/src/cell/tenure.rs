@@ -149,10 +149,12 @@ impl Tenure {
             }
             // The phone sent this to an earlier planner, and repeats it when it receives the `Announce`.
             _ if !self.phones.contains_key(&phone) => {}
-            PhoneMessage::Request { serial, clip_id, age } => {
-                self.handle_request(context, RequestId { phone, serial }, clip_id, age);
+            PhoneMessage::Request { serial, clip_id, age, intact_pieces } => {
+                self.handle_request(context, RequestId { phone, serial }, clip_id, age, intact_pieces);
             }
-            PhoneMessage::Resume { acceptance, progress } => self.handle_resume(context, phone, *acceptance, &progress),
+            PhoneMessage::Resume { acceptance, progress, was_suspended } => {
+                self.handle_resume(context, phone, *acceptance, &progress, was_suspended);
+            }
             PhoneMessage::Close { serial, outcome } => self.handle_close(context, RequestId { phone, serial }, outcome),
             PhoneMessage::Progress(ref progress) => {
                 match self.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {

@@ -122,7 +122,10 @@ impl Cluster {
 
     pub fn send_request(&mut self, phone: usize, serial: u64, clip_id: &str) {
         let (serial, clip_id) = (RequestSerial(serial), clip_id.to_owned());
-        self.send_to_planner(phone, PhoneMessage::Request { serial, clip_id, age: Duration::ZERO });
+        self.send_to_planner(
+            phone,
+            PhoneMessage::Request { serial, clip_id, age: Duration::ZERO, intact_pieces: None },
+        );
     }
 
     pub fn list_decisions(&self, phone: usize) -> Vec<Result<Signed<Acceptance>, RefusalReason>> {
@@ -235,5 +238,9 @@ fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
 }
 
 pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {
-    PhoneMessage::Resume { progress: create_progress(&acceptance), acceptance: Box::new(acceptance) }
+    PhoneMessage::Resume {
+        progress: create_progress(&acceptance),
+        acceptance: Box::new(acceptance),
+        was_suspended: false,
+    }
 }

@@ -159,3 +159,39 @@ fn phone_that_requests_and_cancels_in_a_loop_is_rate_limited() {
     assert_eq!(cluster.list_decisions(0), vec![Err(RefusalReason::TooManyRequests); 50]);
     assert!(request_clip(&mut cluster, 0, "clip-20").is_ok());
 }
+
+#[test]
+fn request_with_fewer_intact_pieces_is_admitted_again() {
+    let mut cluster = Cluster::start();
+    let Acceptance { request, content, .. } = request_clip(&mut cluster, 0, "clip-0").unwrap().payload;
+    let intact_pieces = Some(Box::new(IntactPieces { content, pieces: PieceSet::default() }));
+    let (clip_id, age) = ("clip-0".into(), std::time::Duration::from_millis(100));
+    cluster.send_to_planner(0, PhoneMessage::Request { serial: request.serial, clip_id, age, intact_pieces });
+    cluster.advance_ms(100);
+    let get_held_count = |message: &CoordinatorMessage| match message {
+        CoordinatorMessage::Accepted(accepted) => {
+            Some(accepted.manifest.payload.source_piece_count - accepted.admitted_deficit)
+        }
+        _ => None,
+    };
+    let held_counts: Vec<_> = cluster.phones[0].inbox.iter().filter_map(get_held_count).collect();
+    assert!(matches!(held_counts[..], [1..=u32::MAX, 0]), "{held_counts:?}");
+    assert_eq!(cluster.count_planned_requests(0, 0), 1);
+}
+
+#[test]
+fn suspended_request_is_rescheduled_unless_it_is_nearly_complete() {
+    for (deficit, is_rescheduling_expected) in [(10, false), (1000, true)] {
+        let mut cluster = Cluster::start();
+        let acceptance = Box::new(request_clip(&mut cluster, 0, "clip-0").unwrap());
+        let Acceptance { request, deadline, .. } = acceptance.payload;
+        cluster.advance_ms(18_500);
+        let progress =
+            Progress { serial: request.serial, deficit, pieces: Some(PieceSet::default()), ..Progress::default() };
+        cluster.send_to_planner(0, PhoneMessage::Resume { acceptance, progress, was_suspended: true });
+        cluster.advance_ms(100);
+        let is_rescheduling =
+            |message: &_| matches!(message, CoordinatorMessage::Rescheduled(new) if new.payload.deadline > deadline);
+        assert_eq!(cluster.has_received(is_rescheduling), is_rescheduling_expected, "deficit {deficit}");
+    }
+}

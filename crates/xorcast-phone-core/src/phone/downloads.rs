@@ -184,9 +184,15 @@ impl Phone {
         let Some(download_id) = download_id else { return self.finish_seed_encoding(content, outcome, outputs) };
         let Some(index) = self.downloads.iter().position(|download| download.id == download_id) else { return };
         self.downloads[index].is_job_running = false;
+        self.downloads[index].is_cache_unverified = false;
         let outcome = outcome.map_err(DownloadError::from);
         match outcome.and_then(|outcome| self.apply_task_outcome(now, index, outcome, outputs)) {
-            Ok(()) => self.advance_downloads(now, outputs),
+            Ok(()) => {
+                if !self.downloads[index].is_cache_unverified {
+                    self.confirm_requests(now, content, outputs);
+                }
+                self.advance_downloads(now, outputs);
+            }
             Err(error) => {
                 self.remove_clip(content, outputs);
                 self.fail_requests(now, content, error, outputs);

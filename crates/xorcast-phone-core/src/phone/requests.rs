@@ -1,15 +1,21 @@
 //! The life of a request, from the fan's call to its `Close`. Only the app can end an accepted request early.
+//!
+//! Admission counts on the phone's placement record, so the app hears of an acceptance only after the phone has
+//! verified its cached pieces. If some are damaged, the request is admitted again, or refused.
 
 use std::time::Duration;
 
 use xorcast_coding::verify_manifest;
-use xorcast_proto::timing::{DECISION_TIMEOUT, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
+use xorcast_proto::timing::{
+    DECISION_TIMEOUT, FINAL_FETCH_MARGIN, MIN_SUSPENSION, PROGRESS_INTERVAL, estimate_decode_time,
+};
 use xorcast_proto::{
-    Acceptance, Accepted, CloseOutcome, ContentId, Epoch, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage,
-    Progress, RefusalReason, ReplicaIndex, RequestSerial, RoundTag, Signed, Timestamp,
+    Acceptance, Accepted, CloseOutcome, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
+    PhoneMessage, Progress, RefusalReason, ReplicaIndex, RequestSerial, RoundTag, Signed, Timestamp,
 };
 
 use super::Phone;
+use crate::download::Download;
 use crate::{ClipVersion, DownloadError, Output, RequestEvent};
 
 /// A local refusal suggests a retry after one to two times this.
@@ -18,6 +24,8 @@ const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_UNACKNOWLEDGED_REPORTS: u32 = 5;
 /// A frame of one of this many latest rounds does not count as a first appearance of its round.
 const RECENT_ROUND_COUNT: usize = 16;
+/// After a suspension, the final fetch waits this long for the planner to reschedule the request.
+const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct UndecidedRequest {
     serial: RequestSerial,
@@ -25,6 +33,7 @@ pub(super) struct UndecidedRequest {
     requested_at: Timestamp,
     /// The epoch of the first planner to which the request was sent.
     first_epoch: Option<Epoch>,
+    intact_pieces: Option<Box<IntactPieces>>,
 }
 
 impl UndecidedRequest {
@@ -62,17 +71,29 @@ pub(super) struct AcceptedRequest {
     pub final_fetch_at: Timestamp,
     pub frames: FrameCounter,
     pub is_final_fetch_due: bool,
+    /// Present until the app has been told of the acceptance.
+    unconfirmed: Option<Box<UnconfirmedAcceptance>>,
+    /// Until then, a `Resume` reports a suspension.
+    suspension_reported_until: Timestamp,
     next_report_at: Timestamp,
     unacknowledged_report_count: u32,
     is_piece_set_requested: bool,
 }
 
+struct UnconfirmedAcceptance {
+    request: UndecidedRequest,
+    admitted_deficit: u32,
+}
+
 impl AcceptedRequest {
     pub fn get_timeout(&self) -> Timestamp {
-        match self.is_final_fetch_due {
-            true => self.next_report_at,
-            false => self.next_report_at.min(self.final_fetch_at),
-        }
+        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
+        let final_fetch = (!self.is_final_fetch_due).then(|| self.get_final_fetch_start());
+        decision.into_iter().chain(final_fetch).fold(self.next_report_at, Timestamp::min)
+    }
+
+    fn get_final_fetch_start(&self) -> Timestamp {
+        self.final_fetch_at.max(self.suspension_reported_until)
     }
 
     pub fn describe_clip(&self, size_bytes: u64) -> ClipVersion {
@@ -90,7 +111,8 @@ impl Phone {
         if self.count_open_requests() >= MAX_OPEN_REQUESTS_PER_PHONE {
             return self.refuse_locally(serial, RefusalReason::TooManyRequests, outputs);
         }
-        self.undecided_requests.push(UndecidedRequest { serial, clip_id, requested_at: now, first_epoch: None });
+        let request = UndecidedRequest { serial, clip_id, requested_at: now, first_epoch: None, intact_pieces: None };
+        self.undecided_requests.push(request);
         self.send_request(now, self.undecided_requests.len() - 1, outputs);
     }
 
@@ -131,7 +153,8 @@ impl Phone {
         let request = &mut self.undecided_requests[index];
         request.first_epoch = request.first_epoch.or(epoch);
         let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
-        self.link.send_to_planner(PhoneMessage::Request { serial, clip_id, age }, outputs);
+        let intact_pieces = request.intact_pieces.clone();
+        self.link.send_to_planner(PhoneMessage::Request { serial, clip_id, age, intact_pieces }, outputs);
         self.link.expect_reply(now);
     }
 
@@ -145,6 +168,13 @@ impl Phone {
             let serial = self.undecided_requests[index].serial;
             self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
             self.cancel_request(now, serial, outputs);
+        }
+        // A refusal is no longer possible, so a cache that is slow to read counts as intact.
+        let is_expired = |request: &&AcceptedRequest| {
+            request.unconfirmed.as_ref().is_some_and(|unconfirmed| unconfirmed.request.get_timeout() <= now)
+        };
+        while let Some(request) = self.accepted_requests.iter().find(is_expired) {
+            self.confirm_requests(now, request.content, outputs);
         }
     }
 
@@ -185,6 +215,9 @@ impl Phone {
         }
         let (deadline, size_bytes) =
             (undecided.requested_at + self.config.deadline, accepted.manifest.payload.size_bytes);
+        let was_suspended = now > undecided.get_timeout();
+        let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
+        let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
         let request = AcceptedRequest {
             serial,
             content,
@@ -192,11 +225,12 @@ impl Phone {
             final_fetch_at: deadline - FINAL_FETCH_MARGIN - estimate_decode_time(size_bytes),
             frames: FrameCounter::default(),
             is_final_fetch_due: false,
+            unconfirmed: Some(Box::new(unconfirmed)),
+            suspension_reported_until: if was_suspended { now + RESCHEDULING_TIMEOUT } else { now },
             next_report_at: now + PROGRESS_INTERVAL,
             unacknowledged_report_count: 0,
             is_piece_set_requested: false,
         };
-        let event = RequestEvent::Accepted(request.describe_clip(size_bytes));
         let index = self.accepted_requests.len();
         self.accepted_requests.push(request);
         if self.find_download(content).is_none()
@@ -204,13 +238,57 @@ impl Phone {
         {
             return self.fail_requests(now, content, error, outputs);
         }
-        outputs.push(Output::Request { serial, event });
-        if is_from_planner && undecided.first_epoch == self.get_epoch() {
-            self.send_progress(now, index, outputs);
-        } else {
+        if is_resume_needed {
             self.send_resume(now, index, outputs);
+        } else {
+            self.send_progress(now, index, outputs);
+        }
+        if !self.get_download(content).is_cache_unverified {
+            self.confirm_requests(now, content, outputs);
         }
         self.advance_downloads(now, outputs);
+    }
+
+    fn get_download(&self, content: ContentId) -> &Download {
+        &self.downloads[self.find_download(content).expect("an accepted request has a download")]
+    }
+
+    /// Announces each unconfirmed acceptance for `content`, or repeats the request if the phone lacks more than admitted.
+    pub(super) fn confirm_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
+        let mut index = 0;
+        while let Some(request) = self.accepted_requests.get_mut(index) {
+            index += 1;
+            let Some(unconfirmed) = request.unconfirmed.take_if(|_| request.content == content) else { continue };
+            let download = self.get_download(content);
+            if download.get_deficit() <= unconfirmed.admitted_deficit {
+                let clip = self.accepted_requests[index - 1].describe_clip(download.manifest.payload.size_bytes);
+                outputs
+                    .push(Output::Request { serial: unconfirmed.request.serial, event: RequestEvent::Accepted(clip) });
+                continue;
+            }
+            let intact_pieces = Some(Box::new(IntactPieces { content, pieces: download.store.list_cached_pieces() }));
+            index -= 1;
+            self.accepted_requests.remove(index);
+            self.undecided_requests.push(UndecidedRequest { intact_pieces, ..unconfirmed.request });
+            self.send_request(now, self.undecided_requests.len() - 1, outputs);
+        }
+        self.remove_unrequested_downloads(now, outputs);
+    }
+
+    pub(super) fn handle_rescheduled(
+        &mut self,
+        now: Timestamp,
+        acceptance: Box<Signed<Acceptance>>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(index) = self.find_accepted_request(acceptance.payload.request.serial) else { return };
+        let request = &mut self.accepted_requests[index];
+        let (content, delay) = (request.content, acceptance.payload.deadline - request.acceptance.payload.deadline);
+        if !delay.is_zero() {
+            (request.acceptance, request.is_final_fetch_due) = (acceptance, false);
+            request.final_fetch_at += delay;
+            self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
+        }
     }
 
     fn verify_accepted(&self, accepted: &Accepted) -> Result<(), DownloadError> {
@@ -250,8 +328,11 @@ impl Phone {
 
     pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         for index in 0..self.accepted_requests.len() {
+            if self.detect_suspension(now, index) {
+                self.send_resume(now, index, outputs);
+            }
             let request = &mut self.accepted_requests[index];
-            request.is_final_fetch_due = now >= request.final_fetch_at;
+            request.is_final_fetch_due = now >= request.get_final_fetch_start();
             if request.next_report_at > now {
                 continue;
             }
@@ -276,24 +357,38 @@ impl Phone {
         }
     }
 
+    /// Returns whether the request's report is so overdue that the phone must have been suspended.
+    fn detect_suspension(&mut self, now: Timestamp, index: usize) -> bool {
+        let request = &mut self.accepted_requests[index];
+        let was_suspended = now - request.next_report_at >= MIN_SUSPENSION;
+        if was_suspended {
+            request.suspension_reported_until = now + RESCHEDULING_TIMEOUT;
+            self.link.stop_expecting_reply();
+        }
+        was_suspended
+    }
+
     fn send_progress(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        if self.detect_suspension(now, index) {
+            return self.send_resume(now, index, outputs);
+        }
         let progress = self.build_progress(now, index);
         self.link.send_to_planner(PhoneMessage::Progress(progress), outputs);
         self.link.expect_reply(now);
     }
 
     fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        self.detect_suspension(now, index);
         let request = &mut self.accepted_requests[index];
         request.frames = FrameCounter::default();
         request.unacknowledged_report_count = 0;
         request.is_piece_set_requested = true;
-        let acceptance = request.acceptance.clone();
+        let (acceptance, was_suspended) = (request.acceptance.clone(), now < request.suspension_reported_until);
         let progress = self.build_progress(now, index);
-        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress }, outputs);
+        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended }, outputs);
         // The download ignores these senders, and a new planner has not heard the earlier reports.
         let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
-        let download = &self.downloads[self.find_download(content).expect("an accepted request has a download")];
-        let senders = download.auditor.list_excluded_senders();
+        let senders = self.get_download(content).auditor.list_excluded_senders();
         if !senders.is_empty() {
             self.link.send_to_planner(PhoneMessage::ReportSenders { serial, senders }, outputs);
         }

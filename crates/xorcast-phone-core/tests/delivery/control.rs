@@ -32,8 +32,17 @@ fn takeover_sends_status_then_resume_then_request() {
     let progress = Progress { serial: RequestSerial(1), deficit: 7, pieces, ..Progress::default() };
     let expected = [
         PhoneMessage::Status(fixture.phone.get_status()),
-        PhoneMessage::Resume { acceptance: Box::new(clip.build_accepted(1).acceptance), progress },
-        PhoneMessage::Request { serial: RequestSerial(2), clip_id: "clip".into(), age: Duration::from_millis(100) },
+        PhoneMessage::Resume {
+            acceptance: Box::new(clip.build_accepted(1).acceptance),
+            progress,
+            was_suspended: false,
+        },
+        PhoneMessage::Request {
+            serial: RequestSerial(2),
+            clip_id: "clip".into(),
+            age: Duration::from_millis(100),
+            intact_pieces: None,
+        },
     ];
     assert_eq!(fixture.log.messages, expected.map(|message| (1, message)));
 }

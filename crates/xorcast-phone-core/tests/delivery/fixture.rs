@@ -62,7 +62,12 @@ impl Clip {
         // The coordinator's clock is unrelated to the phone's.
         let acceptance = Acceptance { request, content: self.content, version: 1, clip_hash, deadline: Timestamp(1) };
         let seed_piece_count = 2 * source_piece_count;
-        Accepted { acceptance: KEY.sign(acceptance), manifest: self.manifest.clone(), seed_piece_count }
+        Accepted {
+            acceptance: KEY.sign(acceptance),
+            manifest: self.manifest.clone(),
+            seed_piece_count,
+            admitted_deficit: self.manifest.payload.source_piece_count,
+        }
     }
 
     pub fn build_fetch(&self, serial: u64, priority: Priority, pieces: Vec<PieceIndex>) -> CoordinatorMessage {

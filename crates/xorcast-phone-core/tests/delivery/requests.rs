@@ -120,3 +120,69 @@ fn reused_content_id_never_delivers_the_earlier_clip() {
     fixture.deliver_pieces(PEER, &later, 0..3);
     assert_eq!(fixture.verify_completion(3, &later), [0.0, 0.0, 0.0, 3.0]);
 }
+
+/// Returns a phone that has been admitted as a cache hit, although piece 5 of its 8 is damaged. No job has run.
+fn admit_damaged_cache_hit() -> (Fixture, Clip) {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.storage.store_pieces(&clip, 0..8);
+    fixture.storage.damage_piece(&clip, 5);
+    fixture.are_jobs_deferred = true;
+    fixture.request_clip(1);
+    fixture.send_accepted(0, Accepted { admitted_deficit: 0, ..clip.build_accepted(1) });
+    (fixture, clip)
+}
+
+#[test]
+fn damaged_cache_is_admitted_again_before_the_app_hears_of_an_acceptance() {
+    let (mut fixture, clip) = admit_damaged_cache_hit();
+    fixture.run_jobs();
+    assert!(fixture.log.events.is_empty());
+    let Some((0, PhoneMessage::Request { intact_pieces: Some(intact), .. })) = fixture.log.messages.pop() else {
+        panic!("the last message is no repeated request");
+    };
+    assert_eq!(*intact, IntactPieces { content: clip.content, pieces: PieceSet::from_iter([0, 1, 2, 3, 4, 6, 7]) });
+
+    fixture.send_accepted(0, Accepted { admitted_deficit: 1, ..clip.build_accepted(1) });
+    fixture.run_jobs();
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+    fixture.are_jobs_deferred = false;
+    fixture.deliver_pieces(PEER, &clip, [9]);
+    assert_eq!(fixture.verify_completion(1, &clip), [7.0, 0.0, 0.0, 1.0]);
+}
+
+#[test]
+fn damaged_cache_can_turn_an_admission_into_a_refusal() {
+    let (mut fixture, _) = admit_damaged_cache_hit();
+    fixture.run_jobs();
+    let (serial, reason) = (RequestSerial(1), RefusalReason::Overloaded);
+    fixture.send_message(0, CoordinatorMessage::Refused { serial, reason, retry_after: DEADLINE });
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Refused { reason: RefusalReason::Overloaded, .. })]));
+    assert_eq!(fixture.phone.count_open_requests(), 0);
+}
+
+#[test]
+fn slow_cache_delays_the_decision_only_until_its_timeout() {
+    let (mut fixture, _) = admit_damaged_cache_hit();
+    fixture.advance_time(timing::DECISION_TIMEOUT - MICROSECOND);
+    assert!(fixture.log.events.is_empty());
+    fixture.advance_time(MICROSECOND);
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+}
+
+#[test]
+fn suspended_phone_leaves_the_origin_alone_until_its_new_deadline() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.start_download(1, &clip);
+    fixture.now = fixture.now + DEADLINE - MICROSECOND;
+    fixture.apply_input(|phone, now, outputs| phone.handle_timeout(now, outputs));
+    assert!(matches!(fixture.log.messages.last(), Some((0, PhoneMessage::Resume { was_suspended: true, .. }))));
+
+    let mut acceptance = Box::new(clip.build_accepted(1).acceptance);
+    acceptance.payload.deadline += DEADLINE;
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(acceptance));
+    fixture.advance_time(DEADLINE - 2 * timing::FINAL_FETCH_MARGIN);
+    assert!(fixture.log.fetches.is_empty());
+    fixture.advance_time(timing::FINAL_FETCH_MARGIN);
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 8.0, 0.0, 0.0]);
+}

@@ -216,8 +216,14 @@ impl MockCell {
         self.request_count += 1;
         let id = RequestId { phone, serial: RequestSerial(self.request_count) };
         let deadline = self.now + self.parameters.deadline();
-        let spec =
-            RequestSpec { id, content, clip_hash: [0; 32], source_piece_count: self.source_piece_count, deadline };
+        let spec = RequestSpec {
+            id,
+            content,
+            clip_hash: [0; 32],
+            source_piece_count: self.source_piece_count,
+            deadline,
+            intact_pieces: None,
+        };
         let started_at = Instant::now();
         let result = self
             .planner
@@ -245,7 +251,7 @@ impl MockCell {
     /// Returns a download that was taken out of `open`, as a phone does after a suspension.
     pub fn resume_download(&mut self, download: Download) {
         let progress = Progress { pieces: Some(download.pieces.clone()), ..download.progress.clone() };
-        self.planner.resume(self.now, &self.placement, download.spec.clone(), &progress);
+        self.planner.resume(self.now, &self.placement, download.spec.clone(), &progress, false);
         self.open.push(download);
     }
 

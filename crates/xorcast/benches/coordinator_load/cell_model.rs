@@ -92,7 +92,8 @@ impl CellModel {
             self.send_periodic_messages(tick as usize);
             if TICK * tick >= idle_duration && self.random.f64() < requests_per_s * TICK.as_secs_f64() {
                 let clip_id = self.random.choice(&clips).unwrap().to_string();
-                let request = PhoneMessage::Request { serial: SERIAL, clip_id, age: Duration::ZERO };
+                let request =
+                    PhoneMessage::Request { serial: SERIAL, clip_id, age: Duration::ZERO, intact_pieces: None };
                 self.phones[requesters.pop().unwrap()].sender.send(&request);
             }
         }
