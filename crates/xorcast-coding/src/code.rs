@@ -2,6 +2,7 @@
 
 mod backend;
 mod field;
+mod locator;
 mod matrix;
 mod transform;
 #[cfg(target_arch = "x86_64")]
@@ -12,6 +13,7 @@ use std::ops::Range;
 use xorcast_proto::{Manifest, PieceIndex, PieceSet, StripeIndex};
 
 pub use self::backend::Backend;
+pub use self::locator::{ErrorLocator, FingerprintKey};
 use self::matrix::Matrix;
 use self::transform::Shape;
 use crate::{get_stripe_range, hash_bytes};

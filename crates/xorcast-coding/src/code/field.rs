@@ -18,6 +18,18 @@ impl Factor {
     pub fn invert(self) -> Self {
         Self((GF_MODULUS - self.0) % GF_MODULUS)
     }
+
+    /// Returns the product with `element`, which can be zero.
+    #[inline]
+    pub fn scale_element(self, element: u16) -> u16 {
+        let tables = tables::get_exp_log();
+        tables::mul(element, self.0, &tables.exp, &tables.log)
+    }
+}
+
+#[inline]
+pub fn multiply_elements(left: u16, right: u16) -> u16 {
+    if right == 0 { 0 } else { Factor::from_element(right.into()).scale_element(left) }
 }
 
 /// Returns, for each `x` below `point_count` (a power of two), the product of `x - root` over all other `roots`.

@@ -16,6 +16,14 @@ pub fn split_columns(symbol_bytes: usize, row_count: usize) -> impl Iterator<Ite
     (0..symbol_bytes).step_by(slice_bytes).map(move |start| start..symbol_bytes.min(start + slice_bytes))
 }
 
+/// Iterates over the field elements of a symbol, in the layout of [`Matrix::load_row`].
+pub fn iterate_elements(symbol: &[u8]) -> impl Iterator<Item = u16> {
+    symbol.chunks(BLOCK_BYTES).flat_map(|block| {
+        let (low_bytes, high_bytes) = block.split_at(block.len() / 2);
+        low_bytes.iter().zip(high_bytes).map(|(&low, &high)| u16::from_le_bytes([low, high]))
+    })
+}
+
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct CacheLine(Block);

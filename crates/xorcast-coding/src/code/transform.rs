@@ -32,7 +32,12 @@ impl Shape {
         Self { source_count, symbol_bytes, coset_size: source_count.next_power_of_two() }
     }
 
-    fn get_point(self, piece: usize) -> usize {
+    /// Returns the points at which every codeword is zero.
+    pub fn list_zero_points(self) -> Range<usize> {
+        self.source_count..self.coset_size
+    }
+
+    pub fn get_point(self, piece: usize) -> usize {
         piece.checked_sub(self.source_count).map_or(piece, |recovery_index| self.coset_size + recovery_index)
     }
 }
@@ -83,7 +88,7 @@ impl Coder {
         let Some(last_point) = points.clone().max().filter(|&point| point >= coset_size) else { return };
         // The product over all points of a subspace is 1, so `L(x)` or `L'(x)` is the inverse of `products[x]`.
         let products =
-            multiply_differences((last_point + 1).next_power_of_two(), points.clone().chain(source_count..coset_size));
+            multiply_differences((last_point + 1).next_power_of_two(), points.clone().chain(shape.list_zero_points()));
         let mut cosets = vec![Coset::default(); last_point / coset_size + 1];
         for (point, &(_, symbol)) in points.zip(symbols) {
             let (index, row) = (point / coset_size, point % coset_size);
