@@ -4,12 +4,13 @@
 //! 600 phones:
 //! `cargo test --release -p xorcast --test system faults::full -- --ignored --test-threads 4 --nocapture`.
 
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use xorcast_harness::{Run, RunOptions};
 use xorcast_workload::{
-    EventKind, Fault, GeneratorOptions, Outcome, Preset, Promise, Report, RequestRecord, Workload, generate_workload,
-    read_records,
+    EventKind, Fault, FrameRecord, GeneratorOptions, Outcome, Preset, Promise, Report, RequestRecord, Workload,
+    generate_workload, read_records,
 };
 
 use crate::{XORCAST, acquire_cluster_permit};
@@ -42,6 +43,7 @@ fn build_workload(venue: GeneratorOptions, faults: &str) -> Workload {
 }
 
 struct Results {
+    directory: PathBuf,
     workload: Workload,
     report: Report,
     /// The start time and the record of each request.
@@ -66,7 +68,7 @@ fn run_workload(workload: Workload, replicas_per_phone: Option<usize>) -> Result
     let report = tokio::runtime::Runtime::new().unwrap().block_on(execute).unwrap().unwrap();
     println!("{name}\n{report}\n");
     let requests = workload.list_requests().map(|(time_s, ..)| time_s).zip(read_records(&directory).unwrap()).collect();
-    Results { workload, report, requests }
+    Results { directory, workload, report, requests }
 }
 
 impl Results {
@@ -90,6 +92,22 @@ impl Results {
             *start_s > recovery_s && record.finished_at_s.unwrap() <= start_s + self.workload.scenario.deadline_s
         };
         assert!(completed.any(is_served_afterwards), "no request was served after {recovery_s} s");
+    }
+
+    /// Checks that the paused phones transmit and finish requests after `pause_s`, but not during it.
+    fn check_suspension(&self, pause_s: Range<f64>) {
+        let pauses = self.workload.events.iter().filter(|event| matches!(event.kind, EventKind::PhonePause { .. }));
+        let phone_ids: Vec<_> = pauses.map(|event| self.workload.phones[event.kind.get_phone().unwrap()].id).collect();
+        let frames = read_records::<FrameRecord>(&self.directory).unwrap();
+        let frame_times = frames.iter().filter(|frame| phone_ids.contains(&frame.sender)).map(|frame| frame.time_s);
+        let requests = self.requests.iter().filter(|(_, record)| phone_ids.contains(&record.phone_id));
+        let finish_times = requests.filter_map(|(_, record)| record.finished_at_s);
+        // The bus still sends the frames that were queued before the pause.
+        let silence_s = pause_s.start + 1.0..pause_s.end;
+        for times in [frame_times.collect::<Vec<_>>(), finish_times.collect()] {
+            assert_eq!(times.iter().find(|time_s| silence_s.contains(time_s)), None);
+            assert!(times.iter().any(|&time_s| time_s >= pause_s.end), "no activity after {} s", pause_s.end);
+        }
     }
 }
 
@@ -149,6 +167,13 @@ mod compact {
         let mut workload = build_workload(venue, "leader-crash@8+8");
         workload.scenario.coordinator_count = 5;
         check_all_promises(run_workload(workload, Some(2)));
+    }
+
+    #[test]
+    fn paused_phones_are_silent_and_finish_their_requests_afterwards() {
+        let results = run_workload(build_workload(get_compact_venue(), "phone-pause@10+8"), None);
+        results.check_suspension(10.0..18.0);
+        check_all_promises(results);
     }
 
     #[test]
