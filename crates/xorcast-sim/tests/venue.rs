@@ -128,7 +128,7 @@ fn demo_preset_is_mostly_served_by_xor() {
 
 #[test]
 fn fixed_random_fault_schedules_pass() {
-    // Each seed above 8 has failed before.
+    // Each seed above 8 has failed before, 363 with the workload of the next test.
     let inside = (1..=8).chain([18, 41, 91, 96, 129, 183, 241, 363]).map(|seed| (seed, true));
     inside.chain((1..=4).map(|seed| (seed, false))).par_bridge().for_each(|(seed, is_inside_envelope)| {
         let options = GeneratorOptions::draw_fault_schedule(seed, is_inside_envelope);
@@ -136,6 +136,14 @@ fn fixed_random_fault_schedules_pass() {
             panic!("seed {seed}, is_inside_envelope {is_inside_envelope}:\n{report}");
         }
     });
+}
+
+/// An unplaced clip, sender crashes and two leader faults. It is stored because the generator now draws other
+/// sender crashes for this seed.
+#[test]
+fn original_workload_of_seed_363_passes() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/original-seed-363");
+    assert_promises(&Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap(), Scheme::Coded, directory);
 }
 
 #[test]
