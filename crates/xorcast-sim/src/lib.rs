@@ -22,8 +22,7 @@ use std::path::Path;
 
 use xorcast_proto::{PhoneId, Scheme};
 use xorcast_workload::{
-    DEFAULT_SCALE, FaultKind, GeneratorOptions, Report, Workload, WorkloadError, generate_workload,
-    prepare_output_directory,
+    DEFAULT_SCALE, GeneratorOptions, Report, Workload, WorkloadError, generate_workload, prepare_output_directory,
 };
 
 use crate::context::Context;
@@ -78,16 +77,14 @@ pub fn simulate_without_files(workload: &Workload, options: &SimulationOptions) 
 }
 
 /// Simulates the workload of `options`, and returns its report if it has failed.
-/// A schedule beyond the envelope may make requests late, and delay a publication until a majority returns.
+/// A schedule beyond the envelope may make requests late, and delay a publication until 10 s after a majority returns.
 pub fn test_fault_schedule(
     options: &GeneratorOptions,
     is_inside_envelope: bool,
 ) -> Result<Option<Report>, SimulationError> {
     let workload = generate_workload(options)?;
     let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
-    let loses_quorum = options.faults.iter().any(|fault| fault.kind == FaultKind::QuorumLoss);
-    let is_permitted =
-        |rule| !is_inside_envelope && (rule == "late" || (loses_quorum && rule == "publish_time_mismatch"));
+    let is_permitted = |rule| !is_inside_envelope && matches!(rule, "late" | "publish_delayed_by_quorum_loss");
     let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
     Ok(violations.any(|violation| !is_permitted(violation.rule.as_str())).then_some(report))
 }

@@ -202,6 +202,36 @@ fn excess_traffic_breaks_the_rate_caps() {
 }
 
 #[test]
+fn quorum_loss_explains_a_delayed_publication_until_10_s_after_its_end() {
+    const QUORUM_LOSS: &str = "0,coordinator_crash,,,,0\n0,coordinator_crash,,,,1\n8,coordinator_recover,,,,";
+    // The `republish` event is at 1 s.
+    for (events, published_at_s, rule) in [
+        (QUORUM_LOSS, 18.0, "publish_delayed_by_quorum_loss"),
+        (QUORUM_LOSS, 18.001, "publish_time_mismatch"),
+        (QUORUM_LOSS, 0.999, "publish_time_mismatch"),
+        (
+            "0,coordinator_crash,,,,0\n0,coordinator_crash,,,,0\n8,coordinator_recover,,,,",
+            12.0,
+            "publish_time_mismatch",
+        ),
+        (
+            "-9,coordinator_crash,,,,0\n-9,coordinator_crash,,,,1\n0,coordinator_recover,,,,",
+            12.0,
+            "publish_time_mismatch",
+        ),
+        (
+            "12,coordinator_crash,,,,0\n12,coordinator_crash,,,,1\n15,coordinator_recover,,,,",
+            16.0,
+            "publish_time_mismatch",
+        ),
+    ] {
+        assert_violation(Promise::ConsistentRecords, rule, |records| {
+            (records.extra_events, records.versions[2].published_at_s) = (events, Some(published_at_s));
+        });
+    }
+}
+
+#[test]
 fn contradicting_records_are_reported() {
     let promise = Promise::ConsistentRecords;
     assert_violation(promise, "origin_bytes_not_sent", |records| records.origin.clear());

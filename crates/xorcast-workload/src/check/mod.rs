@@ -3,6 +3,7 @@
 mod placement;
 mod requests;
 mod traffic;
+mod versions;
 
 use std::path::Path;
 

@@ -4,12 +4,12 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::CellId;
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
+use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
 use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
-const MAX_PUBLISH_DELAY_S: f64 = 10.0;
 
 /// One request with its record and the checker's classification.
 pub(crate) struct RequestSummary<'a> {
@@ -119,45 +119,4 @@ fn check_request(
         Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
     }
     is_served
-}
-
-/// Returns each clip's versions in ascending order.
-fn check_versions<'a>(
-    workload: &Workload,
-    records: &'a [VersionRecord],
-    findings: &mut Findings,
-) -> Vec<Vec<&'a VersionRecord>> {
-    let mut expected_times: Vec<_> =
-        workload.clips.iter().map(|clip| vec![clip.published_at_s.unwrap_or(f64::NEG_INFINITY)]).collect();
-    for event in &workload.events {
-        if let EventKind::Republish { clip } = event.kind {
-            expected_times[clip].push(event.time_s);
-        }
-    }
-    let describe = |record: &VersionRecord| format!("version {} of {:?}", record.version, record.clip_id);
-    let mut by_clip: FxHashMap<&str, Vec<_>> = FxHashMap::default();
-    let mut hashes = rustc_hash::FxHashSet::default();
-    for record in records {
-        by_clip.entry(&record.clip_id).or_default().push(record);
-        findings.require(hashes.insert(&record.hash), ConsistentRecords, "duplicate_hash", || describe(record));
-    }
-    let check_clip = |(clip, times): (&crate::Clip, Vec<f64>)| {
-        let mut versions = by_clip.remove(clip.id.as_str()).unwrap_or_default();
-        versions.sort_by_key(|record| record.version);
-        findings.require(versions.len() == times.len(), ConsistentRecords, "version_count_mismatch", || {
-            format!("{:?} has {} versions; expected {}", clip.id, versions.len(), times.len())
-        });
-        for (record, time_s) in versions.iter().zip(times) {
-            let is_on_time = (time_s..=time_s + MAX_PUBLISH_DELAY_S).contains(&get_publish_time_s(record));
-            findings.require(is_on_time, ConsistentRecords, "publish_time_mismatch", || describe(record));
-            findings
-                .require(record.size_bytes == clip.size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
-        }
-        versions
-    };
-    workload.clips.iter().zip(expected_times).map(check_clip).collect()
-}
-
-fn get_publish_time_s(record: &VersionRecord) -> f64 {
-    record.published_at_s.unwrap_or(f64::NEG_INFINITY)
 }

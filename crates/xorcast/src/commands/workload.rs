@@ -33,7 +33,7 @@ enum Command {
         /// The number of schedules. Their seeds are consecutive, from --seed or 1.
         #[arg(long, default_value_t = 1000)]
         count: u32,
-        /// Add faults beyond the envelope, and accept late requests.
+        /// Add faults beyond the envelope, and accept late requests and publications that wait for a majority.
         #[arg(long)]
         beyond_envelope: bool,
         /// Pause half of the phones with an open request for 1 to 25 s, instead of the fault of sharers or cells.
