@@ -47,7 +47,7 @@ Three faults in the generator were wrong themselves:
   Surviving phones now make those requests. With that change, `total-crash` went from no late request to 11 in one cell.
 - `origin-crash` chose an origin at random, and so killed the idle standby half of the time.
 - A schedule beyond the envelope could wipe every replica's disk. Only a backup recovers from that, so those schedules
-  crash replicas without wiping them.
+  crashed replicas without wiping them. That also removed the wipes of a minority, and 13aec20 restored all wipes.
 
 A passing range of seeds does not prove the envelope. While the planner and the allocation changed, about one schedule in
 a thousand had one late request, and the seed moved with each build: 1262 (21.05 s), 147 at a 300 ms round trip (20.44 s),
@@ -60,6 +60,43 @@ xorcast workload stress --count 300 --seed 3001 --republish-count 8 --unplaced-s
 Two schedules failed. In 3252 the relay of a new clip lied to two receivers, one fewer than a quarantine needs, and their
 reports were lost in a takeover (9 late). Phones now repeat their reports to a new planner, which fixes only the second
 part. In 3114 the sharers crashed while new clips filled the origin's share (2 late).
+
+## Paused phones
+
+The independent promise check found late requests after phones were suspended, which no workload could express. The
+events `phone_pause` and `phone_resume` now do.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Stress schedules | A separate preset, in which the pause replaces the fault of sharers or cells | One more kind in the existing draw would change every seed's workload. A pause on top of `mass-crash` would exceed the tolerated loss of sharers. |
+| Frames during a pause | Lost, as on a radio | Buffered, as the bus server of `run` does for up to 256 chunks |
+| A phone that waits for admission | Never paused by the generator | Its refusal would arrive after the pause, and the checker would have to excuse more than the deadline. |
+
+At 2e3e2a7, `xorcast workload stress --phone-pauses` failed 61 of 1,000 schedules, all with late requests of phones that
+were not paused, and no other violation. All 61 pass with the two events deleted. Their pauses last 4 to 24 s, and 6 to
+19 s in 56 of them: the range that the fix for overdue requests left open. One reference cell passed with pauses of 3, 8,
+12, 16 and 22 s, so again only the small venues showed the bug. Real processes agree despite their buffered frames:
+
+| Seed of `random-pauses`, one run each | Late, simulated | Late, real | Served, simulated | Served, real |
+| --- | --- | --- | --- | --- |
+| 41 | 10 | 7 | 52.2% | 55.8% |
+| 234 | 64 | 61 | 36.7% | 37.3% |
+
+## Two tests made strict again
+
+**Publications without a majority.** Schedules with `quorum-loss` accepted any publication time. They now accept only a
+publication that is not early and returns within 10 s of the majority's return. The checker derives that time from the
+workload, and so counts only crashes that name a replica's index. Seeds 1 to 200 beyond the envelope pass. Of seeds 201
+to 1,000, two fail, as they did before this change:
+
+- 858 wipes all three disks, so its second republication never commits.
+- 967 loses its majority to a leader's crash and a follower's partition, which the checker does not count. It publishes
+  13.5 s after the event and 0.7 s after the heal.
+
+**Regression seed 363.** Commit a070644 removed a random draw, which changed that seed's sender crashes. The workload
+from the generator of 53ef3e5 is now a stored test input. It has 6 late requests at the parent of 1b8bfef, and none at
+1b8bfef. We had assumed that the changed workload no longer covered the bug, but it has 8 late requests at that parent;
+both stay in the tests. The other seven regression seeds have the same files as at 53ef3e5.
 
 ## The full venue under faults
 
