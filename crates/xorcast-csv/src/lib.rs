@@ -5,16 +5,20 @@
 //! match in any letter case, with a space or a hyphen for an underscore. Every error names the file and the line.
 
 mod field;
+mod identifier;
+mod totals;
 
 use std::cell::OnceCell;
 use std::fs::File;
 use std::io::{Chain, Cursor, Read};
 use std::path::Path;
 
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 use serde::de::DeserializeOwned;
 
 pub use field::Field;
+pub use identifier::{IdIndex, normalize_id};
+use totals::TotalsCheck;
 
 /// The header must end within this many bytes of the start of the file.
 pub const MAX_PREAMBLE_BYTES: u64 = 64 * 1024;
@@ -34,6 +38,7 @@ pub enum CsvError {
 pub struct CsvReader<R> {
     reader: csv::Reader<Chain<Cursor<Vec<u8>>, R>>,
     row: Row,
+    totals_check: Option<TotalsCheck>,
 }
 
 /// A row that has at least one non-empty field.
@@ -74,19 +79,25 @@ impl<R: Read> CsvReader<R> {
             |column: &&str| !column.is_empty() && row.header.iter().filter(|other| other == column).count() > 1;
         match row.header.iter().find(is_repeated) {
             Some(column) => Err(row.make_error(format!("the column {column} appears twice"))),
-            None => Ok(Self { reader, row }),
+            None => Ok(Self { reader, row, totals_check: None }),
         }
+    }
+
+    /// Rejects a row whose `label_column` has a word such as `Total` and whose `value_column` is the sum of the rows above.
+    pub fn reject_totals(self, label_column: &'static str, value_column: &'static str) -> Self {
+        Self { totals_check: Some(TotalsCheck::new(label_column, value_column)), ..self }
     }
 
     /// Returns the next row, or `None` at the end of the input.
     pub fn read_row(&mut self) -> Result<Option<&Row>, CsvError> {
         let row = &mut self.row;
         while self.reader.read_record(&mut row.record).map_err(|error| make_read_error(&row.name, error))? {
-            if row.record.iter().skip(row.header.len()).any(|field| !field.is_empty()) {
+            if row.record.iter().skip(row.header.len()).any(|field| !field.trim().is_empty()) {
                 let (field_count, column_count) = (row.record.len(), row.header.len());
                 return Err(row.make_error(format!("the row has {field_count} fields; the header has {column_count}")));
             }
-            if row.record.iter().any(|field| !field.is_empty()) {
+            if row.record.iter().any(|field| !field.trim().is_empty()) {
+                self.totals_check.as_mut().map_or(Ok(()), |check| check.check_row(row))?;
                 return Ok(Some(row));
             }
         }
@@ -106,6 +117,11 @@ impl<R: Read> CsvReader<R> {
 impl Row {
     /// Returns the field of `column`; empty if the file or the row lacks the column.
     pub fn get_text(&self, column: &str) -> &str {
+        self.get_untrimmed_text(column).trim()
+    }
+
+    /// Returns the field of `column` with the spaces around it.
+    pub fn get_untrimmed_text(&self, column: &str) -> &str {
         self.header.iter().position(|name| name == column).and_then(|index| self.record.get(index)).unwrap_or_default()
     }
 
@@ -135,7 +151,8 @@ impl Row {
         }
     }
 
-    /// Deserializes the row by column name. Use it for files that programs write: values must have Rust's syntax.
+    /// Deserializes the row by column name. Use it for files that programs write: values must have Rust's syntax,
+    /// and are not trimmed.
     pub fn deserialize<T: DeserializeOwned>(&self) -> Result<T, CsvError> {
         self.record.deserialize(Some(&self.header)).map_err(|error| match error.kind() {
             csv::ErrorKind::Deserialize { err, .. } => {
@@ -158,7 +175,7 @@ fn make_read_error(name: &str, cause: impl Into<csv::Error>) -> CsvError {
 }
 
 fn build_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
-    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).trim(Trim::All).from_reader(input)
+    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input)
 }
 
 /// Returns the separator, the header's row index and its normalized names, or the columns that the best row lacks.

@@ -1,9 +1,10 @@
 //! Files as people save them read like a clean file, or fail with the cause.
 
-use xorcast_csv::{CsvError, CsvReader};
+use xorcast_csv::{CsvError, CsvReader, IdIndex};
 
 fn read_weights(text: &[u8]) -> Result<Vec<(String, f64)>, CsvError> {
     CsvReader::new(text, "weights.csv", &["clip_id", "weight"])?
+        .reject_totals("clip_id", "weight")
         .map_rows(|row| Ok((row.parse_field("clip_id")?, row.parse_field("weight")?)))
 }
 
@@ -56,4 +57,22 @@ fn thousands_point_beside_a_decimal_comma_is_rejected() {
     let message = read_weights("id;weight\na;4.000\nb;2,5\n").unwrap_err().to_string();
     assert!(message.starts_with(r#"f, line 3: the file has both "2,5" and "4.000""#), "{message}");
     assert_eq!(read_weights("id;weight\na;4.125\nb;2.5\n").unwrap(), [4.125, 2.5]);
+}
+
+#[test]
+fn totals_row_needs_both_the_label_and_the_sum() {
+    let read_rows = |rows| read_weights(format!("clip_id,weight\n{rows}").as_bytes());
+    for rows in ["a,0.1\nb,0.2\nTotal,0.3", "a,2\nSUMME:,2", "a,1\nb,2\nGrand total,3", "a,1\nb,2\nSubtotal,3\nc,4"] {
+        assert!(read_rows(rows).unwrap_err().to_string().contains("is a totals row"), "{rows}");
+    }
+    for rows in ["a,1\nb,2\nTotal,4", "a,1\nb,2\nsummary,3", "total-1,5\ntotal-2,5", "Total,0"] {
+        assert_eq!(read_rows(rows).unwrap().len(), rows.lines().count());
+    }
+}
+
+#[test]
+fn exact_id_precedes_a_normalized_one_and_an_ambiguous_id_is_not_found() {
+    let indexes = IdIndex::from_iter(["a", " a", "caf\u{e9} 1"]);
+    let actual = ["a", " a", "a ", " cafe\u{301}\u{a0}1"].map(|id| indexes.find_index(id));
+    assert_eq!(actual, [Some(0), Some(1), None, Some(2)]);
 }

@@ -86,7 +86,10 @@ impl CoordinatorSecrets {
 impl OriginSecrets {
     /// Reads the file at `path` and checks that it belongs to the cluster of `config`.
     pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
-        load_toml(path, |secrets: &Self| check_key_pair("signing_key", &secrets.signing_key, &config.trust.origin_key))
+        load_toml(path, |secrets: &Self| {
+            check_setting(secrets.token.read_unverified_claims().is_ok(), "token", "malformed", "an origin token")?;
+            check_key_pair("signing_key", &secrets.signing_key, &config.trust.origin_key)
+        })
     }
 }
 

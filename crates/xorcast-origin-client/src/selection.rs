@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use icu_normalizer::ComposingNormalizerBorrowed;
 use walkdir::{DirEntry, WalkDir};
 use xorcast_api::Forecast;
-use xorcast_csv::{CsvError, CsvReader};
+use xorcast_csv::{CsvError, CsvReader, IdIndex};
 
 use crate::{ClipContent, ClipUpload};
 
@@ -20,6 +19,10 @@ pub enum SelectionError {
     InvalidName(PathBuf),
     #[error("the forecast names {0:?}, which is not among the clips to publish")]
     UnknownClip(String),
+    #[error("{} has no rows below its header", .0.display())]
+    EmptyForecast(PathBuf),
+    #[error(transparent)]
+    Csv(#[from] CsvError),
 }
 
 /// Returns an upload for the file at `path`, or for each file below the directory at `path` except hidden and CSV
@@ -49,9 +52,10 @@ pub fn select_clips(path: &Path) -> Result<Vec<ClipUpload>, SelectionError> {
 }
 
 /// Reads the columns `clip_id` and `forecast_weight`.
-pub fn read_forecast(path: &Path) -> Result<Vec<Forecast>, CsvError> {
+pub fn read_forecast(path: &Path) -> Result<Vec<Forecast>, SelectionError> {
     let mut weights = BTreeMap::new();
-    CsvReader::open(path, &["clip_id", "forecast_weight"])?.map_rows(|row| {
+    let reader = CsvReader::open(path, &["clip_id", "forecast_weight"])?;
+    reader.reject_totals("clip_id", "forecast_weight").map_rows(|row| {
         let (clip_id, weight): (String, f64) = (row.parse_field("clip_id")?, row.parse_field("forecast_weight")?);
         if weight <= 0.0 {
             return Err(row.make_error(format!("forecast_weight is {weight}; expected a positive number")));
@@ -61,24 +65,25 @@ pub fn read_forecast(path: &Path) -> Result<Vec<Forecast>, CsvError> {
             None => Ok(()),
         }
     })?;
+    if weights.is_empty() {
+        return Err(SelectionError::EmptyForecast(path.to_owned()));
+    }
     Ok(weights.into_iter().map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }).collect())
 }
 
 /// Sets the weights of the clips that `forecast` names by ID, with or without the file's extension.
 /// IDs are compared in Unicode NFC, because macOS can decompose accented letters in file names.
 pub fn apply_forecast(clips: &mut [ClipUpload], forecast: Vec<Forecast>) -> Result<(), SelectionError> {
-    let normalize_id = |clip_id: &str| ComposingNormalizerBorrowed::new_nfc().normalize(clip_id).into_owned();
-    let mut indexes = BTreeMap::new();
+    let mut indexes: IdIndex = clips.iter().map(|clip| &clip.clip_id).collect();
     for (index, clip) in clips.iter().enumerate() {
         if let ClipContent::File(path) = &clip.content
             && let Some(extension) = path.extension()
         {
-            indexes.entry(normalize_id(&format!("{}.{}", clip.clip_id, extension.display()))).or_insert(index);
+            indexes.insert_id(&format!("{}.{}", clip.clip_id, extension.display()), index);
         }
-        indexes.insert(normalize_id(&clip.clip_id), index);
     }
     for Forecast { clip_id, forecast_weight } in forecast {
-        let &index = indexes.get(&normalize_id(&clip_id)).ok_or(SelectionError::UnknownClip(clip_id))?;
+        let index = indexes.find_index(&clip_id).ok_or(SelectionError::UnknownClip(clip_id))?;
         clips[index].forecast_weight = Some(forecast_weight);
     }
     Ok(())

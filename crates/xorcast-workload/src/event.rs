@@ -1,7 +1,7 @@
 //! The rows of events.csv.
 
 use rustc_hash::FxHashMap;
-use xorcast_csv::{CsvError, Row};
+use xorcast_csv::{CsvError, IdIndex, Row};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::scenario::MAX_MBIT_S;
@@ -191,7 +191,7 @@ impl Event {
 pub(crate) struct EventParser<'a> {
     pub scenario: &'a Scenario,
     pub phone_indexes: FxHashMap<PhoneId, usize>,
-    pub clip_indexes: FxHashMap<String, usize>,
+    pub clip_indexes: IdIndex,
 }
 
 impl EventParser<'_> {
@@ -203,8 +203,8 @@ impl EventParser<'_> {
             index.ok_or_else(|| row.make_error(format!("phone_id {id} is not in phones.csv")))
         };
         let parse_clip = || {
-            let id = row.get_text("clip_id");
-            let index = self.clip_indexes.get(id).copied();
+            let id = row.get_untrimmed_text("clip_id");
+            let index = self.clip_indexes.find_index(id);
             index.ok_or_else(|| row.make_error(format!("clip_id {id:?} is not in clips.csv")))
         };
         let parse_cells = || parse_cell(row, "cell", self.scenario);

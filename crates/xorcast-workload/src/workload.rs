@@ -1,10 +1,9 @@
 //! A workload directory: reading, validation, scaling and writing.
 
-use std::hash::Hash;
 use std::path::Path;
 
 use rustc_hash::FxHashMap;
-use xorcast_csv::{CsvError, CsvReader, Row};
+use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
 use xorcast_proto::{CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Scheme, VenueParameters};
 
 use crate::error::{WorkloadError, check_range};
@@ -58,32 +57,27 @@ impl Workload {
     /// Reads and validates `directory`, applies `overrides` (each `KEY=VALUE`), and divides sizes and rates by `scale`.
     pub fn load(directory: &Path, overrides: &[String], scale: u64) -> Result<Self, WorkloadError> {
         let scenario = Scenario::load(&directory.join("scenario.toml"), overrides)?;
-        let mut parser = EventParser {
-            scenario: &scenario,
-            phone_indexes: FxHashMap::default(),
-            clip_indexes: FxHashMap::default(),
-        };
-        let clips = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?.map_rows(|row| {
+        let mut parser =
+            EventParser { scenario: &scenario, phone_indexes: FxHashMap::default(), clip_indexes: IdIndex::default() };
+        let reader = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?;
+        let mut clip_count = 0;
+        let mut clips = reader.reject_totals("clip_id", "size_bytes").map_rows(|row| {
             let clip = parse_clip(row)?;
-            insert_unique(&mut parser.clip_indexes, clip.id.clone(), row, "clip_id").map(|()| clip)
+            require_unique(parser.clip_indexes.insert_id(&clip.id, clip_count), row, "clip_id")?;
+            clip_count += 1;
+            Ok(clip)
         })?;
-        if let [others @ .., last] = &clips[..]
-            && last.id.to_lowercase().contains("total")
-            && others.iter().map(|clip| clip.size_bytes).fold(0, u64::saturating_add) == last.size_bytes
-        {
-            let cause = format!("the last row, {:?}, is the sum of the other rows; delete it", last.id);
-            return Err(WorkloadError::from_read(&directory.join("clips.csv"), cause));
-        }
         let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
             let phone = parse_phone(row, &scenario)?;
-            insert_unique(&mut parser.phone_indexes, phone.id, row, "phone_id").map(|()| phone)
+            let is_unique = parser.phone_indexes.insert(phone.id, parser.phone_indexes.len()).is_none();
+            require_unique(is_unique, row, "phone_id").map(|()| phone)
         })?;
         for (file_name, row_count) in [("clips.csv", clips.len()), ("phones.csv", phones.len())] {
             if row_count == 0 {
                 return Err(WorkloadError::from_read(&directory.join(file_name), "the file has no rows"));
             }
         }
-        let mut previous_s = f64::NEG_INFINITY;
+        let (mut previous_s, mut are_clip_ids_exact) = (f64::NEG_INFINITY, true);
         let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
         let events = CsvReader::open(&directory.join("events.csv"), &EVENT_COLUMNS)?.map_rows(|row| {
             let event = parser.parse_row(row)?;
@@ -91,6 +85,8 @@ impl Workload {
                 return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
             }
             previous_s = event.time_s;
+            let clip_id = row.get_untrimmed_text("clip_id");
+            are_clip_ids_exact &= parser.clip_indexes.find_index(clip_id).is_none_or(|clip| clips[clip].id == clip_id);
             if let Some(phone) = event.kind.get_phone() {
                 let make_error = |cause| row.make_error(format!("phone_id {}: {cause}", phones[phone].id));
                 process_states[phone].validate_event(event.kind).map_err(make_error)?;
@@ -98,6 +94,15 @@ impl Workload {
             }
             Ok(event)
         })?;
+        // If the two files spell an ID differently, its spaces and its Unicode form are formatting, not content.
+        if !are_clip_ids_exact {
+            for (index, clip) in clips.iter_mut().enumerate() {
+                let id = normalize_id(&clip.id);
+                if parser.clip_indexes.find_index(&id) == Some(index) {
+                    clip.id = id;
+                }
+            }
+        }
         Self { scenario, clips, phones, events, scale: 1, overrides: overrides.to_vec() }.apply_scale(scale)
     }
 
@@ -228,20 +233,15 @@ fn write_table(
     write_rows().map_err(|error| WorkloadError::from_write(path, error))
 }
 
-fn insert_unique<K: Eq + Hash>(
-    indexes: &mut FxHashMap<K, usize>,
-    key: K,
-    row: &Row,
-    column: &str,
-) -> Result<(), CsvError> {
-    match indexes.insert(key, indexes.len()) {
-        Some(_) => Err(row.make_error(format!("{column} {:?} appears twice", row.get_text(column)))),
-        None => Ok(()),
-    }
+fn require_unique(is_unique: bool, row: &Row, column: &str) -> Result<(), CsvError> {
+    if is_unique { Ok(()) } else { Err(row.make_error(format!("{column} {:?} appears twice", row.get_text(column)))) }
 }
 
 fn parse_clip(row: &Row) -> Result<Clip, CsvError> {
-    let id: String = row.parse_field("clip_id")?;
+    let id = row.get_untrimmed_text("clip_id").to_owned();
+    if id.trim().is_empty() || id.contains(char::is_control) {
+        return Err(row.make_error(format!("clip_id is {id:?}; expected non-empty text without control characters")));
+    }
     check_range("the byte length of clip_id", id.len() as f64, 1.0, MAX_CLIP_ID_BYTES as f64)
         .map_err(|error| row.make_error(error))?;
     let has_publish_time = !row.get_text("published_at_s").is_empty();

@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use clap::ValueEnum;
 use xorcast_proto::{Scheme, VenueParameters};
-use xorcast_workload::{EventKind, FaultKind, GeneratorOptions, Preset, Workload, WorkloadError, generate_workload};
+use xorcast_workload::{
+    Event, EventKind, FaultKind, GeneratorOptions, Preset, Workload, WorkloadError, generate_workload,
+};
 
 fn generate_preset(preset: Preset, faults: &[FaultKind]) -> Workload {
     let faults = faults.iter().map(|&kind| kind.into()).collect();
@@ -50,10 +52,26 @@ fn scale_divides_sizes_and_rates_after_overrides() {
 }
 
 #[test]
+fn spaces_belong_to_clip_ids_only_if_the_files_agree_on_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut workload = generate_preset(Preset::Demo, &[]);
+    workload.clips.iter_mut().zip(["a", " a", " b "]).for_each(|(clip, id)| clip.id = id.to_owned());
+    workload.events.extend((0..3).map(|clip| Event { time_s: 999.0, kind: EventKind::Republish { clip } }));
+    workload.save(directory.path()).unwrap();
+    assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
+
+    let path = directory.path().join("events.csv");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(" b ", "b")).unwrap();
+    workload.clips[2].id = "b".to_owned();
+    assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
+}
+
+#[test]
 fn invalid_input_is_rejected_with_its_cause() {
     let total_bytes: u64 = generate_preset(Preset::Demo, &[]).clips.iter().map(|clip| clip.size_bytes).sum();
     for (file_name, line, expected) in [
-        ("clips.csv", format!("Total,{total_bytes},1,\n").as_str(), "is the sum of the other rows"),
+        ("clips.csv", format!("Total,{total_bytes},1,\n").as_str(), "line 122: \"Total\" is a totals row"),
+        ("clips.csv", "a\tb,1,1,\n", "without control characters"),
         ("scenario.toml", "bus_mbit = 1\n", "unknown field `bus_mbit`"),
         ("clips.csv", "clip-000,1,1,\n", "line 122: clip_id \"clip-000\" appears twice"),
         ("clips.csv", "empty,0,1,\n", "size_bytes of \"empty\" is 0"),

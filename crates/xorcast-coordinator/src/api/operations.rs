@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use bytes::Bytes;
 use xorcast_api::{IssuedToken, Phase, SeatImport, TokenRequest, TokenScope};
 use xorcast_control::Command;
-use xorcast_csv::{CsvError, CsvReader};
+use xorcast_csv::{CsvError, CsvReader, normalize_id};
 use xorcast_net::{Claims, Scope, Token};
 use xorcast_proto::CellId;
 
@@ -50,7 +50,7 @@ pub async fn import_seats(State(context): ContextState, committer: Committer, bo
 
 fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)>, CsvError> {
     let mut row_count = 0;
-    CsvReader::new(csv_bytes, "the seat map", &["seat", "cell"])?.map_rows(|row| {
+    CsvReader::new(csv_bytes, "the seat map", &["seat", "cell"])?.reject_totals("seat", "cell").map_rows(|row| {
         let (seat, cell): (String, u32) = (row.parse_field("seat")?, row.parse_field("cell")?);
         row_count += 1;
         let problem = if cell >= cell_count {
@@ -62,7 +62,7 @@ fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)
         } else if row_count > MAX_SEAT_COUNT {
             format!("the limit is {MAX_SEAT_COUNT} seats")
         } else {
-            return Ok((seat, CellId(cell)));
+            return Ok((normalize_id(&seat), CellId(cell)));
         };
         Err(row.make_error(problem))
     })
@@ -86,7 +86,7 @@ pub async fn issue_token(State(context): ContextState, Json(request): Json<Token
         TokenScope::Origin => Scope::Origin,
     };
     let find_cell = |seat: String| {
-        let cell = context.venue.read_state().get_seats().get(&seat).copied();
+        let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();
         cell.ok_or_else(|| HttpError::invalid(format!("seat {seat:?} is not in the seat map")))
     };
     let ticket_cell = seat.map(find_cell).transpose()?;

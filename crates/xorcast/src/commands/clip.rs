@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{ApiClient, Clip, Forecast};
+use xorcast_csv::IdIndex;
 use xorcast_origin_client::{ClipContent, ClipUpload, Publisher, apply_forecast, read_forecast, select_clips};
 
 use crate::api_command::{ApiArguments, block_on, format_table};
@@ -75,12 +76,19 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [escape_id(id)])))
         }
         Action::Forecast { file, id, weight } => {
-            let forecast = match file {
+            let mut forecast = match file {
                 Some(path) => read_forecast(&path)?,
                 None => Vec::from_iter(
                     id.zip(weight).map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }),
                 ),
             };
+            let clips = list_clips()?;
+            let indexes: IdIndex = clips.iter().map(|clip| &clip.clip_id).collect();
+            for Forecast { clip_id, .. } in &mut forecast {
+                if let Some(index) = indexes.find_index(clip_id) {
+                    clip_id.clone_from(&clips[index].clip_id);
+                }
+            }
             api.call_api(async |client| client.set_forecast(&forecast).await)?;
             let format_row = |entry: &Forecast| [escape_id(&entry.clip_id), format_weight(entry.forecast_weight)];
             api.print_result(&forecast, |forecast| format_table(["CLIP", "WEIGHT"], forecast.iter().map(format_row)))

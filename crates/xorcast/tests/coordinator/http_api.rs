@@ -94,6 +94,7 @@ async fn invalid_request_gets_a_json_error_with_the_cause() -> Result<()> {
         ("PUT /v1/peering", "{", 422, "expected a boolean"),
         ("PUT /v1/seats", "seat,cell\nA,3\n", 422, "cell 3 does not exist"),
         ("PUT /v1/seats", "seat,cell\nA,0\nA,1\n", 422, "in both cell 0 and cell 1"),
+        ("PUT /v1/seats", "seat,cell\nA,1\nB,1\nTotal,2\n", 422, "is a totals row"),
         ("PUT /v1/seats", "seat,cell\n", 422, "no rows"),
         ("PUT /v1/seats", "seat,block\nA,0\n", 422, "cell"),
         ("POST /v1/tokens", r#"{"scope":"phone","lifetime_s":60}"#, 422, "needs a phone_id"),
@@ -114,7 +115,7 @@ async fn seat_map_from_a_spreadsheet_reads_like_a_clean_one() -> Result<()> {
     let expected = [("Nord, 1/<b>".to_owned(), CellId(0)), ("南 2".to_owned(), CellId(2))].into();
     for text in [
         "seat,cell\n\"Nord, 1/<b>\",0\n南 2,2\n",
-        "\u{feff}Korvale Arena;;\r\n\r\nCell;Price;SEAT\r\n0;25; Nord, 1/<b> \r\n;;\r\n2;40;南 2\r\n2;40;南 2",
+        "\u{feff}Korvale Arena;;\r\n\r\nCell;Price;SEAT\r\n0;25; Nord, 1/<b> \r\n;;\r\n2;40;南 2\r\n2;40;南\u{a0}2",
     ] {
         assert_eq!(cluster.operator.api.import_seats(text.as_bytes()).await?.seat_counts, [1, 0, 1]);
         assert_eq!(cluster.operator.api.list_seats().await?, expected);

@@ -64,7 +64,7 @@ async fn editor_publishes_replaces_reweights_and_takes_down_clips() -> Result<()
     assert_eq!(editor.list_clips().await?, json!({ "goal": [1, 1, 3.0], "half 1/save.v2": [1, 2, 1.0] }));
 
     editor.write_file("new.mp4", "333")?;
-    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal,7\n")?;
+    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal,7\nhalf\u{a0}1/save.v2,2\n")?;
     editor.run_command(&["publish", "new.mp4", "--id", unusual_id, "--weight", "5"]).await?;
     editor.run_command(&["forecast", "weights.csv"]).await?;
     editor.run_command(&["forecast", "--id", unusual_id, "--weight", "0.5"]).await?;
@@ -82,6 +82,8 @@ async fn invalid_input_names_the_cause_and_changes_nothing() -> Result<()> {
     editor.write_file("clips/goal.mp4", "1")?;
     editor.write_file("clips/zero.mp4", "")?;
     editor.write_file("typo.csv", "clip_id,forecast_weight\ngaol,1\n")?;
+    editor.write_file("total.csv", "clip_id,forecast_weight\ngoal,1\nTotal,1\n")?;
+    editor.write_file("header.csv", "clip_id,forecast_weight\n")?;
     editor.write_file("negative.csv", "clip_id,forecast_weight\ngoal,-1\n")?;
     fs::File::create(editor.directory.path().join("large.mp4"))?.set_len(1 << 36)?;
     for (command_line, expected_cause) in [
@@ -92,6 +94,8 @@ async fn invalid_input_names_the_cause_and_changes_nothing() -> Result<()> {
         ("publish clips/goal.mp4 --weight -1", "expected a positive number"),
         ("publish clips/goal.mp4 --forecast typo.csv", "\"gaol\""),
         ("forecast negative.csv", "forecast_weight is -1"),
+        ("forecast total.csv", "is a totals row"),
+        ("forecast header.csv", "has no rows"),
         ("forecast typo.csv", "\"gaol\""),
         ("replace goal clips/goal.mp4", "not in the catalog"),
         ("take-down gaol", "\"gaol\""),
