@@ -48,13 +48,16 @@ impl Field for u64 {
     const EXPECTED: &'static str = "a non-negative integer in plain digits";
 
     fn parse_text(text: &str, _: bool) -> Option<Self> {
+        if let Ok(value) = text.parse() {
+            return Some(value);
+        }
         for separator in [',', '.', ' ', '\u{a0}', '\u{202f}'] {
             let groups = text.split(separator).skip(1);
             if groups.clone().count() >= 2 && groups.map(str::len).all(|length| length == 3) {
                 return text.replace(separator, "").parse().ok();
             }
         }
-        text.strip_suffix(".0").unwrap_or(text).parse().ok()
+        text.strip_suffix(".0")?.parse().ok()
     }
 }
 

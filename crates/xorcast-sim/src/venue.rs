@@ -76,9 +76,9 @@ impl<'a> Venue<'a> {
             frame_writer: context
                 .options
                 .is_tracing_frames
-                .then(|| RecordWriter::create(output_directory))
+                .then(|| RecordWriter::create(output_directory, &context.workload.phone_labels))
                 .transpose()?,
-            order_writer: RecordWriter::create(output_directory)?,
+            order_writer: RecordWriter::create(output_directory, &context.workload.phone_labels)?,
         };
         venue.publish_due_versions()?;
         venue.place_clips()?;
@@ -280,12 +280,17 @@ impl<'a> Venue<'a> {
         let egress =
             self.origins.bytes_by_second.iter().map(|(&second, &sent_bytes)| OriginRecord { second, sent_bytes });
         self.finished_requests.sort_by_key(|&(serial, _)| serial);
-        write_records(directory, &senders)?;
-        write_records(directory, &acks)?;
-        write_records(directory, &placements.collect::<Vec<_>>())?;
-        write_records(directory, &egress.collect::<Vec<_>>())?;
-        write_records(directory, &self.versions.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
-        write_records(directory, &self.finished_requests.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
+        let labels = &workload.phone_labels;
+        write_records(directory, labels, &senders)?;
+        write_records(directory, labels, &acks)?;
+        write_records(directory, labels, &placements.collect::<Vec<_>>())?;
+        write_records(directory, labels, &egress.collect::<Vec<_>>())?;
+        write_records(directory, labels, &self.versions.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
+        write_records(
+            directory,
+            labels,
+            &self.finished_requests.into_iter().map(|(_, record)| record).collect::<Vec<_>>(),
+        )?;
         self.cells.into_par_iter().for_each(drop);
         write_report(workload, self.context.options.scheme, directory, statistics)
     }

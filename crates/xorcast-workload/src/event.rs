@@ -6,7 +6,7 @@ use xorcast_proto::{CellId, PhoneId};
 
 use crate::scenario::MAX_MBIT_S;
 use crate::workload::{MAX_TIME_S, parse_cell, parse_in_range, parse_index};
-use crate::{Scenario, Workload};
+use crate::{ParsedPhoneId, Scenario, Workload};
 
 pub(crate) const EVENT_COLUMNS: [&str; 6] = ["time_s", "event", "phone_id", "clip_id", "cell", "value"];
 
@@ -178,7 +178,7 @@ impl Event {
         [
             Some(self.time_s.to_string()),
             Some(name.to_owned()),
-            self.kind.get_phone().map(|phone| workload.phones[phone].id.to_string()),
+            self.kind.get_phone().map(|phone| workload.phone_labels.get_label(workload.phones[phone].id).to_string()),
             clip.map(|clip| workload.clips[clip].id.clone()),
             cell.map(|cell| cell.to_string()),
             value,
@@ -198,9 +198,9 @@ impl EventParser<'_> {
     pub fn parse_row(&self, row: &Row) -> Result<Event, CsvError> {
         use EventKind::*;
         let parse_phone = || {
-            let id = PhoneId(row.parse_field("phone_id")?);
+            let ParsedPhoneId(id) = row.parse_field("phone_id")?;
             let index = self.phone_indexes.get(&id).copied();
-            index.ok_or_else(|| row.make_error(format!("phone_id {id} is not in phones.csv")))
+            index.ok_or_else(|| row.make_error(format!("phone_id {} is not in phones.csv", row.get_text("phone_id"))))
         };
         let parse_clip = || {
             let id = row.get_untrimmed_text("clip_id");

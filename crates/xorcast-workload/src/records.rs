@@ -9,21 +9,25 @@ use serde::{Deserialize, Serialize};
 use xorcast_csv::CsvReader;
 use xorcast_proto::{CellId, PhoneId, SourceBytes};
 
-use crate::WorkloadError;
+use crate::phone_labels::deserialize_phone_id;
+use crate::{PhoneLabels, WorkloadError};
 
 /// A row of one result file.
-pub trait Record: Serialize + DeserializeOwned {
+pub trait Record: DeserializeOwned {
     const FILE_NAME: &'static str;
     const COLUMNS: &'static [&'static str];
+
+    /// Returns the fields in the order of `COLUMNS`.
+    fn format_row(&self, labels: &PhoneLabels) -> impl Serialize;
 }
 
 macro_rules! define_records {
     ($($(#[$attribute:meta])* $name:ident in $file_name:literal {
-        $($(#[$field_attribute:meta])* $field:ident: $type:ty,)*
+        $($(#[$field_attribute:meta])* $field:ident: $type:ty $(=> $label_method:ident)?,)*
     })*) => {
         $(
             $(#[$attribute])*
-            #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+            #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
             pub struct $name {
                 $($(#[$field_attribute])* pub $field: $type,)*
             }
@@ -31,6 +35,11 @@ macro_rules! define_records {
             impl Record for $name {
                 const FILE_NAME: &'static str = $file_name;
                 const COLUMNS: &'static [&'static str] = &[$(stringify!($field)),*];
+
+                fn format_row(&self, _labels: &PhoneLabels) -> impl Serialize {
+                    $(let $field = &self.$field; $(let $field = _labels.$label_method(*$field);)?)*
+                    ($($field,)*)
+                }
             }
         )*
 
@@ -53,7 +62,8 @@ define_records! {
 
     /// The result of one `request` event, recorded by the client. Rows are in the order of events.csv.
     RequestRecord in "requests.csv" {
-        phone_id: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
         clip_id: String,
         outcome: Outcome,
         /// When the client learned of acceptance or refusal.
@@ -78,7 +88,8 @@ define_records! {
     FrameRecord in "frames.csv" {
         time_s: f64,
         cell: CellId,
-        sender: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        sender: PhoneId => get_label,
         /// Includes the header.
         frame_bytes: u32,
         clip_count: u32,
@@ -88,7 +99,8 @@ define_records! {
 
     /// Frame bytes that one phone sent, recorded by the bus. The file is optional; rows of one phone add up.
     SenderRecord in "senders.csv" {
-        phone_id: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
         sent_bytes: u64,
     }
 
@@ -96,13 +108,15 @@ define_records! {
     OrderRecord in "orders.csv" {
         time_s: f64,
         cell: CellId,
-        phone_id: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
         transmission_count: u32,
     }
 
     /// A placement report that the coordinator acknowledged, recorded by the phone. The file is optional.
     PlacementAckRecord in "placement_acks.csv" {
-        phone_id: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
         sequence: u64,
         /// Pieces of all clips in the phone's reports up to `sequence`: prefix lengths less retractions.
         piece_count: u64,
@@ -110,7 +124,8 @@ define_records! {
 
     /// A phone's placement in the replicated state at the end of the run. Required with placement_acks.csv.
     PlacementStateRecord in "placement_records.csv" {
-        phone_id: PhoneId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
         /// The last report that the state has applied.
         sequence: u64,
         piece_count: u64,
@@ -146,21 +161,24 @@ impl RequestRecord {
 pub struct RecordWriter<T> {
     path: PathBuf,
     writer: csv::Writer<File>,
+    labels: PhoneLabels,
     record_type: PhantomData<T>,
 }
 
 impl<T: Record> RecordWriter<T> {
     /// Creates or truncates the file of `T` in `directory`, and writes its header.
-    pub fn create(directory: &Path) -> Result<Self, WorkloadError> {
+    pub fn create(directory: &Path, labels: &PhoneLabels) -> Result<Self, WorkloadError> {
         let path = directory.join(T::FILE_NAME);
         let writer = csv::WriterBuilder::new().has_headers(false).buffer_capacity(1 << 18).from_path(&path);
         let mut writer = writer.map_err(|error| WorkloadError::from_write(&path, error))?;
         writer.write_record(T::COLUMNS).map_err(|error| WorkloadError::from_write(&path, error))?;
-        Ok(Self { path, writer, record_type: PhantomData })
+        Ok(Self { path, writer, labels: labels.clone(), record_type: PhantomData })
     }
 
     pub fn write(&mut self, record: &T) -> Result<(), WorkloadError> {
-        self.writer.serialize(record).map_err(|error| WorkloadError::from_write(&self.path, error))
+        self.writer
+            .serialize(record.format_row(&self.labels))
+            .map_err(|error| WorkloadError::from_write(&self.path, error))
     }
 
     pub fn flush(&mut self) -> Result<(), WorkloadError> {
@@ -178,8 +196,8 @@ pub fn prepare_output_directory(directory: &Path) -> Result<(), WorkloadError> {
 }
 
 /// Writes the whole file of `T` in `directory`.
-pub fn write_records<T: Record>(directory: &Path, records: &[T]) -> Result<(), WorkloadError> {
-    let mut writer = RecordWriter::create(directory)?;
+pub fn write_records<T: Record>(directory: &Path, labels: &PhoneLabels, records: &[T]) -> Result<(), WorkloadError> {
+    let mut writer = RecordWriter::create(directory, labels)?;
     records.iter().try_for_each(|record| writer.write(record))?;
     writer.flush()
 }

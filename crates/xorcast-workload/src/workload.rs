@@ -9,7 +9,7 @@ use xorcast_proto::{CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, Phon
 use crate::error::{WorkloadError, check_range};
 use crate::event::{EVENT_COLUMNS, EventParser};
 use crate::process_state::ProcessState;
-use crate::{Event, EventKind, Scenario};
+use crate::{Event, EventKind, ParsedPhoneId, PhoneLabels, Scenario};
 
 /// The default of `--scale`.
 pub const DEFAULT_SCALE: u64 = 50;
@@ -24,6 +24,7 @@ pub struct Workload {
     pub scenario: Scenario,
     pub clips: Vec<Clip>,
     pub phones: Vec<Phone>,
+    pub phone_labels: PhoneLabels,
     /// Sorted by time.
     pub events: Vec<Event>,
     pub scale: u64,
@@ -63,14 +64,24 @@ impl Workload {
         let mut clip_count = 0;
         let mut clips = reader.reject_totals("clip_id", "size_bytes").map_rows(|row| {
             let clip = parse_clip(row)?;
-            require_unique(parser.clip_indexes.insert_id(&clip.id, clip_count), row, "clip_id")?;
+            if !parser.clip_indexes.insert_id(&clip.id, clip_count) {
+                return Err(row.make_error(format!("clip_id {:?} appears twice", clip.id)));
+            }
             clip_count += 1;
             Ok(clip)
         })?;
+        let mut phone_labels = PhoneLabels::default();
         let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
             let phone = parse_phone(row, &scenario)?;
-            let is_unique = parser.phone_indexes.insert(phone.id, parser.phone_indexes.len()).is_none();
-            require_unique(is_unique, row, "phone_id").map(|()| phone)
+            let text = row.get_text("phone_id");
+            if parser.phone_indexes.insert(phone.id, parser.phone_indexes.len()).is_some() {
+                let label = phone_labels.get_label(phone.id);
+                return Err(row.make_error(format!(
+                    "phone_id {text} is not unique: the earlier ID {label} has the same 64 bits"
+                )));
+            }
+            phone_labels.insert_label(phone.id, text);
+            Ok(phone)
         })?;
         for (file_name, row_count) in [("clips.csv", clips.len()), ("phones.csv", phones.len())] {
             if row_count == 0 {
@@ -88,7 +99,7 @@ impl Workload {
             let clip_id = row.get_untrimmed_text("clip_id");
             are_clip_ids_exact &= parser.clip_indexes.find_index(clip_id).is_none_or(|clip| clips[clip].id == clip_id);
             if let Some(phone) = event.kind.get_phone() {
-                let make_error = |cause| row.make_error(format!("phone_id {}: {cause}", phones[phone].id));
+                let make_error = |cause| row.make_error(format!("phone_id {}: {cause}", row.get_text("phone_id")));
                 process_states[phone].validate_event(event.kind).map_err(make_error)?;
                 process_states[phone].apply_event(event.kind);
             }
@@ -103,7 +114,8 @@ impl Workload {
                 }
             }
         }
-        Self { scenario, clips, phones, events, scale: 1, overrides: overrides.to_vec() }.apply_scale(scale)
+        Self { scenario, clips, phones, phone_labels, events, scale: 1, overrides: overrides.to_vec() }
+            .apply_scale(scale)
     }
 
     /// Divides clip sizes (rounding up), quotas and rates by `scale`.
@@ -141,7 +153,8 @@ impl Workload {
             self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
         write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
         let phones = self.phones.iter().map(|phone| {
-            (phone.id, phone.ticket_cell, phone.storage_bytes, phone.fill_fraction, phone.cell, phone.is_sharing)
+            let label = self.phone_labels.get_label(phone.id);
+            (label, phone.ticket_cell, phone.storage_bytes, phone.fill_fraction, phone.cell, phone.is_sharing)
         });
         write_table(&directory.join("phones.csv"), &PHONE_COLUMNS, phones)?;
         write_table(
@@ -233,10 +246,6 @@ fn write_table(
     write_rows().map_err(|error| WorkloadError::from_write(path, error))
 }
 
-fn require_unique(is_unique: bool, row: &Row, column: &str) -> Result<(), CsvError> {
-    if is_unique { Ok(()) } else { Err(row.make_error(format!("{column} {:?} appears twice", row.get_text(column)))) }
-}
-
 fn parse_clip(row: &Row) -> Result<Clip, CsvError> {
     let id = row.get_untrimmed_text("clip_id").to_owned();
     if id.trim().is_empty() || id.contains(char::is_control) {
@@ -257,7 +266,7 @@ fn parse_clip(row: &Row) -> Result<Clip, CsvError> {
 
 fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
     Ok(Phone {
-        id: PhoneId(row.parse_field("phone_id")?),
+        id: row.parse_field::<ParsedPhoneId>("phone_id")?.0,
         ticket_cell: CellId(parse_index(row, "ticket_cell", scenario.cell_count)?),
         storage_bytes: row.parse_field("storage_bytes")?,
         fill_fraction: parse_in_range(row, "fill_fraction", 0.0, 1.0)?,

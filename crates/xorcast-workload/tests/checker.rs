@@ -81,13 +81,14 @@ fn check_records(records: &Records) -> Report {
     {
         std::fs::write(path.join(name), text).unwrap();
     }
-    write_records(path, &records.versions).unwrap();
-    write_records(path, &records.requests).unwrap();
-    write_records(path, &records.origin).unwrap();
-    write_records(path, &records.frames).unwrap();
-    write_records(path, &records.orders).unwrap();
-    write_records(path, &records.acks).unwrap();
-    write_records(path, &records.states).unwrap();
+    let labels = xorcast_workload::PhoneLabels::default();
+    write_records(path, &labels, &records.versions).unwrap();
+    write_records(path, &labels, &records.requests).unwrap();
+    write_records(path, &labels, &records.origin).unwrap();
+    write_records(path, &labels, &records.frames).unwrap();
+    write_records(path, &labels, &records.orders).unwrap();
+    write_records(path, &labels, &records.acks).unwrap();
+    write_records(path, &labels, &records.states).unwrap();
     let report = write_report(&Workload::load(path, &[], 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
     assert_eq!(check_results(path, path, &[]).unwrap(), report);
     report

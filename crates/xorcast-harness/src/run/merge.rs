@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
-    FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, Record, RecordWriter, Report,
-    RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory, read_records, visit_records,
-    write_records, write_report,
+    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, Record,
+    RecordWriter, Report, RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory, read_records,
+    visit_records, write_records, write_report,
 };
 
 use super::HostOptions;
@@ -102,7 +102,7 @@ pub fn merge_results(
     let workload = Workload::load(workload_directory, &settings.overrides, settings.scale)?;
 
     prepare_output_directory(output_directory)?;
-    write_records(output_directory, &Vec::from_iter(requests.into_values()))?;
+    write_records(output_directory, &workload.phone_labels, &Vec::from_iter(requests.into_values()))?;
     for concatenate in [
         concatenate_records::<VersionRecord>,
         concatenate_records::<OriginRecord>,
@@ -112,7 +112,7 @@ pub fn merge_results(
         concatenate_records::<PlacementAckRecord>,
         concatenate_records::<PlacementStateRecord>,
     ] {
-        concatenate(host_directories, output_directory)?;
+        concatenate(host_directories, &workload.phone_labels, output_directory)?;
     }
     Ok(write_report(
         &workload,
@@ -122,11 +122,15 @@ pub fn merge_results(
     )?)
 }
 
-fn concatenate_records<T: Record>(host_directories: &[PathBuf], output_directory: &Path) -> Result<()> {
+fn concatenate_records<T: Record>(
+    host_directories: &[PathBuf],
+    labels: &PhoneLabels,
+    output_directory: &Path,
+) -> Result<()> {
     if !host_directories.iter().any(|directory| directory.join(T::FILE_NAME).exists()) {
         return Ok(());
     }
-    let mut writer = RecordWriter::create(output_directory)?;
+    let mut writer = RecordWriter::create(output_directory, labels)?;
     let mut result = Ok(());
     for directory in host_directories {
         visit_records(directory, |record: T| {

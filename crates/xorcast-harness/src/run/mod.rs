@@ -307,7 +307,8 @@ impl Run {
     async fn write_results(&mut self, clock: MatchClock) -> Result<Option<Report>> {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
-        let request_indexes = records::write_client_records(&self.crowd, directory)?;
+        let labels = &self.workload.phone_labels;
+        let request_indexes = records::write_client_records(&self.crowd, labels, directory)?;
         self.statistics.max_replay_delay_s =
             self.crowd.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
         self.statistics.time_zero_unix_s = clock.zero_unix_s;
@@ -319,10 +320,10 @@ impl Run {
             tokio::time::sleep(PHASE_PROPAGATION_DELAY).await;
         }
         if self.share.is_operator {
-            write_records(directory, &self.versions)?;
+            write_records(directory, labels, &self.versions)?;
             self.cluster.supervise(records::write_placement_state(&api, &self.workload, directory)).await?;
         }
-        records::write_node_records(&self.cluster, clock, directory).await?;
+        records::write_node_records(&self.cluster, clock, labels, directory).await?;
         let statistics = serde_json::to_value(&self.statistics)?;
         let Some(host) = &self.options.host else {
             return Ok(Some(write_report(&self.workload, self.options.scheme, directory, statistics)?));

@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt};
 use xorcast_api::ApiClient;
 use xorcast_workload::{
-    FrameRecord, OrderRecord, OriginRecord, PlacementStateRecord, Record, RecordWriter, SenderRecord, Workload,
-    prepare_output_directory, write_records,
+    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, Record, RecordWriter, SenderRecord,
+    Workload, prepare_output_directory, write_records,
 };
 
 use super::clock::MatchClock;
@@ -38,12 +38,12 @@ pub fn prepare_output(directory: &Path) -> Result<()> {
 }
 
 /// Returns the event index of each row of requests.csv.
-pub fn write_client_records(crowd: &Crowd, directory: &Path) -> Result<Vec<u64>> {
+pub fn write_client_records(crowd: &Crowd, labels: &PhoneLabels, directory: &Path) -> Result<Vec<u64>> {
     let acks: Vec<_> = crowd.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
-    write_records(directory, &acks)?;
+    write_records(directory, labels, &acks)?;
     let requests: BTreeMap<_, _> = crowd.map_observations(|phone| phone.requests.clone()).flatten().collect();
     let (event_indexes, records): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-    write_records(directory, &records)?;
+    write_records(directory, labels, &records)?;
     Ok(event_indexes)
 }
 
@@ -58,12 +58,17 @@ pub async fn write_placement_state(api: &ApiClient, workload: &Workload, directo
             piece_count: placement.holdings.iter().map(count_pieces).sum(),
         }));
     }
-    Ok(write_records(directory, &records)?)
+    Ok(write_records(directory, &workload.phone_labels, &records)?)
 }
 
-pub async fn write_node_records(cluster: &LocalCluster, clock: MatchClock, directory: &Path) -> Result<()> {
+pub async fn write_node_records(
+    cluster: &LocalCluster,
+    clock: MatchClock,
+    labels: &PhoneLabels,
+    directory: &Path,
+) -> Result<()> {
     tokio::time::sleep(LOG_FLUSH_DELAY).await;
-    let logs = NodeLogs { cluster, output_directory: directory };
+    let logs = NodeLogs { cluster, labels, output_directory: directory };
     logs.convert(ProcessKind::Origin, EGRESS_LOG, |record: &mut OriginRecord| record.second -= clock.zero_unix_s)?;
     logs.convert(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
     logs.convert(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {
@@ -76,6 +81,7 @@ pub async fn write_node_records(cluster: &LocalCluster, clock: MatchClock, direc
 
 struct NodeLogs<'a> {
     cluster: &'a LocalCluster,
+    labels: &'a PhoneLabels,
     output_directory: &'a Path,
 }
 
@@ -88,7 +94,7 @@ impl NodeLogs<'_> {
         if paths.is_empty() {
             return Ok(());
         }
-        let mut writer = RecordWriter::create(self.output_directory)?;
+        let mut writer = RecordWriter::create(self.output_directory, self.labels)?;
         let (mut line, mut fields) = (String::new(), csv::StringRecord::new());
         for path in paths {
             let mut reader = BufReader::new(File::open(&path)?);

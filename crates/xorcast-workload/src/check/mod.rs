@@ -107,6 +107,6 @@ pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Fi
     let summaries = requests::check_requests(workload, &versions, &requests, &mut findings);
     let mut figures = Figures::compute(workload, &summaries);
     traffic::check_traffic(workload, directory, &mut figures, &mut findings)?;
-    placement::check_placement(directory, &mut findings)?;
+    placement::check_placement(&workload.phone_labels, directory, &mut findings)?;
     Ok((figures, findings.0))
 }

@@ -6,9 +6,13 @@ use rustc_hash::FxHashMap;
 
 use super::Findings;
 use super::Promise::DurablePlacement;
-use crate::{PlacementAckRecord, PlacementStateRecord, WorkloadError, visit_records};
+use crate::{PhoneLabels, PlacementAckRecord, PlacementStateRecord, WorkloadError, visit_records};
 
-pub(super) fn check_placement(directory: &Path, findings: &mut Findings) -> Result<(), WorkloadError> {
+pub(super) fn check_placement(
+    labels: &PhoneLabels,
+    directory: &Path,
+    findings: &mut Findings,
+) -> Result<(), WorkloadError> {
     let mut states = FxHashMap::default();
     visit_records(directory, |state: PlacementStateRecord| {
         states.insert(state.phone_id, (state.sequence, state.piece_count));
@@ -18,7 +22,9 @@ pub(super) fn check_placement(directory: &Path, findings: &mut Findings) -> Resu
         let describe = || {
             format!(
                 "report {} of phone {} was acknowledged with {} pieces; the state has report {sequence} with {piece_count}",
-                ack.sequence, ack.phone_id, ack.piece_count
+                ack.sequence,
+                labels.get_label(ack.phone_id),
+                ack.piece_count
             )
         };
         findings.require(sequence >= ack.sequence, DurablePlacement, "placement_forgotten", describe);

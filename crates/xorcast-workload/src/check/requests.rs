@@ -85,7 +85,8 @@ fn check_request(
         findings.require(is_satisfied, promise, rule, || {
             let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
             let (clip_id, outcome) = (&clip.id, record.outcome);
-            format!("phone {phone_id} in cell {cell} requested {clip_id:?} at {start_s} s: {outcome:?}{ending}")
+            let label = workload.phone_labels.get_label(phone_id);
+            format!("phone {label} in cell {cell} requested {clip_id:?} at {start_s} s: {outcome:?}{ending}")
         });
     };
     require(record.phone_id == phone_id && record.clip_id == clip.id, ConsistentRecords, "request_order_mismatch");

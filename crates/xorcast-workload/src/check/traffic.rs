@@ -82,7 +82,7 @@ pub(super) fn check_traffic(
 ) -> Result<(), WorkloadError> {
     let history = History::new(workload);
     check_origin(workload, directory, figures, findings)?;
-    let has_frames = check_frames(&history, directory, figures, findings)?;
+    let has_frames = check_frames(workload, &history, directory, figures, findings)?;
     let has_orders = check_orders(workload, &history, directory, findings)?;
     findings.0[Consent as usize].is_checked = has_frames || has_orders;
     let mut sender_bytes = FxHashMap::default();
@@ -127,6 +127,7 @@ fn check_origin(
 }
 
 fn check_frames(
+    workload: &Workload,
     history: &History,
     directory: &Path,
     figures: &mut Figures,
@@ -137,7 +138,10 @@ fn check_frames(
     let (mut xor_bytes, mut plain_bytes) = (0.0, 0.0);
     let has_frames = visit_records(directory, |frame: FrameRecord| {
         let FrameRecord { time_s, cell, sender, frame_bytes, .. } = frame;
-        let describe = || format!("phone {sender} sent {frame_bytes} bytes in cell {cell} at {time_s} s");
+        let describe = || {
+            let label = workload.phone_labels.get_label(sender);
+            format!("phone {label} sent {frame_bytes} bytes in cell {cell} at {time_s} s")
+        };
         let phone = history.phones.get(&sender);
         let is_present = phone.is_some_and(|phone| phone.is_present.get_value(time_s));
         findings.require(is_present, ConsistentRecords, "absent_sender", describe);
@@ -188,7 +192,8 @@ fn check_orders(
             had_value(&phone.is_sharing, true, time_s, if is_blocked { lease_s } else { message_delay_s })
         });
         findings.require(is_permitted, Consent, "opted_out_order", || {
-            format!("the planner of cell {cell} ordered phone {phone_id} to transmit at {time_s} s")
+            let label = workload.phone_labels.get_label(phone_id);
+            format!("the planner of cell {cell} ordered phone {label} to transmit at {time_s} s")
         });
     })
 }

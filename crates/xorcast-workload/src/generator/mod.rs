@@ -64,6 +64,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
     let scenario = build_scenario(options);
     scenario.validate()?;
     let workload = Workload {
+        phone_labels: Default::default(),
         scenario,
         clips: Vec::new(),
         phones: Vec::new(),

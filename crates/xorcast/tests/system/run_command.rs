@@ -1,5 +1,6 @@
-//! `xorcast init`, `run` and `merge` as a user calls them.
+//! `xorcast init`, `run`, `simulate` and `merge` as a user calls them.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Output, Stdio};
@@ -59,6 +60,52 @@ fn create_workload(adjust: impl FnOnce(&mut GeneratorOptions)) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     generate_workload(&options).unwrap().save(&directory.path().join("workload")).unwrap();
     directory
+}
+
+/// Gives the phones negative, extreme and zero-padded IDs, and the clips IDs with a leading space.
+fn rewrite_ids(directory: &TempDir) {
+    for (file_name, phone_column) in [("phones.csv", Some(0)), ("events.csv", Some(2)), ("clips.csv", None)] {
+        let rewrite_field = |(column, field): (usize, &str)| match field.parse::<u64>() {
+            Ok(id) if Some(column) == phone_column => match id % 4 {
+                0 => format!("-{id}"),
+                1 => (i64::MIN + (id as i64 - 1)).to_string(),
+                2 => (u64::MAX - (id - 2)).to_string(),
+                _ => format!("00{id}"),
+            },
+            _ => field.replace("clip-", " clip-"),
+        };
+        let rewrite_line = |line: &str| Vec::from_iter(line.split(',').enumerate().map(rewrite_field)).join(",") + "\n";
+        let path = directory.path().join("workload").join(file_name);
+        let text: String = std::fs::read_to_string(&path).unwrap().lines().map(rewrite_line).collect();
+        std::fs::write(path, text).unwrap();
+    }
+}
+
+/// Compares the IDs as text, as an independent reader does.
+fn assert_results_have_workload_ids(directory: &TempDir) {
+    let read_column = |path: &str, column| -> BTreeSet<_> {
+        let text = std::fs::read_to_string(directory.path().join(path)).unwrap();
+        text.lines().skip(1).map(|line| line.split(',').nth(column).unwrap().to_owned()).collect()
+    };
+    assert_eq!(read_column("results/versions.csv", 0), read_column("workload/clips.csv", 0));
+    let expected = read_column("workload/phones.csv", 0);
+    for (name, column) in
+        [("requests", 0), ("frames", 2), ("orders", 2), ("senders", 0), ("placement_acks", 0), ("placement_records", 0)]
+    {
+        let actual = read_column(&format!("results/{name}.csv"), column);
+        assert!(!actual.is_empty() && actual.is_subset(&expected), "{name}: {actual:?}");
+    }
+}
+
+#[tokio::test]
+async fn simulated_results_have_the_ids_of_the_workload_and_pass_the_check() {
+    let directory = create_workload(|_| {});
+    rewrite_ids(&directory);
+    assert_success(
+        &run_command(&directory, "simulate workload --output results --trace-frames --trace-phone -4").await,
+    );
+    assert_results_have_workload_ids(&directory);
+    assert_success(&run_command(&directory, "check workload results").await);
 }
 
 #[tokio::test]
@@ -139,6 +186,7 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
 async fn results_of_two_hosts_merge_and_pass_the_check() {
     let _permit = acquire_cluster_permit().await;
     let directory = create_workload(|_| {});
+    rewrite_ids(&directory);
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
     // Two names of the loopback address stand for two hosts.
@@ -163,4 +211,5 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     let report = check_results(&directory.path().join("workload"), &directory.path().join("results"), &[]).unwrap();
     assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{report}");
     assert!(report.figures.served_share > 0.9, "{report}");
+    assert_results_have_workload_ids(&directory);
 }
