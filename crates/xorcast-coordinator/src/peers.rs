@@ -66,7 +66,7 @@ impl Peers {
     }
 }
 
-/// Returns the next message. The timeout frees the connections of a replica that vanished without closing them.
+/// Returns the next message. The timeout frees the connections of a replica that crashed without closing them.
 pub async fn receive_from_peer<T: DeserializeOwned>(reader: &mut MessageReader) -> io::Result<T> {
     tokio::time::timeout(IDLE_TIMEOUT, reader.receive()).await?.map_err(io::Error::other)
 }

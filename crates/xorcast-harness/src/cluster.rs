@@ -154,7 +154,7 @@ impl LocalCluster {
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let (setup, api) = (self.setup.clone(), self.operator.api.clone());
         let origin_client = build_https_client(&setup.config, ServerRole::Origin, None)?;
-        self.supervise(async {
+        self.supervise_nodes(async {
             for (id, address) in NodeId::list_nodes(&setup.config) {
                 wait_until(&format!("{id} at {address}"), STARTUP_TIMEOUT, || async {
                     match id {
@@ -176,7 +176,7 @@ impl LocalCluster {
     }
 
     /// Returns the result of `future`, or an error if a server exits first.
-    pub async fn supervise<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn supervise_nodes<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             biased;
             error = self.wait_for_exit() => Err(error),

@@ -109,7 +109,7 @@ impl Token {
         if now < signed.payload.expires_at { Ok(signed.payload) } else { Err(TokenError::Expired) }
     }
 
-    /// Returns the claims without checking them. A phone learns its own ID this way.
+    /// Returns the claims without checking them. A phone reads its own ID this way.
     pub fn read_unverified_claims(&self) -> Result<Claims, TokenError> {
         Ok(self.decode()?.payload)
     }

@@ -38,7 +38,7 @@ pub struct Scenario {
     pub forecast_burst_s: f64,
     pub forecast_refusal_share: f64,
     pub tolerated_sharer_loss: f64,
-    /// `None` stands for `cell_count / 20`.
+    /// Defaults to `cell_count / 20`.
     pub tolerated_cell_outages: Option<u32>,
     pub bus_turnaround_us: f64,
 }

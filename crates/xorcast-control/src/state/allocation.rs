@@ -80,7 +80,7 @@ impl VenueState {
         self.allocation.revision
     }
 
-    /// Tells whether the allocation reflects the current catalog, forecast and phase.
+    /// Returns whether the allocation reflects the current catalog, forecast and phase.
     pub fn is_allocation_current(&self) -> bool {
         let update = &self.allocation.update;
         update.catalog_revision == self.catalog.revision && !(update.is_top_up && self.phase == Phase::Placement)
@@ -97,7 +97,7 @@ impl VenueState {
         self.phase == Phase::Live && self.open_requests.len() * BURST_PHONES_PER_REQUEST > self.count_enrolled_phones()
     }
 
-    /// Tells whether the allocation has a retired version whose requests have all ended.
+    /// Returns whether the allocation has a retired version whose requests have all ended.
     pub(crate) fn has_evictable_version(&self) -> bool {
         let contents = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
         let mut retired =

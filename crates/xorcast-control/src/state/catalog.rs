@@ -110,7 +110,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Forgets the retired versions that are not in `used_contents`, and returns their slots.
+    /// Removes the retired versions that are not in `used_contents`, and returns their slots.
     pub(super) fn purge_versions(&mut self, used_contents: &BTreeSet<ContentId>) -> BTreeSet<Slot> {
         let purged = self.versions.extract_if(|content, entry| entry.is_retired && !used_contents.contains(content));
         let slots: BTreeSet<_> = purged.map(|(_, entry)| entry.slot).collect();

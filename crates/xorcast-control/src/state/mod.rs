@@ -155,7 +155,7 @@ impl VenueState {
         }
     }
 
-    /// Forgets the retired versions that are neither allocated nor requested, and their placement records.
+    /// Removes the retired versions that are neither allocated nor requested, and their placement records.
     fn purge_versions(&mut self) {
         let allocated = self.get_allocation().clips.iter().map(|clip| clip.layout.content);
         let used_contents = allocated.chain(self.open_requests.values().map(|request| request.content)).collect();

@@ -19,7 +19,7 @@ const MAX_RETRACTED_PIECES_PER_PHONE: usize = 1 << 16;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PhoneEntry {
     pub(super) ticket_cell: CellId,
-    /// It never changes, not even with the ticket, because it determines which pieces the records stand for.
+    /// It never changes, not even with the ticket, because it determines which pieces the records refer to.
     pub(super) role: Role,
     pub(super) quota_bytes: u64,
     pub(super) report_sequence: u64,

@@ -70,8 +70,8 @@ pub async fn check_access(
 
 pub fn require_ready(context: &Context) -> Result<(), HttpError> {
     match (context.replica_view.borrow().is_ready, *context.is_shutting_down.borrow()) {
-        (_, true) => Err(HttpError::unavailable("the replica is shutting down")),
-        (false, _) => Err(HttpError::unavailable("the replica has not caught up with the other replicas")),
+        (_, true) => Err(HttpError::for_unavailable_service("the replica is shutting down")),
+        (false, _) => Err(HttpError::for_unavailable_service("the replica has not caught up with the other replicas")),
         (true, false) => Ok(()),
     }
 }

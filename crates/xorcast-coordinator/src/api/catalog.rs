@@ -21,7 +21,7 @@ pub async fn publish_clips(
     Json(publications): Json<Vec<Publication>>,
 ) -> JsonResult<Vec<Clip>> {
     for publication in &publications {
-        let describe_error = |cause| HttpError::invalid(format!("clip {:?}: {cause}", publication.clip_id));
+        let describe_error = |cause| HttpError::for_invalid_input(format!("clip {:?}: {cause}", publication.clip_id));
         check_manifest(&context.config, publication).map_err(describe_error)?;
         tokio::task::coop::consume_budget().await;
     }

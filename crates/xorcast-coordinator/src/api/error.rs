@@ -12,12 +12,12 @@ const MAX_MESSAGE_BYTES: usize = 4096;
 pub struct HttpError(pub StatusCode, pub String);
 
 impl HttpError {
-    pub fn invalid(cause: impl ToString) -> Self {
+    pub fn for_invalid_input(cause: impl ToString) -> Self {
         Self(StatusCode::UNPROCESSABLE_ENTITY, cause.to_string())
     }
 
     /// The client repeats the request at another replica.
-    pub fn unavailable(cause: impl ToString) -> Self {
+    pub fn for_unavailable_service(cause: impl ToString) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
     }
 }
@@ -34,8 +34,8 @@ impl From<CommandError> for HttpError {
             CommandError::UnknownClip(_) | CommandError::NotEnrolled(_) => {
                 Self(StatusCode::NOT_FOUND, error.to_string())
             }
-            CommandError::WriteConflict(_) => Self::unavailable(error),
-            _ => Self::invalid(error),
+            CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
+            _ => Self::for_invalid_input(error),
         }
     }
 }

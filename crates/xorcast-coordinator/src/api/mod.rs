@@ -84,7 +84,7 @@ fn build_router(context: Arc<Context>) -> Router {
 
 async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {
     let response = tokio::time::timeout(COMMIT_TIMEOUT, commit).await.ok().flatten();
-    response.ok_or_else(|| HttpError::unavailable("no majority of the replicas is reachable"))
+    response.ok_or_else(|| HttpError::for_unavailable_service("no majority of the replicas is reachable"))
 }
 
 /// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.
@@ -96,5 +96,5 @@ async fn query_state<T: Send + 'static>(
         let state = context.venue.read_state().clone();
         query(&context, &state)
     });
-    task.await.map(axum::Json).map_err(HttpError::unavailable)
+    task.await.map(axum::Json).map_err(HttpError::for_unavailable_service)
 }

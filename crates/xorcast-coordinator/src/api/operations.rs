@@ -35,9 +35,9 @@ pub async fn list_seats(State(context): ContextState) -> JsonResult<BTreeMap<Str
 pub async fn import_seats(State(context): ContextState, committer: Committer, body: Bytes) -> JsonResult<SeatImport> {
     let cell_count = context.config.venue.cell_count;
     let parse_task = tokio::task::spawn_blocking(move || parse_seats(&body, cell_count));
-    let seats = parse_task.await.map_err(HttpError::unavailable)?.map_err(HttpError::invalid)?;
+    let seats = parse_task.await.map_err(HttpError::for_unavailable_service)?.map_err(HttpError::for_invalid_input)?;
     if seats.is_empty() {
-        return Err(HttpError::invalid("the seat map has no rows below its header"));
+        return Err(HttpError::for_invalid_input("the seat map has no rows below its header"));
     }
     committer.commit_command(Command::ImportSeats(seats)).await?;
     query_state(context, move |_, state| {
@@ -71,14 +71,16 @@ fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)
 pub async fn issue_token(State(context): ContextState, Json(request): Json<TokenRequest>) -> JsonResult<IssuedToken> {
     let TokenRequest { scope, lifetime_s, phone_id, seat } = request;
     if !(1..=MAX_TOKEN_LIFETIME_S).contains(&lifetime_s) {
-        return Err(HttpError::invalid(format!("lifetime_s is {lifetime_s}; expected 1 to {MAX_TOKEN_LIFETIME_S}")));
+        return Err(HttpError::for_invalid_input(format!(
+            "lifetime_s is {lifetime_s}; expected 1 to {MAX_TOKEN_LIFETIME_S}"
+        )));
     }
     let scope = match scope {
         TokenScope::Phone => {
-            Scope::Phone(phone_id.ok_or_else(|| HttpError::invalid("a phone token needs a phone_id"))?)
+            Scope::Phone(phone_id.ok_or_else(|| HttpError::for_invalid_input("a phone token needs a phone_id"))?)
         }
         _ if phone_id.is_some() || seat.is_some() => {
-            return Err(HttpError::invalid("only a phone token can have a phone_id or a seat"));
+            return Err(HttpError::for_invalid_input("only a phone token can have a phone_id or a seat"));
         }
         TokenScope::Operator => Scope::Operator,
         TokenScope::Editor => Scope::Editor,
@@ -87,7 +89,7 @@ pub async fn issue_token(State(context): ContextState, Json(request): Json<Token
     };
     let find_cell = |seat: String| {
         let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();
-        cell.ok_or_else(|| HttpError::invalid(format!("seat {seat:?} is not in the seat map")))
+        cell.ok_or_else(|| HttpError::for_invalid_input(format!("seat {seat:?} is not in the seat map")))
     };
     let ticket_cell = seat.map(find_cell).transpose()?;
     let claims = Claims::new(scope, Duration::from_secs(lifetime_s));
@@ -106,5 +108,5 @@ pub async fn revoke_token(committer: Committer, Path(token_id): Path<u64>) -> Js
 }
 
 pub async fn create_backup(State(context): ContextState) -> Result<Vec<u8>, HttpError> {
-    context.raft.create_backup().await.map_err(HttpError::unavailable)
+    context.raft.create_backup().await.map_err(HttpError::for_unavailable_service)
 }

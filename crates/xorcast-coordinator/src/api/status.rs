@@ -15,7 +15,11 @@ use crate::context::Context;
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
     require_ready(&context)?;
-    if context.has_majority() { Ok("ready\n") } else { Err(HttpError::unavailable("the replica reaches no majority")) }
+    if context.has_majority() {
+        Ok("ready\n")
+    } else {
+        Err(HttpError::for_unavailable_service("the replica reaches no majority"))
+    }
 }
 
 pub async fn get_status(State(context): ContextState) -> Json<Status> {

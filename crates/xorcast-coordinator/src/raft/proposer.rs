@@ -127,7 +127,7 @@ impl<A: Application> ProposalQueue<A> {
     }
 }
 
-/// Commits `batch` on the leader. An expired batch is committed without its commands, which tells its proposer.
+/// Commits `batch` on the leader. An expired batch is committed without its commands, which notifies its proposer.
 pub(super) async fn append_batch<A: Application>(
     raft: &Raft<A>,
     mut batch: Batch,

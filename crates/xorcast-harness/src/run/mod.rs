@@ -200,9 +200,9 @@ impl Run {
                 let is_published = || async { Ok(operator.api.get_status().await?.clip_count >= total_count) };
                 wait_until("the clips", host.get_start_time() - get_timestamp(), is_published).await?;
             }
-            _ => self.versions = self.cluster.supervise(editor.publish_library(report_progress)).await?,
+            _ => self.versions = self.cluster.supervise_nodes(editor.publish_library(report_progress)).await?,
         }
-        self.cluster.supervise(operator.wait_for_allocation()).await
+        self.cluster.supervise_nodes(operator.wait_for_allocation()).await
     }
 
     async fn fill_phones(&mut self) -> Result<()> {
@@ -237,7 +237,7 @@ impl Run {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        cluster.supervise(wait_for_fills).await
+        cluster.supervise_nodes(wait_for_fills).await
     }
 
     async fn start_match(&mut self) -> Result<MatchClock> {
@@ -321,7 +321,7 @@ impl Run {
         }
         if self.share.is_operator {
             write_records(directory, labels, &self.versions)?;
-            self.cluster.supervise(records::write_placement_state(&api, &self.workload, directory)).await?;
+            self.cluster.supervise_nodes(records::write_placement_state(&api, &self.workload, directory)).await?;
         }
         records::write_node_records(&self.cluster, clock, labels, directory).await?;
         let statistics = serde_json::to_value(&self.statistics)?;

@@ -69,12 +69,12 @@ pub async fn write_node_records(
 ) -> Result<()> {
     tokio::time::sleep(LOG_FLUSH_DELAY).await;
     let logs = NodeLogs { cluster, labels, output_directory: directory };
-    logs.convert(ProcessKind::Origin, EGRESS_LOG, |record: &mut OriginRecord| record.second -= clock.zero_unix_s)?;
-    logs.convert(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
-    logs.convert(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {
+    logs.convert_logs(ProcessKind::Origin, EGRESS_LOG, |record: &mut OriginRecord| record.second -= clock.zero_unix_s)?;
+    logs.convert_logs(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
+    logs.convert_logs(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {
         record.time_s = clock.convert_unix_time(record.time_s);
     })?;
-    logs.convert(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
+    logs.convert_logs(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
         record.time_s = clock.convert_unix_time(record.time_s);
     })
 }
@@ -87,7 +87,7 @@ struct NodeLogs<'a> {
 
 impl NodeLogs<'_> {
     /// Joins the logs of this host's nodes of `kind` into one result file, if there are any.
-    fn convert<T: Record>(&self, kind: ProcessKind, extension: &str, shift_time: impl Fn(&mut T)) -> Result<()> {
+    fn convert_logs<T: Record>(&self, kind: ProcessKind, extension: &str, shift_time: impl Fn(&mut T)) -> Result<()> {
         let nodes = self.cluster.list_nodes(kind).into_iter();
         let paths = nodes.map(|id| id.get_file_path(self.cluster.get_directory(), extension));
         let paths: Vec<_> = paths.filter(|path| path.exists()).collect();

@@ -22,7 +22,7 @@ const ROLLING_RESTART_DOWNTIME_S: f64 = 3.0;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Fault {
     pub kind: FaultKind,
-    /// `None` stands for 40% of the burst.
+    /// Defaults to 40% of the burst.
     pub start_s: Option<f64>,
     pub duration_s: f64,
 }

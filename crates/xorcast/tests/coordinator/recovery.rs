@@ -103,7 +103,7 @@ async fn any_majority_has_every_acknowledged_report_after_sigkill_of_all_replica
     Ok(())
 }
 
-/// Replicas 0 and 1 commit a report that replica 2 lacks. Then replica 1 forgets it, and starts with replica 2 alone.
+/// Replicas 0 and 1 commit a report that replica 2 lacks. Then replica 1 loses it, and starts with replica 2 alone.
 async fn check_replica_with_lost_writes(has_old_copy: bool) -> Result<()> {
     let mut cluster = start_cluster(3).await?;
     let directory = cluster.get_data_directory(NodeId::Coordinator(1));

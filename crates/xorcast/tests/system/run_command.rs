@@ -189,7 +189,7 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     rewrite_ids(&directory);
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
-    // Two names of the loopback address stand for two hosts.
+    // Two names of the loopback address emulate two hosts.
     for address in [
         &mut topology.coordinators[2].api_address,
         &mut topology.origins[1].http_address,

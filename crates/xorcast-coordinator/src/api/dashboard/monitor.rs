@@ -35,7 +35,7 @@ pub struct OriginStatistics {
     pub holds_lease: bool,
 }
 
-/// `None` stands for a process that did not answer the last request.
+/// `None` if the process did not answer the last request.
 #[derive(Default)]
 pub struct Observations {
     pub history: History,

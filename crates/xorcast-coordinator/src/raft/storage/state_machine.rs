@@ -66,7 +66,7 @@ impl<A: Application> StateMachine<A> {
         };
         self.applied_serials = spawn_blocking(restore_state).await??;
         self.applied = snapshot.meta;
-        // The responses to a batch that the snapshot includes are unknown. Dropping the sender tells the proposer.
+        // The responses to a batch that the snapshot includes are unknown. Dropping the sender notifies the proposer.
         self.response_slot.lock().take_if(|((proposer_id, serial), _)| self.is_applied(*proposer_id, *serial));
         Ok(())
     }
