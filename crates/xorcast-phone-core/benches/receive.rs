@@ -93,6 +93,7 @@ impl Delivery {
             geometry,
             deadline: Duration::from_secs(20),
             origin_count: 1,
+            origin_mbit_s: 10_000.0,
             origin_key: Arc::new(self.key.verifying_key()),
             secret: [0; 32],
         };

@@ -4,7 +4,7 @@
 //! replaced by the origin, just before the deadline. journal/lying-senders.md has the measurements.
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{PhoneId, PieceIndex};
+use xorcast_proto::{PhoneId, PieceIndex, StripeIndex};
 
 use crate::symbol_store::{Entry, SymbolStore};
 
@@ -47,6 +47,14 @@ impl Auditor {
 
     pub fn is_excluded(&self, sender: PhoneId) -> bool {
         self.suspects.get(&sender) == Some(&SenderStatus::Excluded)
+    }
+
+    pub fn is_suspect_symbol(&self, entry: &Entry) -> bool {
+        entry.needs_verification() && self.suspects.contains_key(&entry.sender)
+    }
+
+    pub fn count_suspect_symbols(&self, store: &SymbolStore, stripe: StripeIndex) -> u32 {
+        store.iterate_present_entries(stripe).filter(|entry| self.is_suspect_symbol(entry)).count() as u32
     }
 
     pub fn list_excluded_senders(&self) -> Vec<PhoneId> {

@@ -2,20 +2,24 @@
 //!
 //! A download runs one job at a time. It loads the cached pieces, decodes each stripe when it is complete, and
 //! verifies the clip. When a stripe does not match its hash, a repair compares the unverified symbols of all undecoded
-//! stripes with the origin's hashes, because a lying sender corrupts every stripe of a piece.
+//! stripes with the origin's hashes, because a lying sender corrupts every stripe of a piece. While those hashes are
+//! unavailable, a [`SurplusRepair`] finds the wrong symbols instead.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use xorcast_coding::FingerprintKey;
 use xorcast_proto::{
-    ContentId, FetchQuery, Manifest, PieceIndex, PieceSet, Signed, SourceBytes, StripeIndex, count_primary_pieces,
+    ContentId, FetchQuery, Manifest, PhoneId, PieceIndex, PieceSet, Signed, SourceBytes, StripeIndex, Timestamp,
+    count_primary_pieces,
 };
 
 use crate::audit::Auditor;
 use crate::job::{DownloadId, Task};
-use crate::symbol_check::SymbolCheck;
-use crate::symbol_store::{Entry, Source, SymbolStore, find_span};
+use crate::surplus_repair::SurplusRepair;
+use crate::symbol_check::{SymbolCheck, can_origin_supply_hashes};
+use crate::symbol_store::{Entry, Selection, Source, SymbolStore, Validity, find_span};
 use crate::{Buffer, Storage};
 
 /// Bounds the heap that a decoding job's selections take, and the time for which it delays other downloads' jobs.
@@ -35,6 +39,11 @@ pub(crate) struct Download {
     unloaded_pieces: Vec<PieceIndex>,
     undecoded_stripes: Vec<StripeIndex>,
     pub check: Option<Box<SymbolCheck>>,
+    /// A check has passed its timeout, and none has finished since.
+    pub are_hashes_overdue: bool,
+    /// The stripe that did not match its hash, until it is repaired.
+    pub mismatched_stripe: Option<StripeIndex>,
+    surplus_repair: Option<Box<SurplusRepair>>,
     pub auditor: Auditor,
     /// Each periodic progress report permits one audit.
     pub is_audit_permitted: bool,
@@ -85,6 +94,9 @@ impl Download {
             unloaded_pieces: pieces,
             undecoded_stripes,
             check: None,
+            are_hashes_overdue: false,
+            mismatched_stripe: None,
+            surplus_repair: None,
             auditor: Auditor::default(),
             is_audit_permitted: false,
             is_job_running: false,
@@ -100,9 +112,18 @@ impl Download {
         if self.undecoded_stripes.is_empty() { 0 } else { self.store.get_deficit() }
     }
 
+    /// Returns the deficit without the surplus, for which an origin's hashes are a cheaper substitute.
+    pub fn get_origin_deficit(&self) -> u32 {
+        self.get_deficit().saturating_sub(self.surplus_repair.as_ref().map_or(0, |repair| repair.get_surplus_count()))
+    }
+
     /// Returns whether a frame's symbol would be useful. The indexes can be out of range.
     pub fn accepts_symbol(&self, stripe: StripeIndex, piece: PieceIndex) -> bool {
         !self.undecoded_stripes.is_empty() && self.store.needs_symbol(stripe, piece)
+    }
+
+    pub fn is_sender_withheld(&self, sender: PhoneId) -> bool {
+        self.surplus_repair.as_ref().is_some_and(|repair| repair.is_withheld(sender))
     }
 
     /// Adds the symbols in `stripes` of a piece from an origin.
@@ -118,13 +139,16 @@ impl Download {
     }
 
     /// Returns the job that can start now, if any.
-    pub fn take_next_task(&mut self) -> io::Result<Option<Task>> {
+    pub fn take_next_task(&mut self, now: Timestamp) -> io::Result<Option<Task>> {
         if self.is_job_running {
             return Ok(None);
         }
         let (log, clip) = (self.store.clone_log(), self.clip.clone());
         let task = if !self.unloaded_pieces.is_empty() {
             Some(Task::LoadCache { log, pieces: std::mem::take(&mut self.unloaded_pieces) })
+        } else if let Some(repair) = &mut self.surplus_repair {
+            let correction = repair.take_due_correction(now, &self.store, &self.auditor)?;
+            correction.map(|correction| Task::Correct { log, correction, clip })
         } else if self.check.as_ref().is_some_and(|check| check.is_repair) {
             None
         } else if self.undecoded_stripes.is_empty() {
@@ -156,6 +180,73 @@ impl Download {
         SymbolCheck::new(&self.store, &self.undecoded_stripes, true, |_| true)
     }
 
+    /// Ends or advances the surplus repair. Without one, returns the stripe for which one must start, if any.
+    pub fn update_surplus_repair(&mut self, now: Timestamp, origin_mbit_s: f64) -> Option<StripeIndex> {
+        self.are_hashes_overdue |= self.check.as_ref().is_some_and(|check| now >= check.overdue_at);
+        let is_origin_unusable =
+            self.are_hashes_overdue || !can_origin_supply_hashes(&self.manifest.payload, origin_mbit_s);
+        self.store.are_partial_pieces_missing = is_origin_unusable;
+        if self.is_job_running {
+            return None;
+        }
+        match &mut self.surplus_repair {
+            Some(repair) if is_origin_unusable && repair.is_needed(&self.store) => {
+                repair.update_store(now, &mut self.store, &self.undecoded_stripes, &self.auditor);
+            }
+            Some(_) => self.end_repair(),
+            None if is_origin_unusable => return self.mismatched_stripe.or_else(|| self.find_suspect_stripe()),
+            None => {}
+        }
+        None
+    }
+
+    /// Returns the first stripe if suspects have supplied some of its symbols, unless a stripe has already been verified.
+    fn find_suspect_stripe(&self) -> Option<StripeIndex> {
+        let is_undecoded = self.undecoded_stripes.len() == self.store.list_stripes().len();
+        (is_undecoded && self.auditor.count_suspect_symbols(&self.store, 0) > 0).then_some(0)
+    }
+
+    pub fn start_surplus_repair(&mut self, now: Timestamp, stripe: StripeIndex, key: FingerprintKey) {
+        let mut repair = SurplusRepair::new(stripe, self.manifest.payload.source_piece_count, key);
+        if repair.is_needed(&self.store) {
+            repair.update_store(now, &mut self.store, &self.undecoded_stripes, &self.auditor);
+            self.surplus_repair = Some(Box::new(repair));
+        }
+    }
+
+    /// Forgets the mismatch, and undoes the surplus repair's changes to the store.
+    pub fn end_repair(&mut self) {
+        self.mismatched_stripe = None;
+        if self.surplus_repair.take().is_some() {
+            self.store.withhold_senders(&self.undecoded_stripes, |_| false);
+            self.store.set_surplus(&self.undecoded_stripes, 0);
+        }
+    }
+
+    /// Records a corrected stripe, discards the other stripes' symbols that have the same cause as its
+    /// `wrong_symbols`, and returns the senders of the attributable ones.
+    pub fn apply_correction(&mut self, wrong_symbols: &Selection, source_bytes: SourceBytes) -> Vec<PhoneId> {
+        let (mut senders, mut unattributable_pieces) = (Vec::new(), PieceSet::default());
+        for (_, entry) in &wrong_symbols.entries {
+            match entry.validity {
+                Validity::Unattributable => unattributable_pieces.insert(entry.piece),
+                _ => senders.push(entry.sender),
+            }
+        }
+        senders.sort_unstable();
+        senders.dedup();
+        let Selection { stripe, ref entries } = *wrong_symbols;
+        entries.iter().for_each(|&(position, _)| self.store.record_verification(stripe, position, false));
+        let other_stripes: Vec<_> = self.undecoded_stripes.iter().copied().filter(|&other| other != stripe).collect();
+        self.store.discard_unverified_symbols(&other_stripes, |entry| {
+            senders.binary_search(&entry.sender).is_ok()
+                || (entry.validity == Validity::Unattributable && unattributable_pieces.contains(entry.piece))
+        });
+        self.end_repair();
+        self.record_decoded_stripes(&[stripe], source_bytes);
+        senders
+    }
+
     pub fn plan_audit(&mut self) -> io::Result<Option<SymbolCheck>> {
         if self.check.is_some() || !std::mem::take(&mut self.is_audit_permitted) {
             return Ok(None);
@@ -170,7 +261,7 @@ impl Download {
     pub fn build_symbol_query(&self, piece_count: usize, pending: &PieceSet) -> Option<FetchQuery> {
         let store = &self.store;
         let stripes = find_span(store.list_stripes().filter(|&stripe| store.get_stripe_deficit(stripe) > 0))?;
-        let worst_stripe = stripes.clone().max_by_key(|&stripe| store.get_stripe_deficit(stripe))?;
+        let worst_stripe = store.find_least_complete_stripe();
         let Manifest { source_piece_count, code_piece_count, .. } = self.manifest.payload;
         let primary_count = count_primary_pieces(source_piece_count).min(code_piece_count);
         let candidates = (0..primary_count).rev().chain(primary_count..code_piece_count);

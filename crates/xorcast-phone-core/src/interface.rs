@@ -25,6 +25,8 @@ pub struct PhoneConfig {
     /// The time from a request to its deadline.
     pub deadline: Duration,
     pub origin_count: usize,
+    /// The cap of all origins together.
+    pub origin_mbit_s: f64,
     /// Verifies manifests.
     pub origin_key: Arc<VerifyingKey>,
     /// Random bytes that no peer knows. Symbol hash keys and jitter are derived from them.

@@ -8,12 +8,15 @@ use xorcast_proto::{
     ContentId, Manifest, PieceIndex, Signed, SourceBytes, StripeIndex, SymbolHash, SymbolHashKey, Term,
 };
 
+use crate::correction::Correction;
 use crate::seed::RecoveryPieces;
-use crate::symbol_store::{Selection, Source, SymbolLog};
+use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::{Buffer, PieceRead, Storage};
 
 /// Bytes that a job copies or hashes in one step.
 const CHUNK_BYTES: usize = 2 << 20;
+/// The duration of a correction as a multiple of that of decoding its symbols. See journal/lying-senders.md.
+const CORRECTION_COST_FACTOR: usize = 3;
 
 /// Distinguishes the downloads of one phone, so that the result of an abandoned job is ignored.
 pub(crate) type DownloadId = u64;
@@ -28,6 +31,11 @@ pub(crate) enum Task {
     Decode {
         log: SymbolLog,
         selections: Vec<Selection>,
+        clip: Arc<dyn Buffer>,
+    },
+    Correct {
+        log: SymbolLog,
+        correction: Correction,
         clip: Arc<dyn Buffer>,
     },
     HashSymbols {
@@ -55,6 +63,12 @@ pub(crate) enum TaskOutcome {
         source_bytes: SourceBytes,
         mismatch: Option<Selection>,
     },
+    /// The stripe of `wrong_symbols` is decoded and verified.
+    Corrected {
+        wrong_symbols: Selection,
+        source_bytes: SourceBytes,
+    },
+    CorrectionFailed,
     /// In the order of the selections and their entries.
     SymbolsHashed(Vec<SymbolHash>),
     ClipVerified {
@@ -106,6 +120,7 @@ impl Job {
     pub fn count_decoded_symbols(&self) -> usize {
         match &self.0.task {
             Task::Decode { selections, .. } => selections.iter().map(|selection| selection.entries.len()).sum(),
+            Task::Correct { correction, .. } => CORRECTION_COST_FACTOR * correction.selection.entries.len(),
             _ => 0,
         }
     }
@@ -116,6 +131,7 @@ impl Job {
         let outcome = match task {
             Task::LoadCache { log, pieces } => workspace.load_cache(manifest, &*storage, content, &log, &pieces),
             Task::Decode { log, selections, clip } => workspace.decode_stripes(manifest, &log, selections, &*clip),
+            Task::Correct { log, correction, clip } => workspace.correct_stripe(manifest, &log, &correction, &*clip),
             Task::HashSymbols { log, selections, key } => workspace.hash_symbols(&log, &selections, &key),
             Task::VerifyClip { clip } => workspace.verify_clip(manifest, &*clip),
             Task::EncodeSeed { clip, piece_count } => workspace.encode_seed(manifest, &*storage, &*clip, piece_count),
@@ -174,16 +190,30 @@ impl JobWorkspace {
             }
             clip.write_at(range.start as u64, output)?;
             stripes.push(selection.stripe);
-            for (_, entry) in &selection.entries {
-                *match entry.source {
-                    Source::Cache => &mut source_bytes.cache,
-                    Source::Origin => &mut source_bytes.origin,
-                    Source::Xor => &mut source_bytes.xor,
-                    Source::Plain => &mut source_bytes.plain,
-                } += u64::from(manifest.geometry.symbol_bytes);
-            }
+            selection.entries.iter().for_each(|(_, entry)| add_symbol_bytes(&mut source_bytes, manifest, entry));
         }
         Ok(TaskOutcome::Decoded { stripes, source_bytes, mismatch: None })
+    }
+
+    fn correct_stripe(
+        &mut self,
+        manifest: &Manifest,
+        log: &SymbolLog,
+        correction: &Correction,
+        clip: &dyn Buffer,
+    ) -> io::Result<TaskOutcome> {
+        let selection = &correction.selection;
+        let range = get_stripe_range(manifest, selection.stripe);
+        let output = get_scratch(&mut self.output, range.len());
+        let symbols: Vec<_> = log.read_selection(selection, &mut self.input)?.collect();
+        let Some(indexes) = correction.decode_stripe(&mut self.coder, manifest, &symbols, output) else {
+            return Ok(TaskOutcome::CorrectionFailed);
+        };
+        clip.write_at(range.start as u64, output)?;
+        let mut source_bytes = SourceBytes::default();
+        indexes.iter().for_each(|&index| add_symbol_bytes(&mut source_bytes, manifest, &selection.entries[index].1));
+        let wrong_symbols = correction.select_wrong_entries(&mut self.coder, manifest, &symbols, output);
+        Ok(TaskOutcome::Corrected { wrong_symbols, source_bytes })
     }
 
     fn hash_symbols(
@@ -229,6 +259,15 @@ impl JobWorkspace {
         }
         Ok(TaskOutcome::SeedEncoded(RecoveryPieces { buffer, piece_count: pieces.len() as u32 }))
     }
+}
+
+fn add_symbol_bytes(source_bytes: &mut SourceBytes, manifest: &Manifest, entry: &Entry) {
+    *match entry.source {
+        Source::Cache => &mut source_bytes.cache,
+        Source::Origin => &mut source_bytes.origin,
+        Source::Xor => &mut source_bytes.xor,
+        Source::Plain => &mut source_bytes.plain,
+    } += u64::from(manifest.geometry.symbol_bytes);
 }
 
 /// Returns `byte_count` bytes of `buffer` with unspecified content.

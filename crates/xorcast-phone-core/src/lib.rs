@@ -4,6 +4,7 @@
 //! and calls [`Phone::handle_timeout`] at [`Phone::next_timeout`], which any input can change.
 
 mod audit;
+mod correction;
 mod download;
 mod interface;
 mod job;
@@ -11,6 +12,7 @@ mod phone;
 pub mod placement;
 mod seed;
 mod storage;
+mod surplus_repair;
 mod symbol_check;
 mod symbol_store;
 

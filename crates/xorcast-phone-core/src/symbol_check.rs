@@ -3,16 +3,29 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use xorcast_proto::{FetchQuery, PhoneId, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey};
+use xorcast_proto::{
+    FetchQuery, Manifest, PhoneId, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey, Timestamp, to_bytes_per_second,
+};
 
 use crate::job::Task;
 use crate::symbol_store::{Entry, Selection, SymbolStore, Validity, find_span};
+
+/// While a check is open for longer than this, the download also repairs with surplus symbols.
+pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Returns whether the origin's whole cap carries the symbol hashes of a clip within [`CHECK_TIMEOUT`].
+pub(crate) fn can_origin_supply_hashes(manifest: &Manifest, origin_mbit_s: f64) -> bool {
+    let symbol_count = manifest.source_piece_count as usize * usize::from(manifest.geometry.stripe_count);
+    (symbol_count * size_of::<SymbolHash>()) as f64 <= to_bytes_per_second(origin_mbit_s) * CHECK_TIMEOUT.as_secs_f64()
+}
 
 pub(crate) struct SymbolCheck {
     /// A stripe did not match its hash, so decoding waits for this check. Otherwise the check is an audit.
     pub is_repair: bool,
     pub key: SymbolHashKey,
+    pub overdue_at: Timestamp,
     selections: Arc<[Selection]>,
     /// The pieces of `selections`, in ascending order.
     pieces: Vec<PieceIndex>,
@@ -22,7 +35,8 @@ pub(crate) struct SymbolCheck {
 }
 
 impl SymbolCheck {
-    /// Returns a check of the unverified symbols that satisfy `predicate`, if any. The caller sets its `key`.
+    /// Returns a check of the unverified symbols that satisfy `predicate`, if any.
+    /// The caller sets its `key` and `overdue_at`.
     pub fn new(
         store: &SymbolStore,
         stripes: &[StripeIndex],
@@ -40,6 +54,7 @@ impl SymbolCheck {
         Ok(find_span(selections.iter().map(|selection| selection.stripe)).map(|stripes| Self {
             is_repair,
             key: SymbolHashKey::default(),
+            overdue_at: Timestamp::default(),
             selections: selections.into(),
             pieces,
             stripes,

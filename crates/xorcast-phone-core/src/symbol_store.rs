@@ -3,6 +3,8 @@
 //! Each stripe is an append-only log, so a job can read a prefix while frames keep arriving. The buffer starts with
 //! the copies of cached pieces, stripe by stripe; blocks of received symbols follow, one block of each stripe in turn.
 //! Only each stripe's last block is on the heap.
+//!
+//! An entry that is not discarded is either present or withheld. A withheld one counts as missing, but can be restored.
 
 use std::io;
 use std::ops::Range;
@@ -119,8 +121,10 @@ struct Stripe {
     entries: Vec<Entry>,
     /// The log position of each piece's symbol, or [`ABSENT`].
     positions: Vec<u32>,
-    /// Entries that are not discarded.
+    /// Entries that are present.
     symbol_count: u32,
+    /// Symbols that the stripe needs beyond the source piece count.
+    surplus_count: u32,
     /// The symbols of the last block, if it is incomplete.
     tail: Vec<u8>,
 }
@@ -130,6 +134,8 @@ pub(crate) struct SymbolStore {
     stripes: Vec<Stripe>,
     source_piece_count: u32,
     code_piece_count: u32,
+    /// No origin completes the partial pieces, so peers must repeat them.
+    pub are_partial_pieces_missing: bool,
 }
 
 impl SymbolStore {
@@ -149,6 +155,7 @@ impl SymbolStore {
             stripes: (0..stripe_count).map(create_stripe).collect(),
             source_piece_count: manifest.source_piece_count,
             code_piece_count: manifest.code_piece_count,
+            are_partial_pieces_missing: false,
         }
     }
 
@@ -164,8 +171,51 @@ impl SymbolStore {
         &self.stripes[usize::from(stripe)].entries
     }
 
+    pub fn is_present(&self, stripe: StripeIndex, position: u32) -> bool {
+        self.stripes[usize::from(stripe)].is_present(position as usize)
+    }
+
+    pub fn iterate_present_entries(&self, stripe: StripeIndex) -> impl Iterator<Item = &Entry> {
+        let entries = (0..).zip(self.list_entries(stripe));
+        entries.filter(move |&(position, _)| self.is_present(stripe, position)).map(|(_, entry)| entry)
+    }
+
+    pub fn count_stripe_symbols(&self, stripe: StripeIndex) -> u32 {
+        self.stripes[usize::from(stripe)].symbol_count
+    }
+
+    pub fn set_surplus(&mut self, stripes: &[StripeIndex], surplus_count: u32) {
+        stripes.iter().for_each(|&stripe| self.stripes[usize::from(stripe)].surplus_count = surplus_count);
+    }
+
+    /// Withholds the unverified symbols of the senders that satisfy `is_withheld`, and restores those of the others
+    /// unless they have been replaced.
+    pub fn withhold_senders(&mut self, stripes: &[StripeIndex], is_withheld: impl Fn(PhoneId) -> bool) {
+        let is_entry_withheld = |entry: &Entry| entry.needs_verification() && is_withheld(entry.sender);
+        for &stripe in stripes {
+            let stripe = &mut self.stripes[usize::from(stripe)];
+            let (withheld, others): (Vec<_>, Vec<_>) =
+                (0..stripe.entries.len()).partition(|&position| is_entry_withheld(&stripe.entries[position]));
+            withheld.into_iter().for_each(|position| stripe.withhold_entry(position));
+            others.into_iter().for_each(|position| stripe.restore_entry(position));
+        }
+    }
+
+    /// Discards the unverified symbols of `stripes` that satisfy `predicate`.
+    pub fn discard_unverified_symbols(&mut self, stripes: &[StripeIndex], predicate: impl Fn(&Entry) -> bool) {
+        for &stripe in stripes {
+            let stripe = &mut self.stripes[usize::from(stripe)];
+            for position in 0..stripe.entries.len() {
+                if stripe.entries[position].needs_verification() && predicate(&stripe.entries[position]) {
+                    stripe.discard_entry(position);
+                }
+            }
+        }
+    }
+
     pub fn get_stripe_deficit(&self, stripe: StripeIndex) -> u32 {
-        self.source_piece_count.saturating_sub(self.stripes[usize::from(stripe)].symbol_count)
+        let Stripe { symbol_count, surplus_count, .. } = self.stripes[usize::from(stripe)];
+        (self.source_piece_count + surplus_count).saturating_sub(symbol_count)
     }
 
     /// Returns the number of symbols that the least complete stripe lacks.
@@ -173,11 +223,16 @@ impl SymbolStore {
         self.list_stripes().map(|stripe| self.get_stripe_deficit(stripe)).max().unwrap_or(0)
     }
 
+    pub fn find_least_complete_stripe(&self) -> StripeIndex {
+        self.list_stripes().max_by_key(|&stripe| self.get_stripe_deficit(stripe)).unwrap_or(0)
+    }
+
     /// Returns whether the symbol would reduce its stripe's deficit. The indexes can be out of range.
     pub fn needs_symbol(&self, stripe: StripeIndex, piece: PieceIndex) -> bool {
         u32::from(piece) < self.code_piece_count
             && self.stripes.get(usize::from(stripe)).is_some_and(|stripe| {
-                stripe.symbol_count < self.source_piece_count && stripe.find_position(piece).is_none()
+                stripe.symbol_count < self.source_piece_count + stripe.surplus_count
+                    && stripe.find_position(piece).is_none()
             })
     }
 
@@ -186,8 +241,12 @@ impl SymbolStore {
         self.stripes.iter().filter(|stripe| stripe.find_position(piece).is_some()).count()
     }
 
-    /// Returns the pieces of which more than half of the symbols are present.
+    /// Returns the pieces of which more than half of the symbols are present. If `are_partial_pieces_missing`, returns
+    /// those of the least complete stripe.
     pub fn build_piece_set(&self) -> PieceSet {
+        if self.are_partial_pieces_missing {
+            return self.iterate_present_entries(self.find_least_complete_stripe()).map(|entry| entry.piece).collect();
+        }
         let piece_end = self.stripes.iter().map(|stripe| stripe.positions.len()).max().unwrap_or(0);
         let pieces = (0..piece_end).map(|piece| piece as PieceIndex);
         pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
@@ -262,7 +321,8 @@ impl SymbolStore {
 
     /// Selects the symbols from which to decode a complete stripe, verified ones first.
     pub fn select_for_decoding(&self, stripe: StripeIndex) -> io::Result<Selection> {
-        let mut selection = self.select_entries(stripe, |entry| entry.validity != Validity::Discarded)?;
+        let mut selection = self.select_entries(stripe, |_| true)?;
+        selection.entries.retain(|&(position, _)| self.is_present(stripe, position));
         if selection.entries.len() > self.source_piece_count as usize {
             selection.entries.sort_by_key(|(_, entry)| entry.needs_verification());
             selection.entries.truncate(self.source_piece_count as usize);
@@ -297,11 +357,28 @@ impl Stripe {
         self.symbol_count += 1;
     }
 
+    fn is_present(&self, position: usize) -> bool {
+        self.find_position(self.entries[position].piece) == Some(position)
+    }
+
+    fn withhold_entry(&mut self, position: usize) {
+        if self.is_present(position) {
+            self.positions[usize::from(self.entries[position].piece)] = ABSENT;
+            self.symbol_count -= 1;
+        }
+    }
+
+    fn restore_entry(&mut self, position: usize) {
+        let Entry { piece, validity, .. } = self.entries[position];
+        if validity != Validity::Discarded && self.find_position(piece).is_none() {
+            self.positions[usize::from(piece)] = position as u32;
+            self.symbol_count += 1;
+        }
+    }
+
     fn discard_entry(&mut self, position: usize) {
-        let entry = &mut self.entries[position];
-        entry.validity = Validity::Discarded;
-        self.positions[usize::from(entry.piece)] = ABSENT;
-        self.symbol_count -= 1;
+        self.withhold_entry(position);
+        self.entries[position].validity = Validity::Discarded;
     }
 }
 

@@ -9,7 +9,7 @@ use xorcast_radio::RadioCommand;
 use super::Phone;
 use crate::download::Download;
 use crate::job::{DownloadId, JobDescription, Task, TaskOutcome};
-use crate::symbol_check::SymbolCheck;
+use crate::symbol_check::{CHECK_TIMEOUT, SymbolCheck};
 use crate::{CompletedClip, DownloadError, Job, JobResult, Output, PieceRead, RequestEvent};
 
 /// A download fails after starting again this many times.
@@ -89,7 +89,8 @@ impl Phone {
         if let Some(audit) = self.downloads[index].plan_audit()? {
             self.set_check(now, index, Some(audit), outputs);
         }
-        if let Some(task) = self.downloads[index].take_next_task()? {
+        self.advance_surplus_repair(now, index, outputs);
+        if let Some(task) = self.downloads[index].take_next_task(now)? {
             let Download { content, id, manifest, .. } = &self.downloads[index];
             outputs.push(self.build_job(*content, Some(*id), manifest.clone(), task));
         }
@@ -119,7 +120,7 @@ impl Phone {
         let content = self.downloads[index].content;
         self.cancel_fetches(now, |fetch| fetch.content == content && fetch.is_for_hashes(), outputs);
         self.downloads[index].check = check.map(|mut check| {
-            check.key = self.draw_random_bytes();
+            (check.key, check.overdue_at) = (self.draw_random_bytes(), now + CHECK_TIMEOUT);
             Box::new(check)
         });
         self.downloads[index].is_fetch_delayed = false;
@@ -131,15 +132,45 @@ impl Phone {
         let request = &self.accepted_requests[self.find_earliest_request(content)];
         let download = &mut self.downloads[index];
         let previous_deficit = download.get_deficit();
-        let mut senders = check.apply_hashes(&mut download.store);
+        let senders = check.apply_hashes(&mut download.store);
+        download.are_hashes_overdue = false;
+        if check.is_repair {
+            download.end_repair();
+            download.is_replacing_symbols |= request.final_fetch_at - now < PEER_REPLACEMENT_TIME;
+        }
+        self.report_wrong_symbols(now, index, senders, previous_deficit, outputs);
+    }
+
+    /// Excludes and reports the `senders` of discarded symbols, and reports a deficit other than `previous_deficit`.
+    fn report_wrong_symbols(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        mut senders: Vec<PhoneId>,
+        previous_deficit: u32,
+        outputs: &mut Vec<Output>,
+    ) {
+        let content = self.downloads[index].content;
+        let request = &self.accepted_requests[self.find_earliest_request(content)];
+        let download = &mut self.downloads[index];
         senders.retain(|&sender| download.auditor.exclude_sender(sender));
         if !senders.is_empty() {
             download.is_audit_permitted = true;
             self.link.send_to_planner(PhoneMessage::ReportSenders { serial: request.serial, senders }, outputs);
         }
-        download.is_replacing_symbols |= check.is_repair && request.final_fetch_at - now < PEER_REPLACEMENT_TIME;
-        if download.get_deficit() > previous_deficit {
+        if download.get_deficit() != previous_deficit {
             self.report_progress(now, content, outputs);
+        }
+    }
+
+    fn advance_surplus_repair(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let previous_deficit = self.downloads[index].get_deficit();
+        if let Some(stripe) = self.downloads[index].update_surplus_repair(now, self.config.origin_mbit_s) {
+            let key = self.draw_random_bytes();
+            self.downloads[index].start_surplus_repair(now, stripe, key);
+        }
+        if self.downloads[index].get_deficit() > previous_deficit {
+            self.report_progress(now, self.downloads[index].content, outputs);
         }
     }
 
@@ -157,11 +188,12 @@ impl Phone {
             return;
         }
         let request_index = self.find_earliest_request(download.content);
+        let deficit = download.get_origin_deficit();
         let target_count = if download.is_replacing_symbols || self.accepted_requests[request_index].is_final_fetch_due
         {
-            download.get_deficit()
+            deficit
         } else if self.link.is_fallback_due(now) {
-            download.get_deficit().min(FALLBACK_WINDOW_PIECES)
+            deficit.min(FALLBACK_WINDOW_PIECES)
         } else {
             0
         };
@@ -169,7 +201,7 @@ impl Phone {
             let (pending, useful_count) = self.list_pending_rescue_pieces(download);
             let missing_count = target_count.saturating_sub(useful_count);
             // The fallback window is refilled in halves, not after every chunk.
-            let is_due = target_count == download.get_deficit() || 2 * missing_count >= target_count;
+            let is_due = target_count == deficit || 2 * missing_count >= target_count;
             download.build_symbol_query(if is_due { missing_count as usize } else { 0 }, &pending)
         });
         let check = download.check.as_ref().filter(|_| !self.is_fetching_hashes(download.content));
@@ -228,8 +260,16 @@ impl Phone {
                     return self.restart_download(now, index, outputs);
                 }
                 let repair = download.plan_repair()?;
+                download.mismatched_stripe = repair.is_some().then_some(selection.stripe);
                 self.set_check(now, index, repair, outputs);
             }
+            TaskOutcome::Corrected { wrong_symbols, source_bytes } => {
+                let previous_deficit = download.get_deficit();
+                let senders = download.apply_correction(&wrong_symbols, source_bytes);
+                self.set_check(now, index, None, outputs);
+                self.report_wrong_symbols(now, index, senders, previous_deficit, outputs);
+            }
+            TaskOutcome::CorrectionFailed => {}
             TaskOutcome::SymbolsHashed(hashes) => {
                 download.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }

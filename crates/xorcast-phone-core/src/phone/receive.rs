@@ -41,6 +41,9 @@ impl Phone {
             self.downloads[index].accepts_symbol(header.stripe, term.piece).then_some((term, index))
         });
         let (Some((target, index)), None) = (needed_terms.next(), needed_terms.next()) else { return };
+        if self.downloads[index].is_sender_withheld(sender) {
+            return;
+        }
 
         let (validity, symbol) = if header.terms.len() == 1 {
             (Validity::Unverified, payload)

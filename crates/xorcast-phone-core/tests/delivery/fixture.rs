@@ -22,6 +22,7 @@ pub const DEADLINE: Duration = Duration::from_secs(20);
 pub const GEOMETRY: Geometry = Geometry { symbol_bytes: 1344, stripe_count: 3 };
 pub const PIECE_BYTES: u64 = 3 * 1344;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
+const ORIGIN_MBIT_S: f64 = 200.0;
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 
 pub struct Clip {
@@ -197,7 +198,11 @@ pub struct Fixture {
 impl Fixture {
     /// Returns a consenting phone in [`CELL`], connected to three replicas, that knows [`EPOCH`].
     pub fn new() -> Self {
-        let mut fixture = Self::new_disconnected();
+        Self::with_origin_cap(ORIGIN_MBIT_S)
+    }
+
+    pub fn with_origin_cap(origin_mbit_s: f64) -> Self {
+        let mut fixture = Self::create_disconnected(origin_mbit_s);
         fixture.move_to_cell(Some(CELL));
         fixture.set_consent(true);
         (0..3).for_each(|replica| fixture.connect_replica(replica));
@@ -206,12 +211,17 @@ impl Fixture {
     }
 
     pub fn new_disconnected() -> Self {
+        Self::create_disconnected(ORIGIN_MBIT_S)
+    }
+
+    fn create_disconnected(origin_mbit_s: f64) -> Self {
         let config = PhoneConfig {
             phone: PHONE,
             ticket_cell: CellId(0),
             geometry: GEOMETRY,
             deadline: DEADLINE,
             origin_count: 2,
+            origin_mbit_s,
             origin_key: Arc::new(KEY.verifying_key()),
             secret: [2; 32],
         };
@@ -367,6 +377,14 @@ impl Fixture {
 
     pub fn has_sent_cancellation(&self, replica: u8, serial: u64) -> bool {
         self.has_sent(replica, PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled })
+    }
+
+    pub fn list_reported_senders(&self) -> Vec<PhoneId> {
+        let reports = self.log.messages.iter().filter_map(|(_, message)| match message {
+            PhoneMessage::ReportSenders { senders, .. } => Some(senders.clone()),
+            _ => None,
+        });
+        reports.flatten().collect()
     }
 
     pub fn get_last_progress(&self) -> &Progress {

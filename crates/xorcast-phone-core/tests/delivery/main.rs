@@ -8,3 +8,4 @@ mod repair;
 mod requests;
 mod sharing;
 mod stress;
+mod surplus_repair;

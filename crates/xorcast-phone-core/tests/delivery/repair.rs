@@ -4,14 +4,6 @@ use xorcast_proto::*;
 
 use crate::fixture::*;
 
-fn list_reported_senders(fixture: &Fixture) -> Vec<PhoneId> {
-    let reports = fixture.log.messages.iter().filter_map(|(_, message)| match message {
-        PhoneMessage::ReportSenders { senders, .. } => Some(senders.clone()),
-        _ => None,
-    });
-    reports.flatten().collect()
-}
-
 /// Returns a phone that has received 40 pieces, of which `wrong_count` are wrong, and has checked their hashes.
 fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip) {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 40));
@@ -25,7 +17,7 @@ fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip)
     fixture.run_jobs();
     let FetchQuery::SymbolHashes { pieces, stripes, .. } = fixture.serve_fetch(&clip) else { panic!("no hash query") };
     assert_eq!((pieces, stripes), (Vec::from_iter(0..30), 0..3));
-    assert_eq!(list_reported_senders(&fixture), [MALICIOUS_PEER]);
+    assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER]);
     (fixture, clip)
 }
 
@@ -54,7 +46,7 @@ fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
     fixture.deliver_pieces(PhoneId(1), &clip, 5..7);
     fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] });
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces == [0, 1, 2, 3, 4]));
-    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (6, vec![MALICIOUS_PEER]));
+    assert_eq!((fixture.get_last_progress().deficit, fixture.list_reported_senders()), (6, vec![MALICIOUS_PEER]));
     fixture.advance_time(Duration::from_secs(1));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 7..13);
     fixture.deliver_pieces(PEER, &clip, 7..13);
@@ -69,7 +61,7 @@ fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
     fixture.advance_time(timing::PROGRESS_INTERVAL);
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces.len() == 1));
     fixture.serve_fetch(&clip);
-    assert_eq!((fixture.get_last_progress().deficit, list_reported_senders(&fixture)), (100, vec![MALICIOUS_PEER]));
+    assert_eq!((fixture.get_last_progress().deficit, fixture.list_reported_senders()), (100, vec![MALICIOUS_PEER]));
 }
 
 #[test]
@@ -94,7 +86,7 @@ fn sender_is_not_blamed_for_wrong_side_information() {
     fixture.serve_fetch(&clip);
     fixture.deliver_pieces(PEER, &clip, [0]);
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 16.0]);
-    assert_eq!(list_reported_senders(&fixture), []);
+    assert_eq!(fixture.list_reported_senders(), []);
 }
 
 #[test]
@@ -116,5 +108,5 @@ fn damaged_cache_pieces_are_found_at_the_start_and_never_used() {
 fn excluded_senders_are_reported_again_to_a_new_planner() {
     let (mut fixture, _) = check_download(20, Duration::ZERO);
     fixture.announce_epoch(CELL, NEXT_EPOCH);
-    assert_eq!(list_reported_senders(&fixture), [MALICIOUS_PEER, MALICIOUS_PEER]);
+    assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER, MALICIOUS_PEER]);
 }

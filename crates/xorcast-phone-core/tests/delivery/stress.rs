@@ -84,12 +84,21 @@ impl<'a> Scenario<'a> {
 
 #[test]
 fn every_accepted_request_completes_correctly_and_only_liars_are_reported() {
+    run_scenarios(Fixture::new);
+}
+
+#[test]
+fn surplus_repairs_and_hash_checks_can_overlap() {
+    run_scenarios(|| Fixture::with_origin_cap(0.0));
+}
+
+fn run_scenarios(create_fixture: fn() -> Fixture) {
     let clips = [Clip::new(0, 20), Clip::new(1, 12), Clip::new(2, 2)];
     let (mut completion_count, mut report_count) = (0, 0);
     for seed in 0..200 {
         println!("seed {seed}");
         let mut rng = Rng::with_seed(seed);
-        let fixture = Fixture { are_jobs_deferred: true, ..Fixture::new() };
+        let fixture = Fixture { are_jobs_deferred: true, ..create_fixture() };
         clips[..2].iter().for_each(|clip| fixture.storage.store_pieces(clip, rng.choose_multiple(0..30, 7)));
         let mut scenario = Scenario { fixture, clips: &clips, rng, requests: Vec::new() };
         (0..600).for_each(|step| scenario.apply_random_input(step));

@@ -65,6 +65,7 @@ impl Driver {
             geometry: cluster.venue.geometry,
             deadline: cluster.venue.deadline(),
             origin_count: cluster.origins.len(),
+            origin_mbit_s: cluster.venue.origin_mbit_s,
             origin_key: Arc::new(cluster.trust.origin_key),
             secret: generate_random_bytes(),
         };

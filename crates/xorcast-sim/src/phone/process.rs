@@ -38,6 +38,7 @@ impl Process {
             geometry: context.payload_geometry,
             deadline: context.parameters.deadline(),
             origin_count: scenario.origin_count.into(),
+            origin_mbit_s: context.parameters.origin_mbit_s,
             origin_key: context.origin_public_key.clone(),
             secret: std::array::from_fn(|_| node.rng.u8(..)),
         };
