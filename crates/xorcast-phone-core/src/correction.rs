@@ -8,6 +8,7 @@ use xorcast_coding::{Coder, ErrorLocator, FingerprintKey};
 use xorcast_proto::{Manifest, PieceIndex};
 
 use crate::symbol_store::Selection;
+use crate::withholding::Conflicts;
 
 pub(crate) struct Correction {
     /// Includes withheld symbols, so a piece can occur more than once.
@@ -36,6 +37,28 @@ impl Correction {
         })
     }
 
+    fn group_unverified_indexes(&self) -> FxHashMap<PieceIndex, Vec<usize>> {
+        let entries = &self.selection.entries;
+        let mut indexes_by_piece: FxHashMap<PieceIndex, Vec<usize>> = FxHashMap::default();
+        for (index, (_, entry)) in entries.iter().enumerate().filter(|(_, (_, entry))| entry.needs_verification()) {
+            indexes_by_piece.entry(entry.piece).or_default().push(index);
+        }
+        indexes_by_piece
+    }
+
+    /// Compares the unverified `symbols` that different senders have sent for the same piece.
+    pub fn compare_copies(&self, symbols: &[(PieceIndex, &[u8])]) -> Conflicts {
+        let (mut conflicts, get_sender) = (Conflicts::new(), |index: usize| self.selection.entries[index].1.sender);
+        for indexes in self.group_unverified_indexes().values() {
+            for &first in indexes {
+                for &second in indexes.iter().filter(|&&second| get_sender(first) < get_sender(second)) {
+                    *conflicts.entry([first, second].map(get_sender)).or_default() |= symbols[first] != symbols[second];
+                }
+            }
+        }
+        conflicts
+    }
+
     /// Returns the unverified entries whose `symbols` differ from the encoding of the verified `stripe_bytes`.
     pub fn select_wrong_entries(
         &self,
@@ -45,10 +68,7 @@ impl Correction {
         stripe_bytes: &[u8],
     ) -> Selection {
         let Selection { stripe, entries } = &self.selection;
-        let mut indexes_by_piece: FxHashMap<PieceIndex, Vec<usize>> = FxHashMap::default();
-        for (index, (_, entry)) in entries.iter().enumerate().filter(|(_, (_, entry))| entry.needs_verification()) {
-            indexes_by_piece.entry(entry.piece).or_default().push(index);
-        }
+        let indexes_by_piece = self.group_unverified_indexes();
         let piece_end = indexes_by_piece.keys().max().map_or(0, |&piece| u32::from(piece) + 1);
         let mut wrong_entries = Vec::new();
         // Encoding `k` pieces at a time bounds the heap.

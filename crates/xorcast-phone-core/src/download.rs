@@ -43,7 +43,7 @@ pub(crate) struct Download {
     pub are_hashes_overdue: bool,
     /// The stripe that did not match its hash, until it is repaired.
     pub mismatched_stripe: Option<StripeIndex>,
-    surplus_repair: Option<Box<SurplusRepair>>,
+    pub surplus_repair: Option<Box<SurplusRepair>>,
     pub auditor: Auditor,
     /// Each periodic progress report permits one audit.
     pub is_audit_permitted: bool,
@@ -123,7 +123,7 @@ impl Download {
     }
 
     pub fn is_sender_withheld(&self, sender: PhoneId) -> bool {
-        self.surplus_repair.as_ref().is_some_and(|repair| repair.is_withheld(sender))
+        self.surplus_repair.as_ref().is_some_and(|repair| repair.withholding.contains(sender))
     }
 
     /// Adds the symbols in `stripes` of a piece from an origin.

@@ -11,6 +11,7 @@ use xorcast_proto::{
 use crate::correction::Correction;
 use crate::seed::RecoveryPieces;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
+use crate::withholding::Conflicts;
 use crate::{Buffer, PieceRead, Storage};
 
 /// Bytes that a job copies or hashes in one step.
@@ -68,7 +69,7 @@ pub(crate) enum TaskOutcome {
         wrong_symbols: Selection,
         source_bytes: SourceBytes,
     },
-    CorrectionFailed,
+    CorrectionFailed(Conflicts),
     /// In the order of the selections and their entries.
     SymbolsHashed(Vec<SymbolHash>),
     ClipVerified {
@@ -207,7 +208,7 @@ impl JobWorkspace {
         let output = get_scratch(&mut self.output, range.len());
         let symbols: Vec<_> = log.read_selection(selection, &mut self.input)?.collect();
         let Some(indexes) = correction.decode_stripe(&mut self.coder, manifest, &symbols, output) else {
-            return Ok(TaskOutcome::CorrectionFailed);
+            return Ok(TaskOutcome::CorrectionFailed(correction.compare_copies(&symbols)));
         };
         clip.write_at(range.start as u64, output)?;
         let mut source_bytes = SourceBytes::default();

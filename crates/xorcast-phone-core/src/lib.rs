@@ -15,6 +15,7 @@ mod storage;
 mod surplus_repair;
 mod symbol_check;
 mod symbol_store;
+mod withholding;
 
 pub use interface::*;
 pub use job::{Job, JobResult, JobWorkspace};

@@ -3,11 +3,10 @@
 //! A repair works on one stripe, because a lying sender usually corrupts every stripe of a piece. It starts when a
 //! stripe does not match its hash, or earlier when a suspected sender has supplied symbols. A wrong symbol costs one
 //! surplus symbol if its sender is guessed, and two otherwise. While corrections fail, the surplus grows. When that
-//! cannot help, the largest senders are withheld in turn, so that other holders send the same pieces.
+//! cannot help, some senders are withheld, so that other holders send the same pieces.
 //! journal/lying-senders.md has the measurements.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use xorcast_proto::{PhoneId, StripeIndex, Timestamp};
 use crate::audit::Auditor;
 use crate::correction::Correction;
 use crate::symbol_store::{Entry, SymbolStore, Validity};
+use crate::withholding::Withholding;
 
 // Each divisor divides the clip's source piece count.
 const FIRST_SURPLUS_DIVISOR: u32 = 16;
@@ -50,9 +50,7 @@ pub(crate) struct SurplusRepair {
     stalled_at: Timestamp,
     /// A stripe that has only part of its surplus is corrected from this time.
     next_attempt_at: Timestamp,
-    /// Oldest first.
-    withheld_groups: VecDeque<Vec<PhoneId>>,
-    withholding_counts: FxHashMap<PhoneId, u32>,
+    pub withholding: Withholding,
 }
 
 impl SurplusRepair {
@@ -67,13 +65,8 @@ impl SurplusRepair {
             has_untried_symbols: true,
             stalled_at: Timestamp::default(),
             next_attempt_at: Timestamp::default(),
-            withheld_groups: VecDeque::new(),
-            withholding_counts: FxHashMap::default(),
+            withholding: Withholding::default(),
         }
-    }
-
-    pub fn is_withheld(&self, sender: PhoneId) -> bool {
-        self.withheld_groups.iter().any(|group| group.contains(&sender))
     }
 
     /// Returns whether the stripe still depends on unverified symbols.
@@ -99,7 +92,7 @@ impl SurplusRepair {
         self.suspect_surplus_count = suspect_count.min(self.divide_source_count(SUSPECT_SURPLUS_DIVISOR));
 
         let held_surplus_count = symbol_count.checked_sub(self.source_count);
-        let is_blocked = held_surplus_count.map_or(!self.withheld_groups.is_empty(), |_| !self.has_untried_symbols);
+        let is_blocked = held_surplus_count.map_or(!self.withholding.is_empty(), |_| !self.has_untried_symbols);
         let complete_surplus_count = held_surplus_count.filter(|&count| count >= self.get_surplus_count());
         if is_blocked && (complete_surplus_count.is_some() || now >= self.stalled_at) {
             self.stalled_at = now + STALL_TIMEOUT;
@@ -108,10 +101,13 @@ impl SurplusRepair {
                 larger_surplus_count.unwrap_or(0).max(self.divide_source_count(FIRST_SURPLUS_DIVISOR));
             if larger_surplus_count.is_none() {
                 match held_surplus_count {
-                    Some(_) => self.withhold_next_group(store),
-                    None => _ = self.withheld_groups.pop_front(),
+                    Some(_) => self.withholding.choose_next_senders(
+                        self.rank_senders(store),
+                        self.source_count.div_ceil(WITHHELD_GROUP_DIVISOR),
+                    ),
+                    None => self.withholding.release_oldest_group(),
                 }
-                store.withhold_senders(stripes, |sender| self.is_withheld(sender));
+                store.withhold_senders(stripes, |sender| self.withholding.contains(sender));
                 self.has_untried_symbols = true;
             }
         }
@@ -149,22 +145,6 @@ impl SurplusRepair {
         let mut senders = Vec::from_iter(counts);
         senders.sort_unstable_by_key(|&(sender, count)| (Reverse(count), sender));
         senders
-    }
-
-    /// Chooses the largest of the senders that have been withheld least often.
-    fn withhold_next_group(&mut self, store: &SymbolStore) {
-        let mut senders = self.rank_senders(store);
-        senders.sort_by_key(|(sender, _)| self.withholding_counts.get(sender).copied());
-        let (mut group, mut symbol_count) = (Vec::new(), 0);
-        for (sender, count) in senders {
-            *self.withholding_counts.entry(sender).or_default() += 1;
-            group.push(sender);
-            symbol_count += count;
-            if symbol_count >= self.source_count / WITHHELD_GROUP_DIVISOR {
-                break;
-            }
-        }
-        self.withheld_groups.push_back(group);
     }
 
     /// Returns a correction, unless the same symbols have failed before or more are about to arrive.

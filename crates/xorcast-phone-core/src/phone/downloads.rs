@@ -269,7 +269,11 @@ impl Phone {
                 self.set_check(now, index, None, outputs);
                 self.report_wrong_symbols(now, index, senders, previous_deficit, outputs);
             }
-            TaskOutcome::CorrectionFailed => {}
+            TaskOutcome::CorrectionFailed(conflicts) => {
+                if let Some(repair) = &mut download.surplus_repair {
+                    repair.withholding.conflicts = conflicts;
+                }
+            }
             TaskOutcome::SymbolsHashed(hashes) => {
                 download.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }

@@ -15,6 +15,7 @@ use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
 pub const PHONE: PhoneId = PhoneId(7);
 pub const PEER: PhoneId = PhoneId(100);
 pub const MALICIOUS_PEER: PhoneId = PhoneId(101);
+pub const SECOND_MALICIOUS_PEER: PhoneId = PhoneId(102);
 pub const CELL: CellId = CellId(3);
 pub const EPOCH: Epoch = Epoch { counter: 10, replica: ReplicaIndex(0) };
 pub const NEXT_EPOCH: Epoch = Epoch { counter: 11, replica: ReplicaIndex(1) };
@@ -334,10 +335,11 @@ impl Fixture {
         frames.iter().for_each(|frame| self.send_radio_event(RadioEvent::Frame { sender, frame: frame.bytes }));
     }
 
-    /// The frames of [`MALICIOUS_PEER`] have wrong payloads.
+    /// The frames of [`MALICIOUS_PEER`] and [`SECOND_MALICIOUS_PEER`] have wrong payloads.
     pub fn deliver_pieces(&mut self, sender: PhoneId, clip: &Clip, pieces: impl IntoIterator<Item = PieceIndex>) {
+        let is_malicious = [MALICIOUS_PEER, SECOND_MALICIOUS_PEER].contains(&sender);
         for frames in pieces.into_iter().map(|piece| build_frames(1, &[(clip, piece)])) {
-            self.deliver_frames(sender, &if sender == MALICIOUS_PEER { frames.corrupt_payloads() } else { frames });
+            self.deliver_frames(sender, &if is_malicious { frames.corrupt_payloads() } else { frames });
         }
     }
 

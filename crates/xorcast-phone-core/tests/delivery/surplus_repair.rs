@@ -109,6 +109,18 @@ fn withheld_honest_sender_is_restored_and_not_reported() {
 }
 
 #[test]
+fn conflicting_copies_identify_two_liars_among_six_holders_of_the_same_pieces() {
+    for seed in 0..8 {
+        let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
+        let senders = [PhoneId(1), PhoneId(2), PhoneId(3), PEER, MALICIOUS_PEER, SECOND_MALICIOUS_PEER];
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let transmission_count = serve_deficit(&mut fixture, &clip, SOURCE_COUNT, |_| rng.choice(senders).unwrap());
+        assert!(transmission_count < SOURCE_COUNT * 5 / 2, "seed {seed}: {transmission_count} transmissions");
+        assert_eq!(fixture.list_reported_senders(), senders[4..]);
+    }
+}
+
+#[test]
 fn symbols_of_suspects_are_replaced_early_and_only_liars_are_reported() {
     let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..12);
