@@ -6,7 +6,8 @@ use std::process::Command;
 use divan::Bencher;
 use divan::counter::BytesCount;
 use xorcast_coding::{
-    Backend, ClipVerifier, Coder, build_manifest, digest_piece, generate_clip, get_stripe_range, hash_bytes,
+    Backend, ClipVerifier, Coder, ErrorLocator, build_manifest, digest_piece, generate_clip, get_stripe_range,
+    hash_bytes,
 };
 use xorcast_proto::{Geometry, Manifest, PieceIndex, count_code_pieces};
 
@@ -71,6 +72,21 @@ fn encode_recovery_pieces<const SCALE: usize>(bencher: Bencher, redundancy: f64)
     bencher
         .counter(BytesCount::new(clip.len()))
         .bench(|| create_coder().encode_pieces(&manifest, &clip, pieces.clone()));
+}
+
+/// One stripe, with as many errors as the surplus can locate.
+#[divan::bench(args = [1.0625, 1.25, 2.0], max_time = 3)]
+fn locate_errors(bencher: Bencher, redundancy: f64) {
+    let (clip, manifest) = create_clip(CLIP_BYTES / 50);
+    let (piece_count, symbol_bytes) = (count_pieces(&manifest, redundancy), manifest.geometry.symbol_bytes as usize);
+    let mut code = create_coder().encode_pieces(&manifest, &clip, 0..piece_count);
+    let error_count = (piece_count - manifest.source_piece_count) as usize / 2;
+    code.chunks_mut(symbol_bytes).take(error_count).for_each(|symbol| symbol[0] ^= 1);
+    let indexes = Vec::from_iter(0..piece_count as usize);
+    bencher.bench(|| {
+        let locator = ErrorLocator::new(&manifest, &[1; 32], (0..).zip(code.chunks(symbol_bytes)));
+        assert_eq!(locator.locate_errors(&indexes).unwrap(), indexes[..error_count]);
+    });
 }
 
 /// A new process that decodes 3 MB, with its table initialization and page faults. Redundancy 0 decodes nothing.
