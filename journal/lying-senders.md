@@ -50,3 +50,69 @@ Suspects cost nothing while nobody lies. Sampling costs origin requests in hones
 to suspects. We kept its cheap form for a case that suspects cannot cover: a lying seed with a single receiver, which would
 otherwise lose its whole download 2 s before the deadline. Checking every symbol as it arrives was not built: 4 bytes per
 1,344 is 0.3% of the peer traffic, which is about 5% of the reference origin's cap.
+
+## Repair without an origin
+
+With `origin_mbit_s = 0`, a download that had received one wrong symbol never finished: 65 of 225 requests with three
+liars among 600 phones (finding 9 of promise-check.md). At 1 Mbit/s, the same workload had 45 late requests, with waits of up to 502 s.
+
+### Design
+
+- **Error location.** Each symbol is reduced to one field element by a secret linear combination. Berlekamp-Massey on the
+  syndromes of s surplus symbols names up to s/2 wrong ones. Only one stripe is corrected; its liars' symbols are then discarded
+  from the others.
+- **Proof before blame.** Symbols of another clip are a valid codeword, so location would name an honest minority. The
+  phone therefore encodes the stripe again after it has matched its hash, and reports only senders whose symbols differ.
+- **Early surplus for suspects.** A suspect's symbols are kept, and as many again are requested, up to k/8. Decoding is
+  tried from k symbols on, so a false report costs at most that airtime and 0.2 s, and causes no further report.
+- **Withholding**, for errors too many to locate. Some senders' symbols count as missing, and are restored if nobody
+  replaces them.
+
+For k = 2,233, location takes 4.9, 9.7 and 35 ms at a surplus of k/16, k/4 and k, against 2.9 to 5.0 ms for decoding
+(`cargo bench -p xorcast-coding`, medians on a shared EPYC VM). The simulator charges three decodings at 300 MB/s, about 32 ms,
+for a correction.
+
+### Many senders
+
+```sh
+xorcast workload generate --output W --preset demo --demand 2 --malicious-share 0.02 --seed N
+xorcast simulate W --output O --set origin_mbit_s=0
+```
+
+Seeds 41 to 52, which were not used during development. The figures are the mean served share, the violations of all
+seeds, and the longest wait.
+
+| Version | 2% lying | 10% lying |
+| --- | --- | --- |
+| Hashes only | 4.2%, 1,358 unfinished | 0.5%, 1,426 unfinished |
+| **All of the design** | 78.8%, none, 18.40 s | 75.2%, none, 19.18 s |
+| ... without the early surplus for suspects | 77.7%, none, 18.75 s | 69.6%, 92 late, 21.88 s |
+| ... started only by the 0.5 s timeout, without knowing the cap | 78.7%, none, 18.90 s | 75.5%, none, 19.57 s |
+| All, with an origin of 1 Mbit/s | 78.7%, none, 18.42 s | 77.1%, none, 18.82 s |
+| All, at `--scale 5` (several stripes) | 79.2%, none, 18.39 s | 75.7%, none, 19.02 s |
+
+The workload of finding 9 serves 83.1% instead of 54.7%, within 18.50 s, and also passes at scales 5 and 1. Seed 41
+passes with real processes (18.31 s). We had expected to need a larger repair reserve; the time budget is unchanged.
+
+With their own origins, 33 of 36 workloads with liars have the same served share and longest wait as before. The other three are
+random fault mixes in which the repair starts. They stay on time, and one of them serves 91.1% instead of 92.9%.
+
+Admission reserves no airtime for a surplus. With 30% lying, all four seeds finish but have late requests (up to 24.9 s).
+With 10% lying and a mass opt-out, one request in four seeds took 20.01 s.
+
+### Few senders
+
+One requester, and 2 to 9 holders of the whole clip, of which a quarter to two thirds lie; 14 workloads. One receiver's
+report quarantines nobody.
+
+| Senders withheld | Finished | At `--scale 5` |
+| --- | --- | --- |
+| The largest, one after another | 3 | not run |
+| **A cover of the conflicts between copies of a piece, else the largest** | 10 | 7 |
+| ... if a request may cost 50 clips of airtime instead of 2.5 | 14, of which 3 late | 14, of which 3 late |
+
+The planner does not know whom a phone withholds, so those senders keep using the request's airtime allowance.
+
+These workloads exposed a second way to stay open, without any liar. A phone reported a piece as held when it had more than
+half of its symbols, and left the remainder to its final fetch. With several stripes, no surplus pieces among the sharers and no
+origin, nothing repeated them. Such a phone now reports the pieces of its least complete stripe.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::*;
+use xorcast_radio::RadioEvent;
 
 use crate::fixture::*;
 
@@ -154,4 +155,17 @@ fn consistent_symbols_of_another_clip_do_not_get_the_honest_minority_reported() 
     }
     serve_deficit(&mut fixture, &clip, 800, |_| PEER);
     assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER]);
+}
+
+#[test]
+fn partial_pieces_are_repeated_by_peers() {
+    let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
+    for piece in 0..3 {
+        let frames = build_frames(1, &[(&clip, piece)]);
+        for (_, frame) in (0..).zip(frames.iter()).filter(|(stripe, _)| *stripe != piece) {
+            fixture.send_radio_event(RadioEvent::Frame { sender: PEER, frame: frame.bytes });
+        }
+    }
+    fixture.deliver_pieces(PEER, &clip, 3..SOURCE_COUNT);
+    assert_eq!(serve_deficit(&mut fixture, &clip, SOURCE_COUNT, |_| PEER), 3);
 }
