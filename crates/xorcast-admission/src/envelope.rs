@@ -8,7 +8,7 @@ use std::time::Duration;
 use xorcast_proto::{VenueParameters, to_bytes_per_second};
 
 use crate::time_budget::{OUTAGE_DETECTION_S, get_usable_time_s};
-use crate::{Demand, PlainSchedule};
+use crate::{Demand, HandoverEnvelope, OriginNeed, PlainSchedule};
 
 /// Share of the origin cap that carries symbols. The remainder is framing, hashes and repairs.
 const ORIGIN_EFFICIENCY: f64 = 0.95;
@@ -22,17 +22,31 @@ const MIN_RESERVE_SHARE: f64 = 0.2;
 const SHARER_LOSS_UTILIZATION: f64 = 0.9;
 /// Limit on the outage reserve's share of the origin cap.
 const MAX_OUTAGE_RESERVE_SHARE: f64 = 0.66;
+/// A cell is sparse if it has less than this share of the sharers for which the placement was computed.
+const SUFFICIENT_SURVIVOR_SHARE: f64 = 0.8;
+/// The frame loss that the envelope tolerates at a few receivers.
+const MAX_RECEIVER_LOSS: f64 = 0.4;
+/// Stands for an origin rate of 0, in pieces per second, so that all shares are finite.
+const MIN_ORIGIN_RATE: f64 = 1e-6;
 
 /// One cell's rights to the origin, in pieces per second.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Envelope {
     /// The cap divided by the cell count.
     pub origin_share_rate: f64,
-    origin_rate: f64,
+    pub handover: HandoverEnvelope,
+    /// The rate to which shares of the cap refer.
+    reservable_rate: f64,
     pool_rate: f64,
     outage_rate: Option<f64>,
+    /// The rate that the time budget leaves unused on a full bus.
+    bus_slack_rate: f64,
+    /// The share of one request's pieces that can need further airtime.
+    overflow_ratio: f64,
     /// Share of phones that still transmit after the tolerated sharer loss.
     surviving_share: f64,
+    /// A cell with fewer sharers than this is sparse.
+    sufficient_sharer_count: f64,
 }
 
 /// Accepted work as a share of each limit. The invariant holds while none exceeds 1.
@@ -40,18 +54,18 @@ pub struct Envelope {
 pub struct Occupancy {
     /// Plain multicast on the bus.
     pub bus: f64,
-    /// Pieces that only the origin could supply after the tolerated sharer loss, against the whole cap.
-    pub sharer_loss: f64,
     /// One copy per requester from the outage reserve.
     pub outage: f64,
-    /// Not a share: the number of pieces that the origin has to send even without a fault.
-    pub origin_piece_count: f64,
+    /// The cell's part of the limits that the whole venue shares.
+    pub origin: OriginNeed,
+    /// Not a share: the pieces that the origin would have to send after the tolerated sharer loss.
+    pub sharer_loss_piece_count: f64,
 }
 
 impl Occupancy {
     /// Returns the occupancy of the binding limit.
     pub fn get_maximum(&self) -> f64 {
-        self.bus.max(self.sharer_loss).max(self.outage)
+        self.bus.max(self.origin.sharer_loss_share.into()).max(self.outage)
     }
 }
 
@@ -66,12 +80,28 @@ impl Envelope {
         let reserve_rate = (outage_count * OUTAGE_RATE_PER_BUS_RATE * to_piece_rate(parameters.bus_mbit_s))
             .min(MAX_OUTAGE_RESERVE_SHARE * origin_rate);
 
+        let sharing_share = 1.0 - parameters.forecast_refusal_share;
+        let surviving_share = sharing_share * (1.0 - parameters.tolerated_sharer_loss);
+        let sufficient_share = if surviving_share > 0.0 { surviving_share } else { sharing_share };
+        let reservable_rate = (SHARER_LOSS_UTILIZATION * origin_rate).max(MIN_ORIGIN_RATE);
+        let slack_share = 1.0 - get_usable_time_s(parameters.deadline_s) / parameters.deadline_s;
+        let can_move = parameters.cell_count > 1 && parameters.tolerated_moving_share > 0.0;
         Self {
             origin_share_rate,
-            origin_rate,
+            handover: HandoverEnvelope {
+                cell_count: parameters.cell_count,
+                moving_share: parameters.tolerated_moving_share as f32,
+            },
+            bus_slack_rate: slack_share * to_piece_rate(parameters.bus_mbit_s),
+            overflow_ratio: if can_move { 1.0 } else { MAX_RECEIVER_LOSS },
+            reservable_rate,
             pool_rate: origin_rate - reserve_rate.max(if is_peering { MIN_RESERVE_SHARE * origin_rate } else { 0.0 }),
             outage_rate: (outage_count > 0.0).then(|| reserve_rate / outage_count),
-            surviving_share: (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss),
+            surviving_share,
+            sufficient_sharer_count: (SUFFICIENT_SURVIVOR_SHARE
+                * sufficient_share
+                * f64::from(parameters.phones_per_cell))
+            .max(1.0),
         }
     }
 
@@ -85,40 +115,58 @@ impl Envelope {
         (piece_count >= 1.0).then(|| Duration::try_from_secs_f64(piece_count / self.pool_rate).unwrap_or(Duration::MAX))
     }
 
-    /// Measures `demands` against the time that the last of them has left. `bus_rate` is in transmissions per second.
-    pub fn measure_occupancy(&self, demands: &[Demand], bus_rate: f64) -> Occupancy {
-        let Some(last) = demands.last() else { return Occupancy::default() };
-        let [mut bus, mut relayed, mut relayed_after_loss] = <[PlainSchedule; 3]>::default();
+    /// Returns the value of [`crate::CellLoad::supply_share`].
+    pub fn estimate_supply_share(&self, sharer_count: usize) -> f32 {
+        (sharer_count as f64 / self.sufficient_sharer_count).min(1.0) as f32
+    }
+
+    /// Measures each prefix of `demands` that includes `first_position` against the time that its last request has
+    /// left, and returns each limit's highest occupancy. `bus_rate` is in transmissions per second.
+    pub fn measure_occupancy(&self, demands: &[Demand], first_position: usize, bus_rate: f64) -> Occupancy {
+        let [mut bus, mut feasible_bus, mut relayed, mut relayed_after_loss] = <[PlainSchedule; 4]>::default();
         let (mut direct_count, mut direct_count_after_loss, mut unicast_count) = (0.0, 0.0, 0.0);
-        let mut rate_after_loss: f64 = 0.0;
-        for demand in demands {
+        let mut occupancy = Occupancy::default();
+        let divide = |count: f64, capacity: f64| if count > 0.0 { count / capacity.max(0.0) } else { 0.0 };
+
+        for (position, demand) in demands.iter().enumerate() {
             bus.append_transmissions(demand, f64::INFINITY);
             unicast_count += demand.piece_count;
-            direct_count += demand.booked_count;
-            direct_count_after_loss += demand.booked_count;
+            let overflow_count = feasible_bus.append_before_deadline(demand, bus_rate);
+            direct_count += overflow_count;
+            direct_count_after_loss += overflow_count;
             if demand.is_reachable {
-                relayed.append(demand.flow, demand.shortfall);
+                relayed.append(demand.flow, demand.shortfall * demand.fetches_per_piece);
             } else {
                 direct_count += demand.shortfall;
             }
             if demand.is_reachable && self.surviving_share > 0.0 {
-                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss);
+                relayed_after_loss.append(demand.flow, demand.shortfall_after_loss * demand.fetches_per_piece);
             } else {
                 direct_count_after_loss += demand.shortfall_after_loss;
             }
-            let time_s = get_usable_time_s(demand.time_left_s).max(MIN_RESERVATION_TIME_S);
-            rate_after_loss =
-                rate_after_loss.max((relayed_after_loss.total_count() + direct_count_after_loss) / time_s);
-        }
-        let time_s = get_usable_time_s(last.time_left_s);
-        let divide = |count: f64, capacity: f64| if count > 0.0 { count / capacity.max(0.0) } else { 0.0 };
-        Occupancy {
-            bus: divide(bus.total_count(), bus_rate * time_s),
 
-            sharer_loss: rate_after_loss / (SHARER_LOSS_UTILIZATION * self.origin_rate).max(f64::MIN_POSITIVE),
-            outage: self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S))),
-            origin_piece_count: relayed.total_count() + direct_count,
+            let time_s = get_usable_time_s(demand.time_left_s);
+            let to_share = |count: f64| (count / time_s.max(MIN_RESERVATION_TIME_S) / self.reservable_rate) as f32;
+            let origin = &mut occupancy.origin;
+            origin.sharer_loss_share =
+                origin.sharer_loss_share.max(to_share(relayed_after_loss.total_count() + direct_count_after_loss));
+            let overflow_share = to_share(demand.bus_piece_count * self.overflow_ratio)
+                - (self.bus_slack_rate / self.reservable_rate) as f32;
+            origin.overflow_share = origin.overflow_share.max(overflow_share);
+            origin.bus_request_count += f32::from(demand.bus_piece_count > 0.0);
+            origin.unicast_share += to_share(demand.bus_piece_count);
+            origin.unicast_square_sum += to_share(demand.bus_piece_count).powi(2);
+            if position >= first_position {
+                occupancy.bus = occupancy.bus.max(divide(bus.total_count(), bus_rate * time_s));
+                let outage =
+                    self.outage_rate.map_or(0.0, |rate| divide(unicast_count, rate * (time_s - OUTAGE_DETECTION_S)));
+                occupancy.outage = occupancy.outage.max(outage);
+            }
         }
+        occupancy.sharer_loss_piece_count = relayed_after_loss.total_count() + direct_count_after_loss;
+        occupancy.origin.pool_time_s =
+            ((relayed.total_count() + direct_count) / self.pool_rate.max(MIN_ORIGIN_RATE)) as f32;
+        occupancy
     }
 }
 
@@ -138,6 +186,7 @@ mod tests {
             shareable_count: CLIP_PIECES,
             delivery_ratio: 0.95,
             is_reachable: true,
+            fetches_per_piece: 1.0,
             ..Demand::default()
         }
     }
@@ -146,7 +195,7 @@ mod tests {
         let envelope = Envelope::new(parameters, true);
         let demands: Vec<_> = (0..200).map(create).collect();
         (1..200)
-            .take_while(|&count| envelope.measure_occupancy(&demands[..count], BUS_RATE).get_maximum() <= 1.0)
+            .take_while(|&count| envelope.measure_occupancy(&demands[..count], 0, BUS_RATE).get_maximum() <= 1.0)
             .count()
     }
 

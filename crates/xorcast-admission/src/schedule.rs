@@ -21,6 +21,8 @@ pub struct Demand {
     pub shortfall: f64,
     /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
     pub shortfall_after_loss: f64,
+    /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
+    pub fetches_per_piece: f64,
     /// Whether a copy that another phone fetches for the flow can reach this receiver.
     pub is_reachable: bool,
 }
@@ -54,10 +56,13 @@ impl PlainSchedule {
     /// Appends the transmissions of `demand` that keep the schedule's length within `limit`, and returns the excess.
     pub fn append_transmissions(&mut self, demand: &Demand, limit: f64) -> f64 {
         let exclusive_count = (demand.bus_piece_count - demand.shareable_count).max(0.0) / demand.delivery_ratio;
-        let excess = self.append_within(demand.flow, demand.count_transmissions() - exclusive_count, limit);
-        let appended_count = exclusive_count.min((limit - self.total_count).max(0.0));
-        self.total_count += appended_count;
-        excess + exclusive_count - appended_count
+        let flow_count = self.flow_counts.get(demand.flow).copied().unwrap_or(0.0);
+        self.append_within(demand.flow, demand.count_transmissions().max(flow_count + exclusive_count), limit)
+    }
+
+    /// Appends the transmissions of `demand` that end in time, and returns the pieces that are left to the origin.
+    pub fn append_before_deadline(&mut self, demand: &Demand, bus_rate: f64) -> f64 {
+        self.append_transmissions(demand, demand.time_left_s * bus_rate) * demand.delivery_ratio + demand.booked_count
     }
 
     pub fn total_count(&self) -> f64 {
@@ -66,6 +71,11 @@ impl PlainSchedule {
 }
 
 impl Demand {
+    /// Returns a demand for nothing that has the same deadline.
+    pub fn without_work(&self) -> Self {
+        Self { time_left_s: self.time_left_s, delivery_ratio: 1.0, ..Self::default() }
+    }
+
     /// Returns the plain transmissions that deliver `bus_piece_count` pieces after loss.
     pub fn count_transmissions(&self) -> f64 {
         self.bus_piece_count / self.delivery_ratio

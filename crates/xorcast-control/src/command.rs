@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_admission::OriginBooking;
+use xorcast_admission::{CellLoad, OriginBooking};
 use xorcast_api::{Forecast, Phase, Publication};
 use xorcast_proto::{
     CellId, ContentId, Holding, MAX_CLIP_ID_BYTES, Manifest, PhoneId, RefusalReason, RequestId, Role, Signed, Timestamp,
@@ -67,6 +67,8 @@ pub enum Command {
     SkipIdentifiers {
         now: Timestamp,
     },
+    /// Updates a cell's load in the origin pool between its admissions.
+    RecordLoad(CellLoad),
     /// Applies `command` unless an API write after `base_revision` has named one of its clips or settings.
     ApiWrite {
         base_revision: u64,

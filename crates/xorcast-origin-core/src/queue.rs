@@ -20,7 +20,7 @@ pub struct ConnectionId(pub u64);
 
 pub(crate) type FetchKey = (ConnectionId, FetchId);
 
-/// Priority, deadline, [`Transfer::get_tiebreaker`], then arrival sequence.
+/// Priority, [`Transfer::get_deadline`], [`Transfer::get_tiebreaker`], then arrival sequence.
 type Rank = (Priority, Timestamp, u64, u64);
 
 pub(crate) enum Entry<C> {
@@ -80,7 +80,7 @@ impl<C: ClipPieces> TransferQueue<C> {
         let rank = match &entry {
             Entry::Loading(_) => None,
             Entry::Ready(transfer @ Transfer { permission, .. }) => {
-                Some((permission.priority, permission.deadline, transfer.get_tiebreaker(), self.sequence))
+                Some((permission.priority, transfer.get_deadline(), transfer.get_tiebreaker(), self.sequence))
             }
         };
         match rank {

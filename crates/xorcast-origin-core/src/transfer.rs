@@ -84,6 +84,12 @@ impl<C: ClipPieces> Transfer<C> {
         })
     }
 
+    /// Hashes are due at once: they are small, and a lying sender wastes airtime and origin pieces until they arrive.
+    pub fn get_deadline(&self) -> Timestamp {
+        let is_for_hashes = self.selection.as_ref().is_some_and(|selection| selection.hash_key.is_some());
+        if is_for_hashes { Timestamp::default() } else { self.permission.deadline }
+    }
+
     /// At equal deadlines, a phone's own fetches go before its grants, the smallest first: a repair can finish the
     /// request and make the grants unnecessary.
     pub fn get_tiebreaker(&self) -> u64 {

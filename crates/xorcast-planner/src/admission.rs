@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_admission::{AirtimePricing, Demand, Occupancy, OriginBooking, Reservation};
+use xorcast_admission::{AirtimePricing, CellLoad, Demand, OriginBooking, OriginNeed};
 use xorcast_proto::timing::MIN_SUSPENSION;
 use xorcast_proto::{CellId, Timestamp};
 
@@ -20,6 +20,8 @@ const BORROWING_LIMIT: f64 = 0.9;
 const TAKEOVER_TIME: Duration = Duration::from_secs(1);
 /// A request that overflows the bus from below this occupancy is large for the bus, and the origin takes the excess.
 const BOOKING_OCCUPANCY_LIMIT: f64 = 0.8;
+/// The load of overdue requests counts for this long, unless it is reported again.
+const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
 /// Time constant of the inflow estimate.
 const INFLOW_MEMORY_S: f64 = 6.0;
 
@@ -76,39 +78,67 @@ impl Admission {
 
         // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
         let limit = self.pricing.get_occupancy_limit(estimate_cost(cell, slot), cell.tuning.reserved_share);
-        demands[position] = Demand { time_left_s: demand.time_left_s, delivery_ratio: 1.0, ..Demand::default() };
-        let before = measure_from(cell, &demands, position, bus_rate);
+        demands[position] = demand.without_work();
+        let before = cell.envelope.measure_occupancy(&demands, position, bus_rate);
         if before.bus.max(before.outage) > limit {
             return Err(Overloaded);
         }
         demands[position] = demand;
-        let mut after = measure_from(cell, &demands, position, bus_rate);
+        let mut after = cell.envelope.measure_occupancy(&demands, position, bus_rate);
         let usable_time_s = get_usable_time_s(demand.time_left_s).max(0.0);
         if after.bus > 1.0 && before.bus <= BOOKING_OCCUPANCY_LIMIT {
             let excess = if bus_rate > 0.0 { (after.bus - 1.0) * bus_rate * usable_time_s } else { f64::INFINITY };
             cell.requests[slot].booked_count =
                 (excess * demand.delivery_ratio + 1.0).min(demand.piece_count).ceil() as u32;
             demands = cell.list_demands(clock.get_start_time(now));
-            after = measure_from(cell, &demands, position, bus_rate);
+            after = cell.envelope.measure_occupancy(&demands, position, bus_rate);
         }
-        if after.get_maximum() > 1.0 {
+        let demand = demands[position];
+        let is_origin_needed = |shortfall: f64| shortfall + demand.booked_count >= 1.0;
+        if after.bus.max(after.outage) > 1.0
+            || (is_origin_needed(demand.shortfall_after_loss) && after.get_maximum() > 1.0)
+        {
             return Err(Overloaded);
         }
+
+        // The pool can still refuse the other admitted requests, so this one cannot count on sharing their pieces.
+        for (demand, &other) in demands.iter_mut().zip(&cell.queue) {
+            if !cell.requests[other].is_active() {
+                *demand = demand.without_work();
+            }
+        }
+        let committed = cell.envelope.measure_occupancy(&demands, position, bus_rate);
+        let added_time_s = f64::from(after.origin.pool_time_s - committed.origin.pool_time_s);
+        let is_borrowing = after.origin.sharer_loss_share * cell.parameters.cell_count as f32 > 1.0;
         // The price also keeps the end of the pool for clips that many will request.
-        let horizon = Duration::from_secs_f64(usable_time_s);
-        let duration =
-            cell.envelope.get_pool_time(after.origin_piece_count - before.origin_piece_count).unwrap_or_default();
-        let is_borrowing = after.sharer_loss * f64::from(cell.parameters.cell_count) > 1.0;
-        let total_share_limit = if is_borrowing { BORROWING_LIMIT * limit } else { 1.0 };
-        let last_deadline = cell.queue.iter().map(|&other| cell.requests[other].deadline).fold(now, Timestamp::max);
+        let pool_time_limit_s = (usable_time_s * limit + added_time_s).min(usable_time_s);
+        let share_limit = if is_borrowing { BORROWING_LIMIT * limit } else { 1.0 };
+        let is_share_added = after.sharer_loss_piece_count > committed.sharer_loss_piece_count;
         Ok(Some(OriginBooking {
-            booked_at: now,
-            duration,
-            latest_end: now + horizon.mul_f64(limit).saturating_add(duration).min(horizon),
-            cell: self.cell_id,
-            reservation: Reservation { share: after.sharer_loss as f32, expires_at: last_deadline },
-            total_share_limit: (after.sharer_loss > before.sharer_loss).then_some(total_share_limit as f32),
+            load: self.build_load(now, cell, after.origin),
+            handover: cell.envelope.handover,
+            pool_time_limit_s: (is_origin_needed(demand.shortfall) && added_time_s > 0.0)
+                .then_some(pool_time_limit_s as f32),
+            share_limit: (is_origin_needed(demand.shortfall_after_loss) && is_share_added)
+                .then_some(share_limit as f32),
         }))
+    }
+
+    pub fn measure_load(&self, now: Timestamp, cell: &mut Cell, clock: &BusClock) -> CellLoad {
+        cell.refresh(now);
+        let demands = cell.list_demands(clock.get_start_time(now));
+        self.build_load(now, cell, cell.envelope.measure_occupancy(&demands, 0, clock.get_transmission_rate()).origin)
+    }
+
+    fn build_load(&self, now: Timestamp, cell: &Cell, need: OriginNeed) -> CellLoad {
+        let deadlines = cell.requests.iter().map(|(_, request)| request.deadline);
+        CellLoad {
+            cell: self.cell_id,
+            measured_at: now,
+            need,
+            expires_at: deadlines.fold(now + MIN_LOAD_LIFETIME, Timestamp::max),
+            supply_share: cell.envelope.estimate_supply_share(cell.phones.count_sharers()),
+        }
     }
 }
 
@@ -116,7 +146,8 @@ impl Admission {
 pub fn is_still_feasible(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
     let (position, demands) = list_demands(now, cell, clock, slot);
     demands[position].piece_count == 0.0
-        || measure_from(cell, &demands, position, clock.get_transmission_rate()).get_maximum() <= ACTIVATION_LIMIT
+        || cell.envelope.measure_occupancy(&demands, position, clock.get_transmission_rate()).get_maximum()
+            <= ACTIVATION_LIMIT
 }
 
 /// Returns whether `slot`, which has missed a part of its reserved capacity, can keep its deadline at no risk to others.
@@ -129,7 +160,7 @@ pub fn is_harmless_to_resume(now: Timestamp, cell: &mut Cell, clock: &BusClock, 
     let has_latest_deadline = request.deadline >= now + cell.parameters.deadline();
     demand.piece_count <= negligible_count
         || ((has_latest_deadline || demand.shortfall + demand.booked_count <= negligible_count)
-            && measure_from(cell, &demands, position, clock.get_transmission_rate()).get_maximum() <= 1.0)
+            && cell.envelope.measure_occupancy(&demands, position, clock.get_transmission_rate()).get_maximum() <= 1.0)
 }
 
 /// Returns the position of `slot` among the cell's demands, and those demands.
@@ -137,17 +168,6 @@ fn list_demands(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: Request
     cell.refresh(now);
     let position = cell.queue.iter().position(|&other| other == slot).expect("every request is in the queue");
     (position, cell.list_demands(clock.get_start_time(now)))
-}
-
-/// Returns each limit's highest occupancy among the prefixes of `demands` that include `position`.
-fn measure_from(cell: &Cell, demands: &[Demand], position: usize, bus_rate: f64) -> Occupancy {
-    let measure = |last| cell.envelope.measure_occupancy(&demands[..=last], bus_rate);
-    (position..demands.len()).map(measure).fold(Occupancy::default(), |highest, next| Occupancy {
-        bus: highest.bus.max(next.bus),
-        sharer_loss: highest.sharer_loss.max(next.sharer_loss),
-        outage: highest.outage.max(next.outage),
-        origin_piece_count: next.origin_piece_count,
-    })
 }
 
 /// Returns the airtime that accepting `slot` is expected to add, in transmissions.

@@ -8,6 +8,7 @@ use xorcast_proto::{RequestId, Scheme, Timestamp, VenueParameters};
 
 use crate::bits;
 use crate::clip::{Clip, ClipSlot, count_held_pieces};
+use crate::flow::Flow;
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
 use crate::{PlacementView, RequestSpec, Tuning};
@@ -199,25 +200,12 @@ impl Cell {
 
     /// Sets each `shareable_count` from the pieces that the earlier requesters of the clip lack too.
     fn limit_sharing(&self, demands: &mut [Demand]) {
-        // For each clip with several requesters: the available pieces that one of them lacks, and their largest need.
-        let mut flows: FxHashMap<ClipSlot, (Vec<u64>, f64)> = FxHashMap::default();
+        let mut flows: FxHashMap<ClipSlot, Flow> = FxHashMap::default();
         for (request, demand) in self.queue.iter().map(|&slot| &self.requests[slot]).zip(demands) {
             let clip = &self.clips[request.clip];
-            if clip.requesters.len() == 1 || demand.bus_piece_count <= 0.0 {
-                continue;
+            if clip.requesters.len() > 1 && demand.bus_piece_count > 0.0 {
+                flows.entry(request.clip).or_insert_with(|| Flow::new(&clip.available)).append_request(request, demand);
             }
-            let (lacking, largest_count) =
-                flows.entry(request.clip).or_insert_with(|| (vec![0; clip.available.len()], 0.0));
-            // Without surplus pieces, each receiver needs its own losses repeated.
-            let shared_ratio = if request.is_piece_set_needed { demand.delivery_ratio } else { 1.0 };
-            let common_count =
-                f64::from(bits::count_common(lacking, &request.unsent)) * shared_ratio + demand.shortfall;
-            if common_count < demand.bus_piece_count.min(*largest_count) {
-                demand.shareable_count = common_count;
-            }
-            *largest_count = largest_count.max(demand.shareable_count.min(demand.bus_piece_count));
-            bits::unite(lacking, &request.unsent);
-            bits::intersect(lacking, &clip.available);
         }
     }
 
@@ -238,15 +226,21 @@ impl Cell {
             delivery_ratio: request.delivery_ratio,
             shortfall: piece_count,
             shortfall_after_loss: piece_count,
+            fetches_per_piece: 1.0,
             is_reachable,
         };
+        // A piece of which most symbols have arrived is not repeated, so its lost symbols need another piece.
+        let unrepeated_share = (1.0 - 2.0 / f64::from(self.parameters.geometry.stripe_count)).max(0.0);
+        let piece_yield = 1.0 - (1.0 - request.delivery_ratio).min(0.5) * unrepeated_share;
         let supply = f64::from(bits::count_common(&request.unsent, &clip.available));
         if is_reachable {
             demand.booked_count =
                 piece_count.min(request.booked_count.saturating_sub(request.open_fetch_piece_count).into());
             let peer_count = piece_count - demand.booked_count;
-            demand.shortfall = (request.count_distinct_remaining() - demand.booked_count - supply).max(0.0);
-            demand.shortfall_after_loss = (peer_count - supply * clip.surviving_share).max(0.0);
+            demand.shortfall =
+                (request.count_distinct_remaining() - demand.booked_count - supply * piece_yield).max(0.0);
+            demand.shortfall_after_loss = (peer_count - supply * piece_yield * clip.surviving_share).max(0.0);
+            demand.fetches_per_piece = if clip.requesters.len() == 1 { 1.0 } else { 1.0 / piece_yield };
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
             demand.bus_piece_count = peer_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
         }

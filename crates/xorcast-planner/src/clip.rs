@@ -16,6 +16,8 @@ use crate::{PlacementView, RequestSpec};
 /// A clip counts as surviving if the loss of all its seeds is less probable than this.
 const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 
+/// Standard deviations by which `surviving_share` is below its expected value.
+const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
 /// A clip's available pieces lag behind its sharers by at most this long.
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
@@ -65,7 +67,7 @@ pub struct Clip {
     pub requesters: Vec<RequestSlot>,
     /// Pieces that a sharer held at the last [`Self::refresh_availability`].
     pub available: Vec<u64>,
-    /// Expected share of `available` that cached copies would still supply after the tolerated sharer loss.
+    /// Lower estimate of the share of `available` that cached copies would still supply after the tolerated sharer loss.
     pub surviving_share: f64,
     /// Mean share of the clip that a phone of the cell caches.
     pub cached_fraction: f64,
@@ -251,6 +253,17 @@ impl Clip {
         }
     }
 
+    /// Returns the root of the summed squared deviations of the cached piece counts of `phones`, divided by their sum.
+    fn measure_cache_dispersion(&self, phones: &[u64]) -> f64 {
+        let (mut phone_count, mut sum, mut square_sum) = (0.0, 0.0, 0.0);
+        for piece_count in bits::iterate(phones).map(|slot| f64::from(self.sources[slot].count_cached_pieces())) {
+            phone_count += 1.0;
+            sum += piece_count;
+            square_sum += piece_count * piece_count;
+        }
+        if sum > 0.0 { (square_sum - sum * sum / phone_count).max(0.0).sqrt() / sum } else { 0.0 }
+    }
+
     fn invalidate_availability(&mut self) {
         self.refreshed_at = None;
     }
@@ -291,6 +304,14 @@ impl Clip {
                 / available_count
         };
         self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
+        // Unequal caches make the supply depend on which sharers survive.
+        let sole_copy_count = get_mean(&|holder_count| {
+            f64::from(holder_count) * (1.0 - survival_probability).powi((holder_count - 1).max(0))
+        });
+        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt()
+            * self.measure_cache_dispersion(&caching_sharers)
+            * sole_copy_count;
+        self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
         let is_sharing_seed =
             |&slot: &PhoneSlot| phones.is_sharer(slot) && self.sources[slot].seed_piece_count > self.source_piece_count;
         let seed_count = bits::iterate(&self.seeders).filter(is_sharing_seed).count();

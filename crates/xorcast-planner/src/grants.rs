@@ -128,9 +128,7 @@ impl GrantLedger {
         let mut schedule = PlainSchedule::default();
         for (position, demand) in demands.iter().enumerate() {
             let slot = cell.queue[position];
-            let capacity = demand.time_left_s * bus_rate;
-            let overflow =
-                schedule.append_transmissions(demand, capacity) * demand.delivery_ratio + demand.booked_count;
+            let overflow = schedule.append_before_deadline(demand, bus_rate);
             if !cell.requests[slot].is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }

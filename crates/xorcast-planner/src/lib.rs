@@ -8,6 +8,7 @@ mod bits;
 mod bus_clock;
 mod cell;
 mod clip;
+mod flow;
 mod grants;
 mod groups;
 mod guard;

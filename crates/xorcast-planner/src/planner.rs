@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_admission::{Demand, OriginBooking};
+use xorcast_admission::{CellLoad, Demand, OriginBooking};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
     Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
@@ -145,6 +145,11 @@ impl Planner {
             self.remove_request(slot);
             self.refuse(RefusalReason::Overloaded)
         })
+    }
+
+    /// Returns what the cell needs from the origin now. Faults, handovers and progress change it between admissions.
+    pub fn measure_load(&mut self, now: Timestamp) -> CellLoad {
+        self.admission.measure_load(now, &mut self.cell, &self.clock)
     }
 
     /// Starts to deliver an admitted request, or refuses and forgets it if the capacity has vanished since.

@@ -131,6 +131,8 @@ pub struct VenueParameters {
     pub tolerated_sharer_loss: f64,
     /// Fault envelope: the number of cells that can lose their radio at once.
     pub tolerated_cell_outages: u32,
+    /// Envelope: the share of the requesters that can move to random cells before their deadlines.
+    pub tolerated_moving_share: f64,
     pub geometry: Geometry,
 }
 
@@ -153,6 +155,7 @@ impl VenueParameters {
             forecast_refusal_share: 0.3,
             tolerated_sharer_loss: 0.67,
             tolerated_cell_outages: 2,
+            tolerated_moving_share: 0.1,
             geometry: Geometry::for_clip_size(150_000_000 / scale),
         }
     }

@@ -15,6 +15,7 @@ forecast_request_share = 0.375
 forecast_burst_s = 90
 forecast_refusal_share = 0.3
 tolerated_sharer_loss = 0.67
+tolerated_moving_share = 0.1
 bus_turnaround_us = 0
 origin_count = 1
 ";
@@ -38,6 +39,7 @@ pub struct Scenario {
     pub forecast_burst_s: f64,
     pub forecast_refusal_share: f64,
     pub tolerated_sharer_loss: f64,
+    pub tolerated_moving_share: f64,
     /// Defaults to `cell_count / 20`.
     pub tolerated_cell_outages: Option<u32>,
     pub bus_turnaround_us: f64,
@@ -78,6 +80,7 @@ impl Scenario {
             ("forecast_burst_s", self.forecast_burst_s, 0.001, 86_400.0),
             ("forecast_refusal_share", self.forecast_refusal_share, 0.0, 1.0),
             ("tolerated_sharer_loss", self.tolerated_sharer_loss, 0.0, 1.0),
+            ("tolerated_moving_share", self.tolerated_moving_share, 0.0, 1.0),
             ("tolerated_cell_outages", self.tolerated_cell_outages.unwrap_or(0).into(), 0.0, self.cell_count.into()),
             ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
         ]

@@ -22,6 +22,8 @@ use crate::{Command, VenueState};
 
 /// Closed requests are committed, and abandoned ones are dropped, at this interval.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+/// The cell's load in the origin pool is compared with its true load at this interval.
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Older closes are dropped during a long outage of the log.
 const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
 /// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
@@ -63,6 +65,7 @@ pub(super) struct Tenure {
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
     pub(super) warm_up: Option<WarmUp>,
     next_cleanup_at: Timestamp,
+    next_load_report_at: Timestamp,
     last_message_at: Timestamp,
     /// The next round waits until then.
     drain_until: Option<Timestamp>,
@@ -100,6 +103,7 @@ impl Tenure {
             rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             next_cleanup_at: now + CLEANUP_INTERVAL,
+            next_load_report_at: now + 2 * LOAD_REPORT_INTERVAL,
             last_message_at: now,
             drain_until: None,
             placement_revision: state.get_placement_revision(),
@@ -237,8 +241,21 @@ impl Tenure {
         }
     }
 
+    fn report_load(&mut self, context: &mut Context) {
+        if context.now < self.next_load_report_at || self.warm_up.is_some() {
+            return;
+        }
+        self.next_load_report_at = context.now + LOAD_REPORT_INTERVAL;
+        let (load, parameters) = (self.planner.measure_load(context.now), &context.shared.config.parameters);
+        if context.state.get_origin_pool().is_report_due(&load, parameters) {
+            let serial = context.allocate_proposal_serial();
+            context.propose_command(serial, Command::RecordLoad(load));
+        }
+    }
+
     pub(super) fn handle_tick(&mut self, context: &mut Context) {
         self.check_pending_requests(context);
+        self.report_load(context);
         let now = context.now;
         if now < self.next_cleanup_at {
             return;

@@ -111,6 +111,7 @@ impl VenueState {
             Command::Admit { request, ref clip_id, content, deadline, booking } => {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
+            Command::RecordLoad(load) => self.origin_pool.record_load(load),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
             Command::SkipIdentifiers { now } => {
                 // The leader commits fewer than one allocation a second.
@@ -165,6 +166,10 @@ impl VenueState {
     /// Returns the revision of the latest [`Command::ApiWrite`].
     pub fn get_write_revision(&self) -> u64 {
         self.write_revisions.latest
+    }
+
+    pub(crate) fn get_origin_pool(&self) -> &OriginPool {
+        &self.origin_pool
     }
 
     pub(crate) fn get_catalog_revision(&self) -> u64 {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use xorcast_admission::OriginBooking;
+use xorcast_admission::{CellLoad, HandoverEnvelope, OriginBooking, OriginNeed};
 use xorcast_control::{Command, Forecast, Phase, Response, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
@@ -41,14 +41,17 @@ fn list_commands() -> Vec<Command> {
     let (phone, content, deadline) = (PhoneId(7), ContentId(0), Timestamp(20_000_000));
     let request = RequestId { phone, serial: RequestSerial(3) };
     let holdings = vec![Holding { content, prefix_length: 300, retracted: vec![5] }];
-    let booking = OriginBooking {
-        booked_at: Timestamp(1),
-        cell: CellId(3),
-        reservation: xorcast_admission::Reservation { share: 0.25, expires_at: deadline },
-        total_share_limit: Some(1.0),
-        duration: Duration::from_secs(2),
-        latest_end: deadline,
+    let need = OriginNeed {
+        pool_time_s: 2.0,
+        sharer_loss_share: 0.25,
+        overflow_share: 0.375,
+        bus_request_count: 1.0,
+        unicast_share: 0.5,
+        unicast_square_sum: 0.125,
     };
+    let load = CellLoad { cell: CellId(3), measured_at: Timestamp(1), need, expires_at: deadline, supply_share: 0.75 };
+    let handover = HandoverEnvelope { cell_count: 4, moving_share: 0.1 };
+    let booking = OriginBooking { load, handover, pool_time_limit_s: Some(17.0), share_limit: Some(1.0) };
     vec![
         Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
         Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),
@@ -64,5 +67,6 @@ fn list_commands() -> Vec<Command> {
         Command::ApiWrite { base_revision: 0, command: Box::new(Command::SetPeering(false)) },
         Command::RevokeToken { token_id: 9 },
         Command::SkipIdentifiers { now: deadline },
+        Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),
     ]
 }

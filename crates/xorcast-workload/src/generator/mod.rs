@@ -123,6 +123,7 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         forecast_burst_s: options.burst_s,
         forecast_refusal_share: reference.forecast_refusal_share,
         tolerated_sharer_loss: reference.tolerated_sharer_loss,
+        tolerated_moving_share: reference.tolerated_moving_share,
         tolerated_cell_outages: Some(outage_count),
         bus_turnaround_us: reference.bus_turnaround_us,
     }

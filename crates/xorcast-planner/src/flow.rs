@@ -1,0 +1,44 @@
+//! Estimates how far the requesters of one clip share their plain transmissions.
+//!
+//! A piece that all of them lack serves all. Those run out soon if there are many requesters with large caches, and
+//! each further transmission then serves only some.
+
+use xorcast_admission::Demand;
+
+use crate::bits;
+use crate::request::Request;
+
+/// A deadline-ordered prefix of one clip's requests.
+pub struct Flow<'a> {
+    available: &'a [u64],
+    lacked_by_all: Vec<u64>,
+    lacked_by_any: Vec<u64>,
+    /// Pieces that the bus carries for the prefix.
+    piece_count: f64,
+}
+
+impl<'a> Flow<'a> {
+    pub fn new(available: &'a [u64]) -> Self {
+        Self { available, lacked_by_all: available.to_vec(), lacked_by_any: vec![0; available.len()], piece_count: 0.0 }
+    }
+
+    /// Sets `demand.shareable_count`.
+    pub fn append_request(&mut self, request: &Request, demand: &mut Demand) {
+        let count_common = |left, right| f64::from(bits::count_common(left, right));
+        let universal_count = count_common(&self.lacked_by_all, &request.unsent);
+        let useful_count = count_common(&self.lacked_by_any, &request.unsent);
+        let candidate_count = count_common(&self.lacked_by_any, &self.lacked_by_any);
+        // Pieces from the origin serve all. Beyond those and the universal ones, any candidate may be sent.
+        let other_count = (self.piece_count - demand.shortfall - universal_count).max(0.0);
+        let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);
+        // Without surplus pieces, each receiver needs its own losses repeated.
+        let shared_ratio = if request.is_piece_set_needed { demand.delivery_ratio } else { 1.0 };
+        demand.shareable_count =
+            (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
+
+        self.piece_count += (demand.bus_piece_count - demand.shareable_count.min(self.piece_count)).max(0.0);
+        bits::intersect(&mut self.lacked_by_all, &request.unsent);
+        bits::unite(&mut self.lacked_by_any, &request.unsent);
+        bits::intersect(&mut self.lacked_by_any, self.available);
+    }
+}
