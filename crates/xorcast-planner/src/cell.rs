@@ -53,6 +53,10 @@ impl Cell {
         self.envelope = Envelope::new(&self.parameters, self.is_peering);
     }
 
+    pub fn is_peering(&self) -> bool {
+        self.is_peering
+    }
+
     pub fn is_multicast(&self) -> bool {
         self.parameters.scheme != Scheme::Unicast
     }

@@ -205,6 +205,10 @@ impl Planner {
         spec.deadline
     }
 
+    pub fn has_request(&self, request: RequestId) -> bool {
+        self.cell.find_request(request).is_some()
+    }
+
     /// Forgets a request, whether admitted or active. Idempotent.
     pub fn close(&mut self, request: RequestId) {
         self.remove_requests(|open| open.id == request);
@@ -253,6 +257,10 @@ impl Planner {
             return;
         }
         self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
+        if self.cell.is_peering() {
+            // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
+            self.remove_requests(|request| request.airtime_allowance <= 0 && request.deadline <= now);
+        }
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.refresh(now);

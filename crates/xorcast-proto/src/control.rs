@@ -176,7 +176,7 @@ pub enum RefusalReason {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub serial: RequestSerial,
-    /// Symbols that the least complete stripe lacks. 0 while the phone decodes.
+    /// Symbols that the least complete stripe lacks, including the surplus for a repair. 0 while the phone decodes.
     pub deficit: u32,
     /// Pieces that have arrived for grants whose `FetchResult` has not been sent. `deficit` reflects them.
     pub open_fetch_piece_count: u32,
@@ -185,6 +185,7 @@ pub struct Progress {
     /// Among those frames, the round that most recently appeared for the first time, and its frame count.
     pub latest_round: Option<(RoundTag, u32)>,
     /// The pieces of which the phone has more than half of the symbols. Always present in `Resume`.
+    /// While no origin is usable, it holds the pieces of the least complete stripe instead.
     pub pieces: Option<PieceSet>,
 }
 

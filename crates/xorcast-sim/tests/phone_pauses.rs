@@ -1,6 +1,7 @@
 //! The model of a suspended phone.
 
-use xorcast_sim::{SimulationOptions, simulate};
+use rayon::prelude::*;
+use xorcast_sim::{SimulationOptions, simulate, test_fault_schedule};
 use xorcast_workload::*;
 
 const PAUSE_S: f64 = 1.2;
@@ -50,4 +51,14 @@ fn crash_ends_a_pause() {
         simulate_pause(|phone| vec![(5.0, EventKind::PhoneCrash { phone }), (8.0, EventKind::PhoneRestart { phone })]);
     assert_eq!(record.outcome, Outcome::Interrupted);
     assert_silence_until(&frame_times, 8.0);
+}
+
+#[test]
+fn resumed_phones_make_no_other_request_late() {
+    [234, 305, 545, 756, 924, 582].into_par_iter().for_each(|seed| {
+        let options = GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed);
+        if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+            panic!("seed {seed}:\n{report}");
+        }
+    });
 }

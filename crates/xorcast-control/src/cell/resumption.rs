@@ -15,10 +15,11 @@ use super::tenure::{ActiveRequest, Tenure, get_request_range};
 
 /// A planner serves a late request until this long after its deadline.
 pub(super) const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(600);
-/// One planner takes over one request at most this often. Each time resets the planner's limit on the request's
-/// airtime, so without this limit a phone could replay an acceptance for unbounded airtime.
+/// One planner takes over or reschedules one request at most this often. A takeover resets the planner's limit on the
+/// request's airtime, so without this limit a phone could replay an acceptance for unbounded airtime.
 const MAX_RESUMPTION_COUNT: u32 = 8;
 
+#[derive(Default)]
 pub(super) struct ResumptionCount {
     count: u32,
     pub(super) expires_at: Timestamp,
@@ -39,14 +40,18 @@ impl Tenure {
             return;
         }
         // A later deadline for the same version is a `Rescheduled` that the phone has not received yet.
-        let is_known = self.active_requests.get(&id).is_some_and(|request| {
-            let known = &request.accepted.acceptance;
-            *known == acceptance
-                || (was_suspended
-                    && known.payload.content == content
-                    && known.payload.deadline > acceptance.payload.deadline)
-        });
+        let is_known = self.planner.has_request(id)
+            && self.active_requests.get(&id).is_some_and(|request| {
+                let known = &request.accepted.acceptance;
+                *known == acceptance
+                    || (was_suspended
+                        && known.payload.content == content
+                        && known.payload.deadline > acceptance.payload.deadline)
+            });
         let presented_deadline = acceptance.payload.deadline;
+        if self.resumption_counts.get(&id).is_some_and(|resumptions| resumptions.count >= MAX_RESUMPTION_COUNT) {
+            return;
+        }
         if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
                 return;
@@ -64,24 +69,22 @@ impl Tenure {
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let spec = build_request_spec(id, version, acceptance.payload.deadline);
         let deadline = self.planner.resume(context.now, context.state, spec, progress, was_suspended);
+        if !is_known || deadline != acceptance.payload.deadline {
+            let resumptions = self.resumption_counts.entry(id).or_default();
+            resumptions.count += 1;
+            resumptions.expires_at = resumptions.expires_at.max(deadline + ACCEPTANCE_GRACE_PERIOD);
+        }
         if deadline != presented_deadline {
             *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
             context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(acceptance.clone())));
         }
     }
 
-    fn authorize_resumption(&mut self, context: &Context, acceptance: &Signed<Acceptance>) -> bool {
+    fn authorize_resumption(&self, context: &Context, acceptance: &Signed<Acceptance>) -> bool {
         let id = acceptance.payload.request;
-        let expires_at = acceptance.payload.deadline + ACCEPTANCE_GRACE_PERIOD;
         let other_requests = self.active_requests.range(get_request_range(id.phone)).filter(|(other, _)| **other != id);
-        if context.now > expires_at
-            || other_requests.count() >= MAX_OPEN_REQUESTS_PER_PHONE
-            || context.shared.config.signing_key.verifying_key().verify(acceptance).is_err()
-        {
-            return false;
-        }
-        let resumptions = self.resumption_counts.entry(id).or_insert(ResumptionCount { count: 0, expires_at });
-        resumptions.count = resumptions.count.saturating_add(1);
-        resumptions.count <= MAX_RESUMPTION_COUNT
+        context.now <= acceptance.payload.deadline + ACCEPTANCE_GRACE_PERIOD
+            && other_requests.count() < MAX_OPEN_REQUESTS_PER_PHONE
+            && context.shared.config.signing_key.verifying_key().verify(acceptance).is_ok()
     }
 }
