@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use xorcast_admission::time_budget::get_usable_time_s;
 use xorcast_admission::{Demand, PlainSchedule};
 use xorcast_proto::{Grant, GrantSerial, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
 
@@ -44,6 +45,16 @@ struct OpenGrant {
     /// Whether the phone is to broadcast the pieces.
     is_relayed: bool,
     issued_at: Timestamp,
+    deadline: Timestamp,
+    request_deadline: Timestamp,
+}
+
+/// Pieces that one request needs from the origin.
+#[derive(Clone, Copy, Debug)]
+struct RescueNeed {
+    piece_count: f64,
+    is_relayed: bool,
+    /// When the origin must send the next of them.
     deadline: Timestamp,
 }
 
@@ -124,57 +135,100 @@ impl GrantLedger {
         outputs: &mut Vec<PlannerOutput>,
     ) {
         // A relay that has used half of the requester's time is replaced.
-        self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.deadline - now);
-        let mut schedule = PlainSchedule::default();
+        self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
+        let [mut schedule, mut relayed_schedule] = <[PlainSchedule; 2]>::default();
         for (position, demand) in demands.iter().enumerate() {
             let slot = cell.queue[position];
             let overflow = schedule.append_before_deadline(demand, bus_rate);
-            if !cell.requests[slot].is_reporting(now) || overflow + demand.shortfall <= 0.0 {
+            let request = &cell.requests[slot];
+            if !request.is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }
-            let is_relayed = demand.is_reachable
-                && overflow < demand.shortfall
-                && demand.booked_count == 0.0
-                && demand.time_left_s > MIN_RELAY_TIME_S;
-            let origin_count = (overflow + demand.shortfall).min(demand.piece_count);
-            let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S)
-                .max(16.0)
-                .max(origin_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S));
-            let clip = cell.requests[slot].clip;
-            let mut open_count = self.count_open_pieces(cell, slot, |grant| grant.priority == Priority::Rescue);
-            if is_relayed {
-                // The origin could serve a grant with a later deadline too late for this request.
-                let is_in_time = |grant: &OpenGrant| grant.deadline <= cell.requests[slot].deadline;
-                open_count += self.count_pieces(|grant| {
-                    grant.request != Some(slot) && is_in_time(grant) && grant.is_relaying(cell, clip)
-                });
-            }
-            let mut count = (origin_count.min(window) - open_count).ceil();
-            // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
-            let part_count = (origin_count.min(window) / 4.0).max(1.0);
-            let relayed_count =
-                (cell.envelope.origin_share_rate * RELAY_GRANT_S).clamp(8.0, RELAY_BUFFER_PIECES as f64).floor();
-            while count >= part_count {
-                let fetcher = if is_relayed {
-                    self.select_fetcher(cell, slot, relayed_count as usize)
-                } else {
-                    Fetcher::Requester
+            let (deadline, is_shared) = (request.deadline, cell.clips[request.clip].requesters.len() > 1);
+            let direct_count = if !demand.is_reachable || demand.time_left_s <= MIN_RELAY_TIME_S {
+                (overflow + demand.shortfall).min(demand.piece_count)
+            } else if is_shared {
+                // The bus has to carry these pieces after the origin has, so they are due earlier than the request.
+                let relayed_count = (demand.shortfall - overflow).max(0.0);
+                let airtime_s = relayed_schedule.append(demand.flow, relayed_count / demand.delivery_ratio) / bus_rate;
+                let slack_s = (get_usable_time_s(demand.time_left_s) - airtime_s).max(MIN_RELAY_TIME_S);
+                let need = RescueNeed {
+                    piece_count: relayed_count,
+                    is_relayed: true,
+                    deadline: deadline.min(now + Duration::from_secs_f64(slack_s)),
                 };
-                let grant_count = if is_relayed { count.min(relayed_count) } else { count };
-                self.issue_grant(now, cell, slot, fetcher, (grant_count as usize, Priority::Rescue), outputs);
-                count -= grant_count;
-            }
+                self.refill_window(now, cell, slot, demand, need, outputs);
+                overflow
+            } else {
+                overflow + demand.shortfall
+            };
+            self.refill_window(
+                now,
+                cell,
+                slot,
+                demand,
+                RescueNeed { piece_count: direct_count, is_relayed: false, deadline },
+                outputs,
+            );
+        }
+    }
+
+    /// Issues as much of `need` as keeps its open pieces within a window.
+    fn refill_window(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        slot: RequestSlot,
+        demand: &Demand,
+        need: RescueNeed,
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        if need.piece_count <= 0.0 {
+            return;
+        }
+        let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S)
+            .max(16.0)
+            .max(need.piece_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S))
+            .min(need.piece_count);
+        let request = &cell.requests[slot];
+        let open_count = if need.is_relayed {
+            // The origin could serve a grant with a later deadline too late for this request.
+            self.count_pieces(|grant| {
+                (grant.is_relayed && grant.request == Some(slot))
+                    || (grant.deadline <= request.deadline && grant.is_relaying(cell, request.clip))
+            })
+        } else {
+            self.count_open_pieces(cell, slot, |grant| grant.priority == Priority::Rescue)
+        };
+        let mut count = (window - open_count).ceil();
+        let relayed_count =
+            (cell.envelope.origin_share_rate * RELAY_GRANT_S).clamp(8.0, RELAY_BUFFER_PIECES as f64).floor();
+        // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
+        while count >= (window / 4.0).max(1.0) {
+            let (fetcher, grant_count) = match need.is_relayed {
+                true => (self.select_fetcher(now, cell, slot, relayed_count as usize), count.min(relayed_count)),
+                false => (Fetcher::Requester, count),
+            };
+            self.issue_grant(
+                now,
+                cell,
+                slot,
+                fetcher,
+                (grant_count as usize, Priority::Rescue, need.deadline),
+                outputs,
+            );
+            count -= grant_count;
         }
     }
 
     /// Chooses who fetches the shortfall of `slot`: its own phone, unless that does not share and others wait too.
-    fn select_fetcher(&self, cell: &Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
+    fn select_fetcher(&self, now: Timestamp, cell: &Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
         let clip = &cell.clips[cell.requests[slot].clip];
         let is_waiting =
             |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
-        let waiting = clip.requesters.iter().copied().filter(is_waiting);
+        let mut waiting = clip.requesters.iter().copied().filter(is_waiting);
         if cell.phones.can_relay(cell.requests[slot].phone) {
-            return Fetcher::SharingRequester;
+            return Fetcher::SharingRequester(slot);
         }
         // A relay's buffer must not evict a piece while its clip has requesters.
         let has_room = |&phone: &PhoneSlot| {
@@ -185,8 +239,16 @@ impl GrantLedger {
         let relays = bits::iterate(cell.phones.sharers())
             .filter(|&phone| cell.phones.can_relay(phone))
             .filter(has_room)
-            .take(if waiting.count() > 1 { 16 } else { 0 });
-        cell.phones.select_least_used(relays).map_or(Fetcher::Requester, Fetcher::Relay)
+            .take(if waiting.clone().count() > 1 { 16 } else { 0 });
+        // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
+        let can_fetch = |&other: &RequestSlot| {
+            let request = &cell.requests[other];
+            request.deadline >= cell.requests[slot].deadline
+                && request.is_reporting(now)
+                && cell.phones.can_relay(request.phone)
+        };
+        let select_requester = || Fetcher::SharingRequester(waiting.find(can_fetch).unwrap_or(slot));
+        cell.phones.select_least_used(relays).map_or_else(select_requester, Fetcher::Relay)
     }
 
     pub fn issue_spare_grants(
@@ -215,7 +277,7 @@ impl GrantLedger {
         };
         let best = cell.queue.iter().zip(demands).filter_map(evaluate).max_by(|left, right| left.0.total_cmp(&right.0));
         if let Some((_, slot, count)) = best {
-            let amount = (count.min(free_count) as usize, Priority::Spare);
+            let amount = (count.min(free_count) as usize, Priority::Spare, now + SPARE_LIFETIME);
             self.issue_grant(now, cell, slot, Fetcher::Requester, amount, outputs);
         }
     }
@@ -227,11 +289,12 @@ impl GrantLedger {
         cell: &mut Cell,
         slot: RequestSlot,
         fetcher: Fetcher,
-        (count, priority): (usize, Priority),
+        (count, priority, deadline): (usize, Priority, Timestamp),
         outputs: &mut Vec<PlannerOutput>,
     ) {
         let (request, phone, limit) = match fetcher {
-            Fetcher::Requester | Fetcher::SharingRequester => (Some(slot), cell.requests[slot].phone, usize::MAX),
+            Fetcher::Requester => (Some(slot), cell.requests[slot].phone, usize::MAX),
+            Fetcher::SharingRequester(own) => (Some(own), cell.requests[own].phone, usize::MAX),
             Fetcher::Relay(phone) => (None, phone, RELAY_BUFFER_PIECES),
         };
         let is_relayed = !matches!(fetcher, Fetcher::Requester);
@@ -248,7 +311,6 @@ impl GrantLedger {
         self.relay_loads.extend(request.is_none().then_some(RelayLoad { phone, clip, piece_count: pieces.len() }));
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
-        let deadline = if priority == Priority::Spare { now + SPARE_LIFETIME } else { cell.requests[slot].deadline };
         let grant = Grant {
             phone: cell.phones[phone].id,
             serial,
@@ -269,6 +331,7 @@ impl GrantLedger {
             is_relayed,
             issued_at: now,
             deadline,
+            request_deadline: cell.requests[slot].deadline,
         });
     }
 
@@ -282,7 +345,14 @@ impl GrantLedger {
         relaying.flat_map(|grant| &grant.pieces).for_each(|&piece| bits::remove(&mut unavailable, piece.into()));
         let available =
             bits::iterate(&clip.available).filter(|&piece| !is_relayed && bits::contains(&request.unsent, piece));
-        bits::iterate(&unavailable).chain(available).take(count).map(|piece| piece as PieceIndex).collect()
+        // Relayed pieces start at index 0, so a phone's own fetch starts above those that they can reach.
+        let first_word =
+            if is_relayed || clip.requesters.len() == 1 { 0 } else { clip.available.len() % unavailable.len() };
+        bits::iterate_from(&unavailable, first_word)
+            .chain(available)
+            .take(count)
+            .map(|piece| piece as PieceIndex)
+            .collect()
     }
 }
 
@@ -290,8 +360,8 @@ impl GrantLedger {
 enum Fetcher {
     /// Fetches for itself alone.
     Requester,
-    /// Fetches for itself and for the clip's other requesters.
-    SharingRequester,
+    /// Fetches for itself and, while it can relay, for the clip's other requesters.
+    SharingRequester(RequestSlot),
     /// Fetches into its relay buffer.
     Relay(PhoneSlot),
 }
