@@ -244,7 +244,12 @@ impl Cell {
             demand.shortfall =
                 (request.count_distinct_remaining() - demand.booked_count - supply * piece_yield).max(0.0);
             demand.shortfall_after_loss = (peer_count - supply * piece_yield * clip.surviving_share).max(0.0);
-            demand.fetches_per_piece = if clip.requesters.len() == 1 { 1.0 } else { 1.0 / piece_yield };
+            if clip.has_many_requesters() {
+                let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
+                demand.fetches_per_piece = request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip());
+            } else if clip.requesters.len() > 1 {
+                demand.fetches_per_piece = piece_yield.recip();
+            }
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
             demand.bus_piece_count = peer_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
         }

@@ -18,6 +18,7 @@ const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 
 /// Standard deviations by which `surviving_share` is below its expected value.
 const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
+const MANY_REQUESTERS: usize = 4;
 /// A clip's available pieces lag behind its sharers by at most this long.
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
@@ -75,9 +76,11 @@ pub struct Clip {
     pub mean_holder_count: f64,
     /// Forecast number of later requesters that share a plain transmission of the clip.
     pub expected_overlap: f64,
-    layout: Option<Layout>,
+    /// Whether pieces from the origin have been ordered for a broadcast.
+    pub is_relayed: bool,
     /// Peers exchange only pieces with indexes below this.
-    bus_piece_count: usize,
+    pub bus_piece_count: usize,
+    layout: Option<Layout>,
     /// For each piece, the phones that hold it. Empty until [`Self::load_holders`].
     holders: BitMatrix,
     /// For each request slot, the pieces that the requester can cancel from an XOR.
@@ -110,8 +113,9 @@ impl Clip {
             cached_fraction: cached_count / phones.phone_count() as f64 / f64::from(spec.source_piece_count),
             mean_holder_count: 0.0,
             expected_overlap,
-            layout,
+            is_relayed: false,
             bus_piece_count,
+            layout,
             holders: BitMatrix::new(0, phones.sharers().len()),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             sources,
@@ -131,6 +135,11 @@ impl Clip {
         let placed_count = layout.map_or(0, |layout| layout.placed_piece_count);
         placed_count.max(Self::count_seed_pieces(source_piece_count)).min(count_code_pieces(source_piece_count))
             as usize
+    }
+
+    /// Returns whether repeating each receiver's losses would cost much more airtime than new pieces, which serve all.
+    pub fn has_many_requesters(&self) -> bool {
+        self.requesters.len() >= MANY_REQUESTERS
     }
 
     pub fn load_holders(&mut self) {

@@ -32,7 +32,8 @@ impl<'a> Flow<'a> {
         let other_count = (self.piece_count - demand.shortfall - universal_count).max(0.0);
         let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);
         // Without surplus pieces, each receiver needs its own losses repeated.
-        let shared_ratio = if request.is_piece_set_needed { demand.delivery_ratio } else { 1.0 };
+        let shared_ratio =
+            if request.is_piece_set_needed && request.are_losses_repeated { demand.delivery_ratio } else { 1.0 };
         demand.shareable_count =
             (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
 

@@ -309,6 +309,7 @@ impl GrantLedger {
         }
         let clip = cell.requests[slot].clip;
         self.relay_loads.extend(request.is_none().then_some(RelayLoad { phone, clip, piece_count: pieces.len() }));
+        cell.clips[clip].is_relayed |= is_relayed;
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
         let grant = Grant {
@@ -349,6 +350,7 @@ impl GrantLedger {
         let first_word =
             if is_relayed || clip.requesters.len() == 1 { 0 } else { clip.available.len() % unavailable.len() };
         bits::iterate_from(&unavailable, first_word)
+            .take_while(|&piece| !is_relayed || piece < clip.bus_piece_count)
             .chain(available)
             .take(count)
             .map(|piece| piece as PieceIndex)

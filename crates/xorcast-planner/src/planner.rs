@@ -338,7 +338,8 @@ impl Planner {
         if progress.deficit > 0 {
             self.cell.clips[request.clip].load_holders();
         }
-        if progress.pieces.is_some() {
+        if let Some(pieces) = &progress.pieces {
+            request.handle_piece_set(now, &self.cell.clips[request.clip], pieces);
             self.ledger.mark_granted_pieces(&mut self.cell, slot);
         }
     }

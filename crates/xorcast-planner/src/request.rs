@@ -10,11 +10,13 @@ use xorcast_proto::{PieceIndex, PieceSet, Progress, RequestId, Timestamp, count_
 
 use crate::bits;
 use crate::bus_clock::{BusClock, RoundIndex};
-use crate::clip::ClipSlot;
+use crate::clip::{Clip, ClipSlot};
 use crate::phones::PhoneSlot;
 
 /// A request whose phone has not reported for this long gets neither airtime nor grants.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1000);
+/// With less time left than this, lost pieces are repeated rather than replaced by new ones from the origin.
+const MIN_REPLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
 /// Weight that reception samples keep from one report to the next.
@@ -76,6 +78,7 @@ pub struct Request {
     pub booked_count: u32,
     /// Whether unsent pieces may run out, so that the planner needs to know which ones were lost.
     pub is_piece_set_needed: bool,
+    pub are_losses_repeated: bool,
     /// Transmissions and granted pieces that the request may still cost.
     pub airtime_allowance: i64,
     pub grant_allowance: i64,
@@ -86,6 +89,7 @@ pub struct Request {
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
+    has_settled_round: bool,
 }
 
 impl Request {
@@ -117,6 +121,7 @@ impl Request {
             open_fetch_piece_count: 0,
             booked_count: 0,
             is_piece_set_needed: false,
+            are_losses_repeated: true,
             airtime_allowance: get_allowance(AIRTIME_ALLOWANCE),
             grant_allowance: get_allowance(GRANT_ALLOWANCE),
             source_piece_count: spec.source_piece_count,
@@ -125,6 +130,7 @@ impl Request {
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,
+            has_settled_round: false,
         }
     }
 
@@ -205,17 +211,25 @@ impl Request {
         let settled_frame_count = progress.frame_count.saturating_sub(current_frame_count);
         let heard_count = f64::from(settled_frame_count.saturating_sub(self.settled_frame_count)) / stripe_count;
         self.settled_frame_count = settled_frame_count;
-        self.samples.ordered = self.samples.ordered * SAMPLE_DECAY + f64::from(ordered_count);
-        self.samples.heard = (self.samples.heard * SAMPLE_DECAY + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
-
-        if let Some(pieces) = &progress.pieces {
-            self.piece_set_reported_at = now;
-            self.restore_lost_pieces(pieces);
+        // The first settled frames include rounds that were ordered before the request, which would hide losses.
+        if self.has_settled_round {
+            self.samples.ordered = self.samples.ordered * SAMPLE_DECAY + f64::from(ordered_count);
+            self.samples.heard =
+                (self.samples.heard * SAMPLE_DECAY + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
         }
+        self.has_settled_round |= ordered_count > 0;
     }
 
-    fn restore_lost_pieces(&mut self, held: &PieceSet) {
-        self.unsent = bits::create_full(count_code_pieces(self.source_piece_count) as usize);
+    /// Makes the lost pieces unsent again, unless new pieces of `clip` replace them.
+    pub fn handle_piece_set(&mut self, now: Timestamp, clip: &Clip, held: &PieceSet) {
+        self.piece_set_reported_at = now;
+        let new_pieces = || bits::iterate(&self.unsent).take_while(|&piece| piece < clip.bus_piece_count);
+        self.are_losses_repeated = !(clip.is_relayed && clip.has_many_requesters())
+            || self.delivery_deadline < now + MIN_REPLACEMENT_TIME
+            || (new_pieces().count() as f64) < self.count_distinct_remaining();
+        if self.are_losses_repeated {
+            self.unsent = bits::create_full(count_code_pieces(self.source_piece_count) as usize);
+        }
         self.unsent.iter_mut().zip(held.iterate_words()).for_each(|(word, held)| *word &= !held);
         self.in_flight_pieces.iter().for_each(|&piece| bits::remove(&mut self.unsent, piece.into()));
     }
