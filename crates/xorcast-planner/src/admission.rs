@@ -20,8 +20,6 @@ const BORROWING_LIMIT: f64 = 0.9;
 const TAKEOVER_TIME: Duration = Duration::from_secs(1);
 /// A request that overflows the bus from below this occupancy is large for the bus, and the origin takes the excess.
 const BOOKING_OCCUPANCY_LIMIT: f64 = 0.8;
-/// A request that raises its cell's `overflow_share` by less than this adds nothing to the origin's reserve.
-const OVERFLOW_TOLERANCE: f32 = 0.1;
 /// The load of overdue requests counts for this long, unless it is reported again.
 const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
 /// Time constant of the inflow estimate.
@@ -114,9 +112,13 @@ impl Admission {
         let is_borrowing = after.origin.sharer_loss_share * cell.parameters.cell_count as f32 > 1.0;
         // The price also keeps the end of the pool for clips that many will request.
         let pool_time_limit_s = (usable_time_s * limit + added_time_s).min(usable_time_s);
-        let share_limit = if is_borrowing { BORROWING_LIMIT * limit } else { 1.0 };
-        let is_share_added = after.sharer_loss_piece_count > committed.sharer_loss_piece_count
-            || after.origin.overflow_share > committed.origin.overflow_share + OVERFLOW_TOLERANCE;
+        let is_need_added = after.sharer_loss_piece_count > committed.sharer_loss_piece_count;
+        let share_limit = if is_borrowing && is_need_added { BORROWING_LIMIT * limit } else { 1.0 };
+        // With a second requester, the shortfall needs airtime too, and so a reserve for its overflow.
+        let requesters = &cell.clips[cell.requests[slot].clip].requesters;
+        let starts_broadcast = demand.shortfall >= 1.0
+            && requesters.iter().filter(|&&other| cell.requests[other].is_active()).count() == 1;
+        let is_share_added = is_need_added || starts_broadcast;
         Ok(Some(OriginBooking {
             load: self.build_load(now, cell, after.origin),
             handover: cell.envelope.handover,
