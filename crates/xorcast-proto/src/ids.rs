@@ -63,7 +63,7 @@ pub struct RequestId {
     pub serial: RequestSerial,
 }
 
-/// One replica's tenure as the planner of a cell. Phones obey the highest epoch of their cell.
+/// One replica's term as the planner of a cell. Phones obey the highest epoch of their cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     pub counter: u64,

@@ -146,6 +146,43 @@ fn original_workload_of_seed_363_passes() {
     assert_promises(&Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap(), Scheme::Coded, directory);
 }
 
+/// Each of these has had late requests. They are far beyond their venue's capacity, so most requests are refused.
+#[test]
+fn stored_overloaded_workloads_pass() {
+    let cases = [
+        ("crowd-with-large-caches", 0.4),
+        ("damaged-own-cache", 0.8),
+        ("full-relay-buffers", 0.8),
+        ("lossy-receiver-of-large-clip", 0.5),
+        ("move-to-empty-cell", 0.25),
+        ("move-to-full-cell", 0.15),
+        ("partial-pieces", 0.005),
+        ("relayed-clip-fills-bus", 0.35),
+        ("unequal-caches", 0.1),
+    ];
+    cases.into_par_iter().for_each(|(name, min_served_share)| {
+        let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
+        let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
+        let report = simulate_without_files(&workload, &SimulationOptions::default()).unwrap();
+        assert!(report.has_passed() && report.figures.served_share > min_served_share, "{name}:\n{report}");
+    });
+}
+
+#[test]
+fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
+    [4130, 4179, 4296, 4391].into_par_iter().for_each(|seed| {
+        let schedule = GeneratorOptions::from_seeded_preset(Preset::Random, seed);
+        let options = GeneratorOptions {
+            republish_count: 8,
+            unplaced_share: 0.3,
+            max_clip_mb: 60.0,
+            malicious_share: 0.02,
+            ..schedule
+        };
+        assert_promises(&build_workload(&options), Scheme::Coded, seed);
+    });
+}
+
 #[test]
 fn republishing_during_the_burst_makes_no_request_late() {
     (1..=4).into_par_iter().for_each(|seed| {

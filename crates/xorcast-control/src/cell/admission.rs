@@ -13,7 +13,7 @@ use xorcast_proto::{
     RefusalReason, RequestId, Timestamp,
 };
 
-use super::tenure::{ActiveRequest, Tenure, get_request_range};
+use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
 use super::{Context, TICK_INTERVAL};
 use crate::{ClipVersion, Command, Phase, Response};
 
@@ -50,7 +50,7 @@ pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline:
     RequestSpec { id, content: version.content, clip_hash, source_piece_count, deadline, intact_pieces: None }
 }
 
-impl Tenure {
+impl PlannerTerm {
     pub(super) fn handle_request(
         &mut self,
         context: &mut Context,

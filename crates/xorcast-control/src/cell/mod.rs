@@ -3,9 +3,9 @@
 mod admission;
 mod broadcast;
 mod ownership;
+mod planner_term;
 mod resumption;
 mod statistics;
-mod tenure;
 mod warm_up;
 
 use std::sync::Arc;
@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use broadcast::{Broadcast, FIRST_BATCH_SIZE};
 use ownership::{Decision, Ownership};
+use planner_term::PlannerTerm;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use statistics::*;
-use tenure::Tenure;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Timestamp};
 
 use crate::{
@@ -35,7 +35,7 @@ pub struct CellController {
     sharers: FxHashSet<PhoneId>,
     broadcast: Option<Broadcast>,
     ownership: Ownership,
-    tenure: Option<Tenure>,
+    term: Option<PlannerTerm>,
     /// What the failure detector was last told.
     summary: Option<PlannerSummary>,
     next_tick_at: Timestamp,
@@ -44,7 +44,7 @@ pub struct CellController {
     retired_totals: PlannerTotals,
 }
 
-/// What a [`Tenure`] uses but outlives it.
+/// What a [`PlannerTerm`] uses but outlives it.
 struct Shared {
     config: Arc<ControlConfig>,
     cell: CellId,
@@ -53,7 +53,7 @@ struct Shared {
     random: fastrand::Rng,
 }
 
-/// The arguments of one call into a [`Tenure`].
+/// The arguments of one call into a [`PlannerTerm`].
 struct Context<'a> {
     now: Timestamp,
     state: &'a VenueState,
@@ -86,7 +86,7 @@ impl CellController {
             sessions: FxHashMap::default(),
             sharers: FxHashSet::default(),
             broadcast: None,
-            tenure: None,
+            term: None,
             summary: None,
             next_tick_at: now,
             last_call_at: now,
@@ -109,8 +109,8 @@ impl CellController {
                 }
             }
             CellInput::Committed { serial, response } => {
-                if let Some(tenure) = &mut self.tenure {
-                    tenure.handle_commit(
+                if let Some(term) = &mut self.term {
+                    term.handle_commit(
                         &mut Context { now, state, outputs, shared: &mut self.shared },
                         serial,
                         *response,
@@ -132,32 +132,32 @@ impl CellController {
             self.broadcast = self.broadcast.take().and_then(|broadcast| broadcast.send_batch(outputs));
             self.update_ownership(now, state, outputs);
         }
-        if let Some(tenure) = &mut self.tenure {
+        if let Some(term) = &mut self.term {
             let context = &mut Context { now, state, outputs, shared: &mut self.shared };
             if is_tick {
-                tenure.handle_tick(context);
+                term.handle_tick(context);
             }
-            tenure.handle_timeout(context);
+            term.handle_timeout(context);
         }
     }
 
     /// Any call can change the result, which is never before the time of that call.
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let tick = self.ownership.needs_timer().then_some(self.next_tick_at);
-        let earliest = self.tenure.as_ref().and_then(Tenure::next_timeout).into_iter().chain(tick).min();
+        let earliest = self.term.as_ref().and_then(PlannerTerm::next_timeout).into_iter().chain(tick).min();
         earliest.map(|timeout| timeout.max(self.last_call_at))
     }
 
     /// See [`xorcast_planner::Planner::set_search_effort`].
     pub fn set_search_effort(&mut self, effort: f64) {
         self.search_effort = effort;
-        if let Some(tenure) = &mut self.tenure {
-            tenure.planner.set_search_effort(effort);
+        if let Some(term) = &mut self.term {
+            term.planner.set_search_effort(effort);
         }
     }
 
     pub fn get_statistics(&self) -> CellStatistics {
-        let planner = self.tenure.as_ref().map(|tenure| (tenure.epoch, tenure.planner.get_statistics()));
+        let planner = self.term.as_ref().map(|term| (term.epoch, term.planner.get_statistics()));
         let mut planner_totals = self.retired_totals;
         planner.iter().for_each(|(_, statistics)| planner_totals.add_planner(statistics));
         CellStatistics { cell: self.shared.cell, planner, counters: self.shared.counters.clone(), planner_totals }
@@ -165,15 +165,15 @@ impl CellController {
 
     fn begin_call(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
         let idle_duration = now - std::mem::replace(&mut self.last_call_at, now);
-        let Some(tenure) = &mut self.tenure else { return };
+        let Some(term) = &mut self.term else { return };
         if idle_duration < STALL_TIMEOUT {
-            tenure.follow_state(state);
+            term.follow_state(state);
             if idle_duration > 3 * TICK_INTERVAL {
-                tenure.delay_next_round(now);
+                term.delay_next_round(now);
             }
         } else {
             self.ownership.record_stall(now);
-            self.end_tenure();
+            self.end_term();
             self.publish_summary(outputs);
         }
     }
@@ -191,8 +191,8 @@ impl CellController {
         if is_arrival {
             self.remove_phone(phone);
             self.sessions.insert(phone, session);
-            if let Some(tenure) = &self.tenure {
-                let message = CoordinatorMessage::Announce { cell: self.shared.cell, epoch: tenure.epoch };
+            if let Some(term) = &self.term {
+                let message = CoordinatorMessage::Announce { cell: self.shared.cell, epoch: term.epoch };
                 outputs.push(Output::Phone { phone, message });
             }
         }
@@ -202,8 +202,8 @@ impl CellController {
     fn remove_phone(&mut self, phone: PhoneId) {
         self.sessions.remove(&phone);
         self.sharers.remove(&phone);
-        if let Some(tenure) = &mut self.tenure {
-            tenure.remove_phone(phone);
+        if let Some(term) = &mut self.term {
+            term.remove_phone(phone);
         }
     }
 
@@ -234,8 +234,8 @@ impl CellController {
             }
             _ => {}
         }
-        if let Some(tenure) = &mut self.tenure {
-            tenure.handle_message(&mut Context { now, state, outputs, shared: &mut self.shared }, phone, message);
+        if let Some(term) = &mut self.term {
+            term.handle_message(&mut Context { now, state, outputs, shared: &mut self.shared }, phone, message);
         }
     }
 
@@ -244,9 +244,9 @@ impl CellController {
         match self.ownership.poll_decision(now, phone_count) {
             Some(Decision::Claim(epoch)) => {
                 let parameters = &self.shared.config.parameters;
-                let create_tenure =
-                    || Tenure::new(now, parameters, state, cell, epoch, phone_count.min(FIRST_BATCH_SIZE));
-                self.tenure.get_or_insert_with(create_tenure).epoch = epoch;
+                let create_term =
+                    || PlannerTerm::new(now, parameters, state, cell, epoch, phone_count.min(FIRST_BATCH_SIZE));
+                self.term.get_or_insert_with(create_term).epoch = epoch;
                 self.set_search_effort(self.search_effort);
                 self.shared.counters.takeover_count += 1;
                 // The heartbeat goes first, so that the previous planner stops before the new one starts.
@@ -254,16 +254,16 @@ impl CellController {
                 self.broadcast_message(state, CoordinatorMessage::Announce { cell, epoch }, outputs);
             }
             Some(Decision::Probe) => self.broadcast_message(state, CoordinatorMessage::Probe, outputs),
-            Some(Decision::Resign) => self.end_tenure(),
+            Some(Decision::Resign) => self.end_term(),
             None => {}
         }
         self.publish_summary(outputs);
     }
 
-    fn end_tenure(&mut self) {
+    fn end_term(&mut self) {
         self.broadcast = None;
-        if let Some(tenure) = self.tenure.take() {
-            self.retired_totals.add_planner(&tenure.planner.get_statistics());
+        if let Some(term) = self.term.take() {
+            self.retired_totals.add_planner(&term.planner.get_statistics());
         }
     }
 
@@ -275,10 +275,10 @@ impl CellController {
     }
 
     fn publish_summary(&mut self, outputs: &mut Vec<Output>) {
-        let summary = self.tenure.as_ref().map(|tenure| PlannerSummary {
-            epoch: tenure.epoch,
-            phone_count: if tenure.warm_up.is_some() { self.sessions.len() } else { tenure.phones.len() } as u32,
-            has_open_requests: !tenure.active_requests.is_empty(),
+        let summary = self.term.as_ref().map(|term| PlannerSummary {
+            epoch: term.epoch,
+            phone_count: if term.warm_up.is_some() { self.sessions.len() } else { term.phones.len() } as u32,
+            has_open_requests: !term.active_requests.is_empty(),
             is_leaving: self.ownership.is_leaving(),
         });
         if std::mem::replace(&mut self.summary, summary) != summary {

@@ -14,9 +14,9 @@ use crate::{ControlConfig, OwnershipView, PlannerSummary, list_successors};
 
 /// The least time for which a replica is preferred before it takes a cell from a working planner.
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(2);
-/// The hold-down doubles up to this limit while tenures end within [`STABLE_TENURE`].
+/// The hold-down doubles up to this limit while terms end within [`STABLE_TERM_DURATION`].
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(64);
-const STABLE_TENURE: Duration = Duration::from_secs(10);
+const STABLE_TERM_DURATION: Duration = Duration::from_secs(10);
 /// A cell moves back when this share of its current planner's phones have answered a probe.
 const MOVE_BACK_ANSWER_SHARE: f64 = 0.9;
 /// Long enough for the broadcast to a crowded cell.
@@ -278,7 +278,7 @@ impl Ownership {
     }
 
     fn resign_cell(&mut self, now: Timestamp) -> Decision {
-        let was_stable = self.claimed_at.is_some_and(|claimed_at| now - claimed_at >= STABLE_TENURE);
+        let was_stable = self.claimed_at.is_some_and(|claimed_at| now - claimed_at >= STABLE_TERM_DURATION);
         self.hold_down = if was_stable { MIN_HOLD_DOWN } else { (2 * self.hold_down).min(MAX_HOLD_DOWN) };
         self.own_epoch = None;
         self.waiting_since = now;

@@ -11,7 +11,7 @@ use xorcast_proto::{
 
 use super::Context;
 use super::admission::build_request_spec;
-use super::tenure::{ActiveRequest, Tenure, get_request_range};
+use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
 
 /// A planner serves a late request until this long after its deadline.
 pub(super) const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(600);
@@ -25,7 +25,7 @@ pub(super) struct ResumptionCount {
     pub(super) expires_at: Timestamp,
 }
 
-impl Tenure {
+impl PlannerTerm {
     pub(super) fn handle_resume(
         &mut self,
         context: &mut Context,

@@ -1,4 +1,4 @@
-//! The start of a tenure, while the cell's phones answer the `Announce`.
+//! The start of a term, while the cell's phones answer the `Announce`.
 //!
 //! A planner that knows only a few sharers would send their work to the origin, and one that does not know all accepted
 //! requests would admit too many. Crashed phones never answer, so the warm-up also ends when the answers stop.

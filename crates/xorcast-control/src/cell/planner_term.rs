@@ -48,8 +48,8 @@ pub(super) struct ActiveRequest {
     pub(super) last_progress_at: Timestamp,
 }
 
-pub(super) struct Tenure {
-    /// It rises within a tenure if phones obey a higher epoch whose planner has failed.
+pub(super) struct PlannerTerm {
+    /// It rises within a term if phones obey a higher epoch whose planner has failed.
     pub(super) epoch: Epoch,
     pub(super) planner: Planner,
     /// The phones that have sent this planner a `Status`.
@@ -57,7 +57,7 @@ pub(super) struct Tenure {
     pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
     pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
     pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
-    /// Closes that have not committed, oldest first. If the tenure ends first, the leader expires the requests.
+    /// Closes that have not committed, oldest first. If the term ends first, the leader expires the requests.
     pub(super) closed_requests: Vec<RequestId>,
     /// The serial of the last `CloseRequests`, and the length of the prefix of `closed_requests` that it holds.
     pub(super) close_proposal: Option<(u64, usize)>,
@@ -80,7 +80,7 @@ pub(super) fn get_request_range(phone: PhoneId) -> RangeInclusive<RequestId> {
     RequestId { phone, serial: RequestSerial(0) }..=RequestId { phone, serial: RequestSerial(u64::MAX) }
 }
 
-impl Tenure {
+impl PlannerTerm {
     pub(super) fn new(
         now: Timestamp,
         parameters: &VenueParameters,
