@@ -3,8 +3,6 @@
 //! A change that fails this test needs a new `FORMAT_VERSION` in `xorcast-coordinator`. Then recreate the fixture:
 //! `cargo test -p xorcast-control -- --ignored write_fixture`.
 
-use std::time::Duration;
-
 use xorcast_admission::{CellLoad, HandoverEnvelope, OriginBooking, OriginNeed};
 use xorcast_control::{Command, Forecast, Phase, Response, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
