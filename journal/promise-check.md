@@ -3,7 +3,8 @@
 The project's generator, harness and checker share their authors' assumptions. A model that wrote none of the code
 therefore checked the promises with its own client, checker and workloads, which are not in this repository. It started
 shortly before commit a966050 and ended at 2e16a19. A second model, which wrote none of the code either, repeated the
-check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. The findings' states are those of 13aec20.
+check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. A third such model did the same at a9525e7.
+The findings' states are those of a9525e7.
 
 ## Promises
 
@@ -18,7 +19,8 @@ check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. The fi
 | A publication or takedown applies once its command returns | As for promise 1; a 404 needs a takedown |
 | The origins stay under their cap | Their egress logs, for each second |
 | A cache stays within its quota; a new phone does not share | File sizes; as for promise 4 |
-| An API write cannot take effect when an outage ends | A takedown sent to a paused replica |
+| An API write never overrides one that was sent after it | Writes sent to a paused replica, then contradicted at another |
+| A suspended phone delays no other request, and finishes its own | As for promises 2 and 5; only its own requests may be late |
 
 ## Method
 
@@ -96,6 +98,65 @@ each, and the other eleven once, at load averages of 50 to 200.
 The fix does not cover a request that resumes shortly before its deadline, or the resumed phone's own origin fetch: both
 keep the original deadline. The pauses here lasted 20 and 22 s; pauses of 6 to 20 s were not tested.
 
+## Repetition at a9525e7
+
+**Real processes.** Each scenario ran once, five at a time. Simulations at the lowest priority raised the load average
+to between 32 and 156, and the client's timer stalled for 0.5 to 3.2 s in total per run. No result needed that excuse.
+
+| Faults | Completed | Refused | Violations |
+| --- | --- | --- | --- |
+| Replicas killed, paused and given empty or old disks | 681 | 40 | none |
+| Opt-outs while the planner is paused | 670 | 88 | none |
+| 64% of sharers and the leader killed, and later paused for 20 s | 697 | 72 | none |
+| Up to half of the phones paused twice for 22 s | 820 | 66 | none |
+| Peering switched off | 231 | 195 | none |
+| Origins killed, paused and emptied | 747 | 67 | none |
+| The serving origin's files damaged | 524 | 48 | none |
+| Publications and takedowns racing with requests and leader crashes | 582 | 266 | none |
+| Lying senders and damaged caches | 675 | 35 | none |
+| Phase changes, a rolling restart, a radio restart | 632 | 101 | none |
+| Tokens revoked during requests | 190 | 20 | none; 8 explicit failures |
+| Takedowns sent to paused replicas | 717 | 44 | none; 0 of 6 took effect |
+| New: a third of the phones paused for 1, 4, 7, 11, 15 and 19 s | 877 | 105 | none |
+| New: 100 pauses of 1 to 19 s, each 0 to 60 ms after the phone's request | 736 | 161 | none |
+| New: 60 requesters' caches damaged before or after their requests | 588 | 86 | none |
+| New: 60% of phones request each of two new clips; 4 sharers lie, 30% opt out and 30% crash | 629 | 118 | none |
+| New: writes of the phase, peering, a forecast and the seat map sent to paused replicas | 744 | 49 | none; all 24 got a 503 |
+| New, beyond the envelope: both origins stay down | 362 | 30 | none |
+| New, beyond the envelope: both origins stay down, and up to 6 sharers lie | 384 | 40 | none |
+| Beyond the envelope: two replicas, all replicas, both origins, then every server killed | 656 | 348 | 130 late, no other |
+
+Every request of a paused phone finished; the longest, paused more than once, took 83.5 s.
+
+**Simulator.** All seeds and families below the second row are new.
+
+| Workloads | Count | Failed |
+| --- | --- | --- |
+| Unusual workloads; five also ran on real processes, and passed | 124 | 2, which lose their only replica or its disk |
+| Seeded combinations 1 to 600 | 600 | 0 |
+| Seeded combinations 70,001 to 72,400 | 2,400 | 1 (finding 17) |
+| Combinations with phone pauses of 1 to 19 s | 400 | 0 |
+| Combinations with a crowd for a new clip | 400 | 1 (finding 15) |
+| No fault; a crowd for a new clip that takes 8 to 24 s of the bus | 200 | 3 of the 61 with 30% loss (finding 15) |
+| Single pauses; repeated pauses of 0.5 to 1.5 s; requesters' caches damaged; crowds with sharer loss and liars; three replica faults 3 to 7 s apart with 65% opting out | 16 each | 0 |
+| Up to 2,500 of 8,020 phones move to an empty cell | 12 | 0 |
+| Requesters alternate between two cells every 0.3, 0.8 or 2 s | 16 | 4 of the 7 with 0.3 s (finding 16) |
+| One requester; 1 to 3 of its 4 to 12 senders lie; an origin of 0 or 50 Mbit/s | 60 | 14 (finding 18) |
+| `xorcast workload stress --count 200 --seed 90001`, with `--beyond-envelope` and with `--phone-pauses` | 200 each | 0 |
+
+A paused phone's own late completion or late refusal is not counted as a failure. A first version of the workloads with
+few senders tested nothing, because admission refused all 30 requests.
+
+These seeds find few faults: cbd2ab5 fails only 3 of the first 600 new combinations, against 0 now. On those 600, the new
+reserves lower the mean served share from 55.2% to 54.4%; 18 lose more than 10 points and 6 gain as much. Two venues of
+8,020 phones with an empty cell, at the reference rates per phone, changed by at most 0.2 points.
+
+**Finding 15.** One cell has 200 phones, a bus of 200 Mbit/s with 30% loss and an origin of 250 Mbit/s. Within 1 s, 160
+requests arrive for a new 300 MB clip, and 61 are accepted. Bus and origin then stay saturated until 4 s after the
+deadline. The workload fails at 25% and 27% loss too, and passes at 5%, 15%, 20% and 22%. The probable cause, not isolated
+by an experiment: peers exchange only 1.25k + 8 pieces of an unplaced clip. Above 20% loss those run out, and each repeat
+serves only the receivers that lost that piece, while admission has charged one shared stream at the mean loss.
+
 ## Findings
 
 | | Finding | State |
@@ -105,15 +166,19 @@ keep the original deadline. The pauses here lasted 20 and 22 s; pauses of 6 to 2
 | 3 | Accepted requests of a phone with a revoked token stayed open, without an event | Fixed: they fail explicitly |
 | 4 | `peering off` made 25 accepted requests late, by up to 9 s | Fixed: they finish on the radio |
 | 5 | An equal origin share per cell refused most requests for a new highlight: 67 of 302 served in a burst, 16 of 730 for a 600 MB clip, and 0 of 183 with four empty cells | Fixed by pooling the reserve. The served shares rose from 44%, 52% and 34% to 100%, 88% and 76% |
-| 6 | A requester can be late after a move to an empty cell, or when many move at once. With finding 5 fixed, its third workload has 5 such requests, late by up to 14 s | **Open**, documented as a known gap. That workload still has 5 late, and two seeded combinations have 1 and 7 (longest wait 36.6 s) |
-| 7 | Admission trusts the record of the requester's own cache. Undiscovered damage there makes that request late if bus and origin are slow for the clip | **Open**, documented as a known gap: 1 late request in the 600 combinations |
+| 6 | A requester can be late after a move to an empty cell, or when many move at once. With finding 5 fixed, its third workload has 5 such requests, late by up to 14 s | Fixed: that workload and both seeded combinations pass. The manual now also limits moves; see findings 16 and 17 |
+| 7 | Admission trusts the record of the requester's own cache. Undiscovered damage there makes that request late if bus and origin are slow for the clip | Fixed: the phone verifies its cache before it announces the acceptance |
 | 8 | One request took 23.1 s after 60% of 200 phones opted out, with an origin of 50 Mbit/s and a round trip of 120 ms | Fixed: the longest wait is 18.1 s. The repetition did not isolate which change fixed it |
-| 9 | With `origin_mbit_s = 0`, three lying senders left 69 requests open, because a repair needs the origin's symbol hashes | **Open**: 65 unfinished. The manual says that a repair needs an origin |
-| 10 | A takedown on an open connection to a paused replica took effect when it resumed, and removed a newer version (3 of 3; 0 of 3 if the client had closed the connection) | **Open**, with the same counts. The manual says to close the connection before a retry, as the project's client does |
+| 9 | With `origin_mbit_s = 0`, three lying senders left 69 requests open, because a repair needs the origin's symbol hashes | Fixed: none is open or late, also on real processes. Finding 18 remains |
+| 10 | A takedown on an open connection to a paused replica took effect when it resumed, and removed a newer version (3 of 3; 0 of 3 if the client had closed the connection) | Fixed: 0 of 6 takedowns and 0 of 24 other writes took effect |
 | 11 | The simulator never recovered after two of three replicas were emptied (17% served; real processes 93%), and kept its majority after two leader crashes (100%; real 53%) | Fixed: 86% and 52% |
 | 12 | Bytes by source included padding, so the cache bytes of tiny clips exceeded what any cache could supply | Fixed |
-| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | **Open**, minor. Only the negative IDs were repeated |
-| 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | Fixed for requests that are overdue when they resume |
+| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | The IDs are fixed. **Open**, minor, for the scales: of 225 requests, 4 are late at 20000 and 2 at 8000; none is unfinished |
+| 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | Fixed, for pauses of 0.5 to 22 s |
+| 15 | Late requests **without any fault**, when a crowd requests a new clip that fills a bus with 25% loss or more: 41 late simulated, and 44 on real processes, by up to 4.9 s | **Open**, inside the envelope. With its original faults, the workload has 42 late, and had 119 at cbd2ab5 |
+| 16 | A requester that changes cells every 0.3 s is late by up to 0.5 s, although only 2 of 150 move. A planner ignores a request after its 8th takeover, so the phone falls back to the origin. These runs also have one or two changes of planner without a fault | **Open**, minor. The manual states the limit only for misreporting receivers. Two of the four workloads passed at cbd2ab5 |
+| 17 | With a 40 s deadline, 158 moves among 320 phones and 10 receivers at 40% loss, a request for 600 MB took 40.7 s. Its own phone had no fault. It is on time without either the moves or the losses | **Open**, minor. The manual excludes this sum; the original design does not |
+| 18 | If half of 4 or 6 senders lie and there is no origin, a request takes 25 to 105 s. If 3 of 4 lie, it stays open without an event; with an origin of 50 Mbit/s it takes 26.5 s | **Open**, beyond the envelope. The manual says that such requests finish late |
 
 No run gave a wrong or stale clip, a lost placement record, a transmission without consent, or a panic.
 
@@ -130,7 +195,25 @@ The authors of these tests changed them. A wrong test may only be replaced by on
 | Schedules beyond the envelope accept `publish_time_mismatch` (c5a2532) | Yes. No publication can commit without a majority, which is lost for up to 25 s | **No.** It accepts early publications, any delay, and schedules that keep their majority. Only 4 of seeds 1 to 200 need it; each has `quorum-loss`, and publishes within 2.8 s of the replicas' restart. A limit of 10 s from the majority's return would be as strict |
 
 Commit 13aec20 restored the wipes, and accepts `publish_time_mismatch` only in schedules with `quorum-loss`. In those
-schedules, the time of a publication is still unchecked.
+schedules, the time of a publication was still unchecked. The changes from cbd2ab5 to a9525e7:
+
+| Change | Verdict |
+| --- | --- |
+| Schedules beyond the envelope accept only `publish_delayed_by_quorum_loss` (11ed50e) | **Stricter**, and as strict as the original test can be. An early publication fails, and so does one more than 10 s after the majority's return |
+| The workload of seed 363 is stored (9b5176b) | Restores the regression test |
+| The checker excuses a late request whose own phone was paused (2e3e2a7) | **As strict** for all earlier workloads, which have no pauses. The excuse has no bound, so no test would notice a pause of 1 s that costs minutes |
+| The new test of unplaced clips expects 30% served of seed 4391, instead of 40% (a9525e7) | **The limit was wrong, but its replacement is less strict.** It was lowered after a failure at 37.9%. Neither version reaches 40%: cbd2ab5 serves 24.8% with 59 late, and the origin is at its cap for most of the run. The promises are checked as before and cbd2ab5 still fails, but a fifth of the served requests could be lost unnoticed. A limit of 37% would detect that |
+
+## Review of the manual at a9525e7
+
+| Statement in docs/guarantees.md | Objection |
+| --- | --- |
+| Promise 2 holds inside the envelope | Finding 15 has no fault. The section on known gaps was removed, and the README still refers to it |
+| The sum of lossy receivers, repairs and inflow "is beyond the envelope if it exceeds that slack" | This is circular: an operator cannot evaluate it, and it excuses any such late request. It contradicts "all of these at once" and the design's few receivers at 40% loss. It describes a known gap |
+| The envelope limits moves to `tolerated_moving_share` | The design backs every handover with the origin. The limit is measurable, but narrower |
+| Beyond the envelope, accepted requests finish late | Not without an origin (finding 18) |
+| A suspended phone can miss its own deadline | Unavoidable, but the size is not stated. Of 117 requests paused for 1 to 2 s, 4 were late, and one took 33 s |
+| The phone verifies its cached pieces before the app hears of the acceptance | A cache that is not verified by the decision timeout counts as intact |
 
 ## Failures attributed to the machine
 
@@ -145,7 +228,7 @@ signal's source was not found.
 
 ## Not checked
 
-Power loss, full disks, network partitions, clock skew, lying receivers, UDP multicast, and more than 300 real or 4,000
+Power loss, full disks, network partitions, clock skew, lying receivers, UDP multicast, and more than 300 real or 8,020
 simulated phones. That a phone verifies and syncs pieces before it reports them was only read in the code. The records of
 frames, orders and egress are the product's own logs. The review read the changed tests and ran the generator and the
 simulator; it did not run the tests' earlier versions.
