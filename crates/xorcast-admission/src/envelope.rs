@@ -130,7 +130,7 @@ impl Envelope {
 
         for (position, demand) in demands.iter().enumerate() {
             bus.append_transmissions(demand, f64::INFINITY);
-            unicast_count += demand.piece_count;
+            unicast_count += demand.piece_count + demand.in_flight_count;
             let overflow_count = feasible_bus.append_before_deadline(demand, bus_rate);
             direct_count += overflow_count;
             direct_count_after_loss += overflow_count;

@@ -8,6 +8,8 @@ pub struct Demand {
     /// Time until the delivery deadline.
     pub time_left_s: f64,
     pub piece_count: f64,
+    /// Pieces that `piece_count` omits because they have been ordered, and that an outage would lose.
+    pub in_flight_count: f64,
     /// The part of `piece_count` that the bus has to carry.
     pub bus_piece_count: f64,
     /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier requests of the flow can deliver.

@@ -224,6 +224,7 @@ impl Cell {
             flow: if self.is_multicast() { request.clip } else { slot },
             time_left_s: request.delivery_deadline.seconds_since(start),
             piece_count,
+            in_flight_count: f64::from(request.reported_deficit) - piece_count,
             bus_piece_count: 0.0,
             shareable_count: f64::INFINITY,
             booked_count: 0.0,

@@ -191,6 +191,11 @@ impl Clip {
         }
     }
 
+    pub fn remove_relayed_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
+        pieces.iter().for_each(|&piece| bits::remove(self.holders.row_mut(piece.into()), slot));
+        self.invalidate_availability();
+    }
+
     pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex], is_sharer: bool) {
         for piece in pieces.iter().map(|&piece| usize::from(piece)).filter(|&piece| piece < self.bus_piece_count) {
             bits::insert(self.holders.row_mut(piece), slot);

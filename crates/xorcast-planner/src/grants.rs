@@ -13,7 +13,8 @@ use xorcast_proto::{Grant, GrantSerial, PieceIndex, Priority, RELAY_BUFFER_PIECE
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
-use crate::request::RequestSlot;
+use crate::relays::RelayBuffers;
+use crate::request::{Request, RequestSlot};
 use crate::weights::estimate_price;
 use crate::{PlannerOutput, bits};
 
@@ -58,24 +59,16 @@ struct RescueNeed {
     deadline: Timestamp,
 }
 
-/// Pieces in a phone's relay buffer.
-#[derive(Debug)]
-struct RelayLoad {
-    phone: PhoneSlot,
-    clip: ClipSlot,
-    piece_count: usize,
-}
-
 #[derive(Debug)]
 pub struct GrantLedger {
     open: Vec<OpenGrant>,
-    relay_loads: Vec<RelayLoad>,
+    relays: RelayBuffers,
     next_serial: u64,
 }
 
 impl GrantLedger {
     pub fn new(first_serial: u64) -> Self {
-        Self { open: Vec::new(), relay_loads: Vec::new(), next_serial: first_serial }
+        Self { open: Vec::new(), relays: RelayBuffers::default(), next_serial: first_serial }
     }
 
     /// Returns the pieces that the bus should leave to the origin.
@@ -101,7 +94,9 @@ impl GrantLedger {
 
     pub fn remove_request(&mut self, slot: RequestSlot, removed_clip: Option<ClipSlot>) {
         self.open.retain(|grant| grant.request != Some(slot) && Some(grant.clip) != removed_clip);
-        self.relay_loads.retain(|load| Some(load.clip) != removed_clip);
+        if let Some(clip) = removed_clip {
+            self.relays.remove_clip(clip);
+        }
     }
 
     pub fn remove_phone(&mut self, slot: PhoneSlot) {
@@ -222,33 +217,24 @@ impl GrantLedger {
     }
 
     /// Chooses who fetches the shortfall of `slot`: its own phone, unless that does not share and others wait too.
-    fn select_fetcher(&self, now: Timestamp, cell: &Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
-        let clip = &cell.clips[cell.requests[slot].clip];
-        let is_waiting =
-            |&other: &RequestSlot| cell.requests[other].is_active() && cell.requests[other].estimate_remaining() > 0.0;
-        let mut waiting = clip.requesters.iter().copied().filter(is_waiting);
-        if cell.phones.can_relay(cell.requests[slot].phone) {
+    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
+        let Request { phone, clip, deadline, .. } = cell.requests[slot];
+        let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
+        let mut waiting = requests.filter(|(_, other)| other.is_active() && other.estimate_remaining() > 0.0);
+        if cell.phones.can_relay(phone) || waiting.clone().count() <= 1 {
             return Fetcher::SharingRequester(slot);
         }
-        // A relay's buffer must not evict a piece while its clip has requesters.
-        let has_room = |&phone: &PhoneSlot| {
-            let loads = self.relay_loads.iter().filter(|load| load.phone == phone);
-            loads.map(|load| load.piece_count).sum::<usize>() + piece_count <= RELAY_BUFFER_PIECES
-                && clip.requesters.iter().all(|&other| cell.requests[other].phone != phone)
-        };
-        let relays = bits::iterate(cell.phones.sharers())
-            .filter(|&phone| cell.phones.can_relay(phone))
-            .filter(has_room)
-            .take(if waiting.clone().count() > 1 { 16 } else { 0 });
+        if let Some(relay) = self.relays.find_free_relay(cell, clip, piece_count) {
+            return Fetcher::Relay(relay);
+        }
         // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
-        let can_fetch = |&other: &RequestSlot| {
-            let request = &cell.requests[other];
-            request.deadline >= cell.requests[slot].deadline
-                && request.is_reporting(now)
-                && cell.phones.can_relay(request.phone)
+        let can_fetch = |other: &Request| {
+            other.deadline >= deadline && other.is_reporting(now) && cell.phones.can_relay(other.phone)
         };
-        let select_requester = || Fetcher::SharingRequester(waiting.find(can_fetch).unwrap_or(slot));
-        cell.phones.select_least_used(relays).map_or_else(select_requester, Fetcher::Relay)
+        if let Some((other, _)) = waiting.find(|(_, other)| can_fetch(other)) {
+            return Fetcher::SharingRequester(other);
+        }
+        self.relays.reclaim_relay(cell, clip, piece_count).map_or(Fetcher::SharingRequester(slot), Fetcher::Relay)
     }
 
     pub fn issue_spare_grants(
@@ -308,7 +294,9 @@ impl GrantLedger {
             pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
         }
         let clip = cell.requests[slot].clip;
-        self.relay_loads.extend(request.is_none().then_some(RelayLoad { phone, clip, piece_count: pieces.len() }));
+        if request.is_none() {
+            self.relays.insert_pieces(phone, clip, pieces.clone());
+        }
         cell.clips[clip].is_relayed |= is_relayed;
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);

@@ -17,6 +17,7 @@ mod matcher;
 mod phones;
 mod planner;
 mod prober;
+mod relays;
 mod request;
 mod round;
 mod tuning;

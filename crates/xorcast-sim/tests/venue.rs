@@ -167,6 +167,8 @@ fn stored_overloaded_workloads_pass() {
         ("partial-pieces", 0.005),
         ("relayed-clip-fills-bus", 0.35),
         ("unequal-caches", 0.1),
+        ("clip-exceeds-relay-buffers", 0.35),
+        ("outage-of-fast-bus", 0.1),
     ];
     cases.into_par_iter().for_each(|(name, min_served_share)| {
         let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));

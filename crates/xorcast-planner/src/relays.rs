@@ -1,0 +1,82 @@
+//! The planner's copy of the phones' relay buffers, which hold origin pieces of clips that they have not requested.
+
+use xorcast_proto::{PieceIndex, RELAY_BUFFER_PIECES};
+
+use crate::bits;
+use crate::cell::Cell;
+use crate::clip::ClipSlot;
+use crate::phones::PhoneSlot;
+
+/// The least used of this many phones with free space becomes the relay.
+const CANDIDATE_COUNT: usize = 16;
+
+/// The pieces of one grant.
+#[derive(Debug)]
+struct RelayLoad {
+    phone: PhoneSlot,
+    clip: ClipSlot,
+    pieces: Vec<PieceIndex>,
+}
+
+#[derive(Debug, Default)]
+pub struct RelayBuffers {
+    /// Oldest first, which is the order in which a phone evicts them.
+    loads: Vec<RelayLoad>,
+}
+
+impl RelayBuffers {
+    pub fn insert_pieces(&mut self, phone: PhoneSlot, clip: ClipSlot, pieces: Vec<PieceIndex>) {
+        self.loads.push(RelayLoad { phone, clip, pieces });
+    }
+
+    pub fn remove_clip(&mut self, clip: ClipSlot) {
+        self.loads.retain(|load| load.clip != clip);
+    }
+
+    /// Returns a relay for `clip` that can store `piece_count` pieces without evicting any.
+    pub fn find_free_relay(&self, cell: &Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
+        let relays = bits::iterate(cell.phones.sharers())
+            .filter(|&phone| is_relay(cell, clip, phone) && self.has_space(phone, piece_count));
+        cell.phones.select_least_used(relays.take(CANDIDATE_COUNT))
+    }
+
+    /// Like [`Self::find_free_relay`], but gives up pieces that have been broadcast. A later requester needs them again.
+    pub fn reclaim_relay(&mut self, cell: &mut Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
+        let (mut blocked_phones, mut index) = (Vec::new(), 0);
+        while let Some(load) = self.loads.get(index) {
+            if blocked_phones.contains(&load.phone) {
+                index += 1;
+            } else if is_relay(cell, clip, load.phone) && load.is_broadcast(cell) {
+                let load = self.loads.remove(index);
+                cell.clips[load.clip].remove_relayed_pieces(load.phone, &load.pieces);
+                if self.has_space(load.phone, piece_count) {
+                    return Some(load.phone);
+                }
+            } else {
+                blocked_phones.push(load.phone);
+            }
+        }
+        None
+    }
+
+    fn has_space(&self, phone: PhoneSlot, piece_count: usize) -> bool {
+        let loads = self.loads.iter().filter(|load| load.phone == phone);
+        loads.map(|load| load.pieces.len()).sum::<usize>() + piece_count <= RELAY_BUFFER_PIECES
+    }
+}
+
+impl RelayLoad {
+    /// Returns whether most of the pieces have been sent to the clip's earliest request.
+    fn is_broadcast(&self, cell: &Cell) -> bool {
+        let mut requests = cell.queue.iter().map(|&slot| &cell.requests[slot]);
+        requests.find(|request| request.clip == self.clip).is_none_or(|request| {
+            let unsent = self.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into()));
+            2 * unsent.count() < self.pieces.len()
+        })
+    }
+}
+
+/// A requester of `clip` stores fetched pieces in its download instead.
+fn is_relay(cell: &Cell, clip: ClipSlot, phone: PhoneSlot) -> bool {
+    cell.phones.can_relay(phone) && cell.clips[clip].requesters.iter().all(|&slot| cell.requests[slot].phone != phone)
+}
