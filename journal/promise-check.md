@@ -101,7 +101,7 @@ keep the original deadline. The pauses here lasted 20 and 22 s; pauses of 6 to 2
 ## Repetition at a9525e7
 
 **Real processes.** Each scenario ran once, five at a time. Simulations at the lowest priority raised the load average
-to between 32 and 156, and the client's timer stalled for 0.5 to 3.2 s in total per run. No result needed that excuse.
+to between 32 and 156, and the client's timer stalled for 0.5 to 3.2 s in total per run. No failure is attributed to the load.
 
 | Faults | Completed | Refused | Violations |
 | --- | --- | --- | --- |
@@ -126,7 +126,7 @@ to between 32 and 156, and the client's timer stalled for 0.5 to 3.2 s in total 
 | New, beyond the envelope: both origins stay down, and up to 6 sharers lie | 384 | 40 | none |
 | Beyond the envelope: two replicas, all replicas, both origins, then every server killed | 656 | 348 | 130 late, no other |
 
-Every request of a paused phone finished; the longest, paused more than once, took 83.5 s.
+Every accepted request of a paused phone finished; the longest took 83.5 s.
 
 **Simulator.** All seeds and families below the second row are new.
 
@@ -141,7 +141,7 @@ Every request of a paused phone finished; the longest, paused more than once, to
 | Single pauses; repeated pauses of 0.5 to 1.5 s; requesters' caches damaged; crowds with sharer loss and liars; three replica faults 3 to 7 s apart with 65% opting out | 16 each | 0 |
 | Up to 2,500 of 8,020 phones move to an empty cell | 12 | 0 |
 | Requesters alternate between two cells every 0.3, 0.8 or 2 s | 16 | 4 of the 7 with 0.3 s (finding 16) |
-| One requester; 1 to 3 of its 4 to 12 senders lie; an origin of 0 or 50 Mbit/s | 60 | 14 (finding 18) |
+| One requester; 1 to 3 of its 4 to 12 senders lie; an origin of 0 or 50 Mbit/s | 60 | 13 (finding 18) |
 | `xorcast workload stress --count 200 --seed 90001`, with `--beyond-envelope` and with `--phone-pauses` | 200 each | 0 |
 
 A paused phone's own late completion or late refusal is not counted as a failure. A first version of the workloads with
