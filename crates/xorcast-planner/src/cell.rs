@@ -80,8 +80,8 @@ impl Cell {
         let clip = match self.clips.iter().find(|(_, clip)| clip.content == spec.content) {
             Some((slot, _)) => slot,
             None => {
-                let mut clip =
-                    Clip::new(view, &self.phones, spec, self.estimate_overlap(view.get_forecast_share(spec.content)));
+                let overlap = self.estimate_overlap(view.get_forecast_share(spec.content));
+                let mut clip = Clip::new(view, &self.phones, spec, overlap, self.delivery_ratio);
                 for (slot, request) in &self.requests {
                     clip.load_side_information(slot, request.phone, &mut pieces);
                 }

@@ -18,6 +18,9 @@ const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 
 /// Standard deviations by which `surviving_share` is below its expected value.
 const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
+/// The code that peers exchange has new pieces for this much loss above the cell's, down to a minimum delivery ratio.
+const RELAY_LOSS_MARGIN: f64 = 0.1;
+const MIN_RELAY_DELIVERY_RATIO: f64 = 0.3;
 const MANY_REQUESTERS: usize = 4;
 /// A clip's available pieces lag behind its sharers by at most this long.
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
@@ -97,9 +100,15 @@ pub struct Clip {
 
 impl Clip {
     /// Reads the cell's records. Indexing them is left to [`Self::load_holders`], which a cache hit never needs.
-    pub fn new(view: &dyn PlacementView, phones: &PhoneTable, spec: &RequestSpec, expected_overlap: f64) -> Self {
+    pub fn new(
+        view: &dyn PlacementView,
+        phones: &PhoneTable,
+        spec: &RequestSpec,
+        expected_overlap: f64,
+        delivery_ratio: f64,
+    ) -> Self {
         let layout = view.get_layout(spec.content);
-        let bus_piece_count = Self::count_bus_pieces(spec.source_piece_count, layout);
+        let bus_piece_count = Self::count_bus_pieces(spec.source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.sharers().len() * 64];
         phones.iter().for_each(|(slot, phone)| sources[slot] = Source::read(view, phone, spec.content));
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
@@ -131,10 +140,14 @@ impl Clip {
         source_piece_count + source_piece_count / 4 + 8
     }
 
-    fn count_bus_pieces(source_piece_count: u32, layout: Option<Layout>) -> usize {
+    fn count_bus_pieces(source_piece_count: u32, layout: Option<Layout>, delivery_ratio: f64) -> usize {
+        let relayed_count =
+            f64::from(source_piece_count) / (delivery_ratio - RELAY_LOSS_MARGIN).max(MIN_RELAY_DELIVERY_RATIO);
         let placed_count = layout.map_or(0, |layout| layout.placed_piece_count);
-        placed_count.max(Self::count_seed_pieces(source_piece_count)).min(count_code_pieces(source_piece_count))
-            as usize
+        placed_count
+            .max(relayed_count as u32)
+            .max(Self::count_seed_pieces(source_piece_count))
+            .min(count_code_pieces(source_piece_count)) as usize
     }
 
     /// Returns whether repeating each receiver's losses would cost much more airtime than new pieces, which serve all.

@@ -242,7 +242,9 @@ impl PlannerTerm {
     }
 
     fn report_load(&mut self, context: &mut Context) {
-        if context.now < self.next_load_report_at || self.warm_up.is_some() {
+        // A planner that can send but not receive would replace its successor's load with that of an empty cell.
+        let is_isolated = !self.phones.is_empty() && context.now - self.last_message_at > 2 * LOAD_REPORT_INTERVAL;
+        if context.now < self.next_load_report_at || is_isolated || self.warm_up.is_some() {
             return;
         }
         self.next_load_report_at = context.now + LOAD_REPORT_INTERVAL;
