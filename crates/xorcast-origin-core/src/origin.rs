@@ -115,6 +115,9 @@ impl<S: PieceSource> Origin<S> {
     pub fn new(now: Timestamp, config: OriginConfig, source: S) -> Self {
         let standby_rate = if config.origin_count > 1 { config.cap_bytes_per_second * STANDBY_CAP_SHARE } else { 0.0 };
         let lease_rate = config.cap_bytes_per_second - standby_rate;
+        // With a smaller burst, each keepalive would discard the credit that a waiting piece has accumulated.
+        let piece_time_s = count_wire_bytes(config.charged_geometry.piece_bytes()) as f64 / lease_rate;
+        let burst = BURST.max(Duration::from_secs_f64(piece_time_s.min(1.0)));
         let mut standby_limiter = RateLimiter::new(now, standby_rate / f64::from(config.origin_count), 4 * BURST);
         standby_limiter.take_over(now, count_wire_bytes(0));
         Self {
@@ -126,7 +129,7 @@ impl<S: PieceSource> Origin<S> {
             is_rejection_next: true,
             lease: CapLease::new(now, &config),
             was_lease_held: false,
-            lease_limiter: RateLimiter::new(now, lease_rate, BURST),
+            lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
             uncharged_handshake_bytes: 0,
@@ -269,7 +272,10 @@ impl<S: PieceSource> Origin<S> {
             self.poll_loading_fetches(now);
         }
         if now >= self.next_keepalive_scan {
-            self.next_keepalive_scan = now + KEEPALIVE_SCAN_INTERVAL;
+            // A scan sends at least one keepalive, so a tiny cap needs fewer scans.
+            let min_interval_s = KEEPALIVE_BYTES as f64 / (self.config.cap_bytes_per_second * MAX_KEEPALIVE_CAP_SHARE);
+            self.next_keepalive_scan =
+                now + KEEPALIVE_SCAN_INTERVAL.max(Duration::from_secs_f64(min_interval_s.min(1.0)));
             self.queue
                 .list_expired_keys(now)
                 .into_iter()

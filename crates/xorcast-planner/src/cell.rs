@@ -15,6 +15,10 @@ use crate::{PlacementView, RequestSpec, Tuning};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
 const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
+/// Time constant of the long-term delivery ratio, in seconds times pooled samples.
+const LONG_TERM_SAMPLE_SECONDS: f64 = 4000.0;
+/// The delivery ratio can exceed its configured and long-term values by this much.
+const RATIO_TOLERANCE: f64 = 0.03;
 
 #[derive(Debug)]
 pub struct Cell {
@@ -28,6 +32,9 @@ pub struct Cell {
     pub queue: Vec<RequestSlot>,
     /// Measured share of ordered frames that reach a typical receiver.
     pub delivery_ratio: f64,
+    /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a crowd.
+    long_term_ratio: f64,
+    refreshed_at: Timestamp,
     is_peering: bool,
 }
 
@@ -42,6 +49,8 @@ impl Cell {
             requests: Slab::new(),
             queue: Vec::new(),
             delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
+            long_term_ratio: 1.0 - parameters.bus_loss,
+            refreshed_at: Timestamp::default(),
             is_peering: false,
         };
         cell.set_peering(true);
@@ -171,7 +180,12 @@ impl Cell {
             pooled.ordered += request.samples.ordered * scale;
             pooled.heard += request.samples.heard * scale;
         }
-        self.delivery_ratio = pooled.estimate_ratio(self.delivery_ratio);
+        let (measured_ratio, elapsed) = (pooled.estimate_ratio(self.delivery_ratio), now - self.refreshed_at);
+        let weight = (elapsed.as_secs_f64().min(1.0) * pooled.ordered / LONG_TERM_SAMPLE_SECONDS).min(1.0);
+        self.long_term_ratio += weight * (measured_ratio - self.long_term_ratio);
+        self.refreshed_at = now;
+        self.delivery_ratio =
+            measured_ratio.min(self.long_term_ratio.max(1.0 - self.parameters.bus_loss) + RATIO_TOLERANCE);
         for (_, request) in &mut self.requests {
             request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
         }
@@ -208,7 +222,11 @@ impl Cell {
         for (request, demand) in self.queue.iter().map(|&slot| &self.requests[slot]).zip(demands) {
             let clip = &self.clips[request.clip];
             if clip.requesters.len() > 1 && demand.bus_piece_count > 0.0 {
-                flows.entry(request.clip).or_insert_with(|| Flow::new(&clip.available)).append_request(request, demand);
+                flows.entry(request.clip).or_insert_with(|| Flow::new(&clip.available)).append_request(
+                    request,
+                    demand,
+                    1.0 - self.delivery_ratio,
+                );
             }
         }
     }

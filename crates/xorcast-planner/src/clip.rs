@@ -21,7 +21,7 @@ const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
 /// The code that peers exchange has new pieces for this much loss above the cell's, down to a minimum delivery ratio.
 const RELAY_LOSS_MARGIN: f64 = 0.1;
 const MIN_RELAY_DELIVERY_RATIO: f64 = 0.3;
-const MANY_REQUESTERS: usize = 4;
+pub const MANY_REQUESTERS: usize = 4;
 /// A clip's available pieces lag behind its sharers by at most this long.
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 

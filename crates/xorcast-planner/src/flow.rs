@@ -6,7 +6,11 @@
 use xorcast_admission::Demand;
 
 use crate::bits;
+use crate::clip::MANY_REQUESTERS;
 use crate::request::Request;
+
+/// The slowest of `n` receivers needs about `LOSS_SPREAD * ln(n)` times their mean losses in addition.
+const LOSS_SPREAD: f64 = 0.15;
 
 /// A deadline-ordered prefix of one clip's requests.
 pub struct Flow<'a> {
@@ -15,15 +19,22 @@ pub struct Flow<'a> {
     lacked_by_any: Vec<u64>,
     /// Pieces that the bus carries for the prefix.
     piece_count: f64,
+    request_count: usize,
 }
 
 impl<'a> Flow<'a> {
     pub fn new(available: &'a [u64]) -> Self {
-        Self { available, lacked_by_all: available.to_vec(), lacked_by_any: vec![0; available.len()], piece_count: 0.0 }
+        Self {
+            available,
+            lacked_by_all: available.to_vec(),
+            lacked_by_any: vec![0; available.len()],
+            piece_count: 0.0,
+            request_count: 0,
+        }
     }
 
     /// Sets `demand.shareable_count`.
-    pub fn append_request(&mut self, request: &Request, demand: &mut Demand) {
+    pub fn append_request(&mut self, request: &Request, demand: &mut Demand, cell_loss: f64) {
         let count_common = |left, right| f64::from(bits::count_common(left, right));
         let universal_count = count_common(&self.lacked_by_all, &request.unsent);
         let useful_count = count_common(&self.lacked_by_any, &request.unsent);
@@ -36,6 +47,13 @@ impl<'a> Flow<'a> {
             if request.is_piece_set_needed && request.are_losses_repeated { demand.delivery_ratio } else { 1.0 };
         demand.shareable_count =
             (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
+
+        self.request_count += 1;
+        // The origin's reserve covers the excess losses of a few receivers.
+        if self.request_count >= MANY_REQUESTERS {
+            let spread_count = demand.bus_piece_count * cell_loss * LOSS_SPREAD / self.request_count as f64;
+            demand.shareable_count = demand.shareable_count.min(demand.bus_piece_count - spread_count);
+        }
 
         self.piece_count += (demand.bus_piece_count - demand.shareable_count.min(self.piece_count)).max(0.0);
         bits::intersect(&mut self.lacked_by_all, &request.unsent);

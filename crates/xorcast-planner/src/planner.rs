@@ -16,7 +16,7 @@ use crate::grants::GrantLedger;
 use crate::groups::GroupPool;
 use crate::matcher::Matcher;
 use crate::prober::Prober;
-use crate::request::{RequestSlot, Stage};
+use crate::request::{Request, RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
 use crate::weights::Weights;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
@@ -25,14 +25,22 @@ use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal
 const MAX_OPEN_REQUESTS: usize = 2048;
 /// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
-/// A rescheduled request's deadline is at most this many times the venue's deadline away.
-const MAX_RESCHEDULING_WINDOWS: u32 = 4;
+/// The postponements that rescheduling tries, as multiples of the venue's deadline.
+const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 /// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
 const SPARE_BACKLOG_SHARE: f64 = 0.25;
 /// Sets of requests that the search tests for one arrival at full effort.
 const MAX_TESTED_SETS: f64 = 6000.0;
+
+#[derive(Debug)]
+struct DepartedRequest {
+    id: RequestId,
+    deadline: Timestamp,
+    airtime_allowance: i64,
+    grant_allowance: i64,
+}
 
 /// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
 #[derive(Debug)]
@@ -50,6 +58,8 @@ pub struct Planner {
     /// When the bus and loss estimates last got samples or recovered.
     estimated_at: Timestamp,
     prober: Prober,
+    /// The requests of phones that have left. A phone that returns gets no new allowances.
+    departed_requests: Vec<DepartedRequest>,
     random: fastrand::Rng,
     counters: PlannerStatistics,
 }
@@ -82,6 +92,7 @@ impl Planner {
             next_round_at: now,
             estimated_at: now,
             prober: Prober::default(),
+            departed_requests: Vec::new(),
             random,
             counters: PlannerStatistics::default(),
         }
@@ -97,6 +108,15 @@ impl Planner {
     pub fn remove_phone(&mut self, phone: PhoneId) {
         let Some(slot) = self.cell.phones.find_slot(phone) else { return };
         let requests = self.cell.requests.iter().filter(|(_, request)| request.phone == slot);
+        self.departed_requests.extend(requests.clone().map(
+            |(_, &Request { id, deadline, airtime_allowance, grant_allowance, .. })| DepartedRequest {
+                id,
+                deadline,
+                airtime_allowance,
+                grant_allowance,
+            },
+        ));
+        self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
         self.admission.record_outflow(requests.map(|(_, request)| request.estimate_remaining()).sum());
         self.remove_requests(|request| request.phone == slot);
         self.ledger.remove_phone(slot);
@@ -187,16 +207,26 @@ impl Planner {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
+        for departed in self
+            .departed_requests
+            .extract_if(.., |departed| departed.id == spec.id)
+            .filter(|departed| now < departed.deadline)
+        {
+            let request = &mut self.cell.requests[slot];
+            (request.airtime_allowance, request.grant_allowance) =
+                (departed.airtime_allowance, departed.grant_allowance);
+        }
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         self.handle_progress(now, slot, progress);
         if was_suspended || spec.deadline <= now {
-            for window_count in 1..=MAX_RESCHEDULING_WINDOWS {
+            let start = spec.deadline.max(now);
+            for postponement in POSTPONEMENTS {
                 if is_harmless_to_resume(now, &mut self.cell, &self.clock, slot) {
                     break;
                 }
-                spec.deadline = spec.deadline.max(now + self.cell.parameters.deadline() * window_count);
+                spec.deadline = start + self.cell.parameters.deadline().mul_f64(postponement);
                 self.cell.postpone_request(slot, spec.deadline);
             }
         } else if known_slot.is_none() {
@@ -207,6 +237,11 @@ impl Planner {
 
     pub fn has_request(&self, request: RequestId) -> bool {
         self.cell.find_request(request).is_some()
+    }
+
+    /// Returns whether [`Self::resume`] would continue the allowances that `request` had when its phone left.
+    pub fn is_returning(&self, now: Timestamp, request: RequestId) -> bool {
+        self.departed_requests.iter().any(|departed| departed.id == request && now < departed.deadline)
     }
 
     /// Forgets a request, whether admitted or active. Idempotent.
@@ -309,7 +344,7 @@ impl Planner {
         self.ledger.remove_request(slot, removed_clip);
     }
 
-    fn remove_requests(&mut self, is_removed: impl Fn(&crate::request::Request) -> bool) {
+    fn remove_requests(&mut self, is_removed: impl Fn(&Request) -> bool) {
         while let Some((slot, _)) = self.cell.requests.iter().find(|(_, request)| is_removed(request)) {
             self.remove_request(slot);
         }

@@ -167,6 +167,8 @@ fn stored_overloaded_workloads_pass() {
         ("partial-pieces", 0.005),
         ("relayed-clip-fills-bus", 0.35),
         ("unequal-caches", 0.1),
+        ("crowd-on-lossy-bus", 0.3),
+        ("repeated-handovers", 0.45),
         ("clip-exceeds-relay-buffers", 0.35),
         ("outage-of-fast-bus", 0.1),
     ];
@@ -179,7 +181,8 @@ fn stored_overloaded_workloads_pass() {
 
 #[test]
 fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
-    [(4130, 0.4), (4179, 0.4), (4296, 0.4), (4391, 0.3)].into_par_iter().for_each(|(seed, min_served_share)| {
+    // Seed 4391 serves 38%: its origin cannot carry more of the unplaced clips.
+    [(4130, 0.4), (4179, 0.4), (4296, 0.4), (4391, 0.37)].into_par_iter().for_each(|(seed, min_served_share)| {
         let schedule = GeneratorOptions::from_seeded_preset(Preset::Random, seed);
         let options = GeneratorOptions {
             republish_count: 8,
@@ -199,4 +202,11 @@ fn republishing_during_the_burst_makes_no_request_late() {
         let options = GeneratorOptions { seed, demand: 3.0, republish_count: 6, ..demo };
         assert_promises(&build_workload(&options), Scheme::Coded, seed);
     });
+}
+
+/// The origin needs 0.1 s for one piece, which is longer than the gaps between its keepalives.
+#[test]
+fn keepalives_do_not_starve_the_pieces_of_a_slow_origin() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/slow-origin");
+    assert_promises(&Workload::load(directory.as_ref(), &[], 4000).unwrap(), Scheme::Coded, directory);
 }

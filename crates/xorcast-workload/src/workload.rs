@@ -13,6 +13,8 @@ use crate::{Event, EventKind, ParsedPhoneId, PhoneLabels, Scenario};
 
 /// The default of `--scale`.
 pub const DEFAULT_SCALE: u64 = 50;
+/// Frames do not shrink with the scale. Far above this one, each takes longer than the protocol's timers allow.
+const MAX_SCALE: f64 = 5000.0;
 /// Limit on the magnitude of every time.
 pub(crate) const MAX_TIME_S: f64 = 604_800.0;
 const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
@@ -120,7 +122,7 @@ impl Workload {
 
     /// Divides clip sizes (rounding up), quotas and rates by `scale`.
     pub fn apply_scale(mut self, scale: u64) -> Result<Self, WorkloadError> {
-        check_range("scale", scale as f64, 1.0, 1e9)?;
+        check_range("scale", scale as f64, 1.0, MAX_SCALE)?;
         self.scale *= scale;
         self.scenario.bus_mbit_s /= scale as f64;
         self.scenario.origin_mbit_s /= scale as f64;

@@ -52,6 +52,7 @@ impl PlannerTerm {
         if self.resumption_counts.get(&id).is_some_and(|resumptions| resumptions.count >= MAX_RESUMPTION_COUNT) {
             return;
         }
+        let has_new_allowance = !is_known && !self.planner.is_returning(context.now, id);
         if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
                 return;
@@ -69,7 +70,7 @@ impl PlannerTerm {
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let spec = build_request_spec(id, version, acceptance.payload.deadline);
         let deadline = self.planner.resume(context.now, context.state, spec, progress, was_suspended);
-        if !is_known || deadline != acceptance.payload.deadline {
+        if has_new_allowance || deadline != acceptance.payload.deadline {
             let resumptions = self.resumption_counts.entry(id).or_default();
             resumptions.count += 1;
             resumptions.expires_at = resumptions.expires_at.max(deadline + ACCEPTANCE_GRACE_PERIOD);
