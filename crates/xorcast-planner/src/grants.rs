@@ -295,7 +295,7 @@ impl GrantLedger {
         }
         let clip = cell.requests[slot].clip;
         if request.is_none() {
-            self.relays.insert_pieces(phone, clip, pieces.clone());
+            self.relays.insert_pieces(phone, clip, cell.requests[slot].id, pieces.clone());
         }
         cell.clips[clip].is_relayed |= is_relayed;
         self.next_serial += 1;

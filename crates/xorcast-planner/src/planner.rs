@@ -206,6 +206,8 @@ impl Planner {
     ) -> Timestamp {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
+        // A phone at the edge of the cell returns again and again, but adds its work only once.
+        let is_inflow = known_slot.is_none() && !self.is_returning(now, spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
         for departed in self
             .departed_requests
@@ -229,7 +231,7 @@ impl Planner {
                 spec.deadline = start + self.cell.parameters.deadline().mul_f64(postponement);
                 self.cell.postpone_request(slot, spec.deadline);
             }
-        } else if known_slot.is_none() {
+        } else if is_inflow {
             self.admission.record_inflow(now, self.cell.requests[slot].estimate_remaining());
         }
         spec.deadline

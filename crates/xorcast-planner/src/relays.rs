@@ -1,6 +1,7 @@
 //! The planner's copy of the phones' relay buffers, which hold origin pieces of clips that they have not requested.
 
-use xorcast_proto::{PieceIndex, RELAY_BUFFER_PIECES};
+use rustc_hash::FxHashSet;
+use xorcast_proto::{PieceIndex, RELAY_BUFFER_PIECES, RequestId};
 
 use crate::bits;
 use crate::cell::Cell;
@@ -14,7 +15,10 @@ const CANDIDATE_COUNT: usize = 16;
 #[derive(Debug)]
 struct RelayLoad {
     phone: PhoneSlot,
-    clip: ClipSlot,
+    /// `None` after the clip's last request has ended.
+    clip: Option<ClipSlot>,
+    /// The request that lacked the pieces.
+    request: RequestId,
     pieces: Vec<PieceIndex>,
 }
 
@@ -25,12 +29,18 @@ pub struct RelayBuffers {
 }
 
 impl RelayBuffers {
-    pub fn insert_pieces(&mut self, phone: PhoneSlot, clip: ClipSlot, pieces: Vec<PieceIndex>) {
-        self.loads.push(RelayLoad { phone, clip, pieces });
+    pub fn insert_pieces(&mut self, phone: PhoneSlot, clip: ClipSlot, request: RequestId, pieces: Vec<PieceIndex>) {
+        self.loads.push(RelayLoad { phone, clip: Some(clip), request, pieces });
     }
 
     pub fn remove_clip(&mut self, clip: ClipSlot) {
-        self.loads.retain(|load| load.clip != clip);
+        // Obsolete pieces take space for as long as older ones of the same phone are needed.
+        let mut busy_phones = FxHashSet::default();
+        self.loads.retain_mut(|load| {
+            load.clip = load.clip.filter(|&other| other != clip);
+            busy_phones.extend(load.clip.and(Some(load.phone)));
+            busy_phones.contains(&load.phone)
+        });
     }
 
     /// Returns a relay for `clip` that can store `piece_count` pieces without evicting any.
@@ -48,7 +58,9 @@ impl RelayBuffers {
                 index += 1;
             } else if is_relay(cell, clip, load.phone) && load.is_broadcast(cell) {
                 let load = self.loads.remove(index);
-                cell.clips[load.clip].remove_relayed_pieces(load.phone, &load.pieces);
+                if let Some(evicted_clip) = load.clip {
+                    cell.clips[evicted_clip].remove_relayed_pieces(load.phone, &load.pieces);
+                }
                 if self.has_space(load.phone, piece_count) {
                     return Some(load.phone);
                 }
@@ -66,10 +78,9 @@ impl RelayBuffers {
 }
 
 impl RelayLoad {
-    /// Returns whether most of the pieces have been sent to the clip's earliest request.
+    /// Returns whether most of the pieces have been sent to `request`, or that request has ended.
     fn is_broadcast(&self, cell: &Cell) -> bool {
-        let mut requests = cell.queue.iter().map(|&slot| &cell.requests[slot]);
-        requests.find(|request| request.clip == self.clip).is_none_or(|request| {
+        cell.find_request(self.request).map(|slot| &cell.requests[slot]).is_none_or(|request| {
             let unsent = self.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into()));
             2 * unsent.count() < self.pieces.len()
         })

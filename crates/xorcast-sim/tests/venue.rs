@@ -167,6 +167,7 @@ fn stored_overloaded_workloads_pass() {
         ("partial-pieces", 0.005),
         ("relayed-clip-fills-bus", 0.35),
         ("unequal-caches", 0.1),
+        ("late-requester-of-relayed-clip", 0.9),
         ("crowd-on-lossy-bus", 0.3),
         ("repeated-handovers", 0.45),
         ("clip-exceeds-relay-buffers", 0.35),
