@@ -3,8 +3,8 @@
 The project's generator, harness and checker share their authors' assumptions. A model that wrote none of the code
 therefore checked the promises with its own client, checker and workloads, which are not in this repository. It started
 shortly before commit a966050 and ended at 2e16a19. A second model, which wrote none of the code either, repeated the
-check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. A third such model did the same at a9525e7.
-The findings' states are those of a9525e7.
+check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. A third such model did the same at a9525e7,
+and a fourth at 4cd4ef5. The findings' states are those of 4cd4ef5.
 
 ## Promises
 
@@ -157,6 +157,75 @@ deadline. The workload fails at 25% and 27% loss too, and passes at 5%, 15%, 20%
 by an experiment: peers exchange only 1.25k + 8 pieces of an unplaced clip. Above 20% loss those run out, and each repeat
 serves only the receivers that lost that piece, while admission has charged one shared stream at the mean loss.
 
+## Repetition at 4cd4ef5
+
+**Real processes.** Each scenario ran once, seven at a time, beside simulations at the lowest priority. That was too
+many: load averages were 35 to 232, so a late request might have been inconclusive. None was late inside the envelope.
+The client's timer stalled for 0.4 to 1.9 s in total per run.
+
+| Faults | Completed | Refused | Violations |
+| --- | --- | --- | --- |
+| Replicas killed, paused and given empty or old disks | 684 | 68 | none |
+| Opt-outs while the planner is paused | 717 | 63 | none |
+| 64% of sharers and the leader killed, and later paused for 20 s | 687 | 58 | none |
+| Up to half of the phones paused twice for 22 s | 875 | 53 | none |
+| Peering switched off | 208 | 241 | none |
+| Origins killed, paused and emptied | 720 | 95 | none |
+| The serving origin's files damaged | 452 | 52 | none |
+| Publications and takedowns racing with requests and leader crashes | 622 | 299 | none |
+| Lying senders and damaged caches | 648 | 78 | none |
+| Phase changes, a rolling restart, a radio restart | 631 | 123 | none |
+| Tokens revoked during requests | 168 | 4 | none; 6 explicit failures |
+| Takedowns sent to paused replicas | 761 | 65 | none |
+| A third of the phones paused for 1 to 19 s | 865 | 72 | none |
+| 100 pauses, each 0 to 60 ms after the phone's request | 787 | 91 | none |
+| 60 requesters' caches damaged | 576 | 88 | none |
+| Crowds for two new clips, with liars, opt-outs and crashes | 593 | 163 | none |
+| Other writes sent to paused replicas | 722 | 75 | none; all 24 got a 503 |
+| Beyond the envelope: both origins stay down | 382 | 68 | none |
+| Beyond the envelope: both origins stay down, and up to 6 sharers lie | 353 | 66 | none |
+| Beyond the envelope: two replicas, all replicas, both origins, then every server killed | 638 | 388 | 125 late, no other |
+| The workload of finding 15, with `xorcast run`, at load averages of 23 to 47 | 73 | 162 | none |
+
+Every accepted request of a paused phone finished; the longest took 73.1 s.
+
+**Simulator.**
+
+| Workloads | Count | Failed |
+| --- | --- | --- |
+| Unusual workloads | 124 | The same 2, which lose their only replica or its disk |
+| New seeded combinations, 94,001 to 94,600 | 600 | 1 (finding 19); 0 at a9525e7 |
+| The stored workloads of findings 6, 7, 15 and 16 | 12 | 0 |
+| That of finding 13, at scales 4,000 and 5,000 | 2 | 0 |
+| Those of findings 17 and 18 | 4 | 4 |
+| Combinations with phone pauses; with a crowd for a new clip | 400 each | 0 |
+| No fault; a crowd for a large new clip; half of the seeds are new | 400 | 0 |
+| Single pauses; repeated pauses; damaged caches; crowds with faults; three replica faults; alternating cells | 16 each | 0 |
+| Moves to an empty cell | 12 | 0 |
+| One requester with few senders, of which 1 to 3 lie | 60 | 13, as before (finding 18) |
+| New: a few requests on a bus with 15% to 30% loss in bursts, then a crowd for a new clip | 200 | 0 |
+| New: 3% or 10% of requesters leave an overloaded cell and return, once or repeatedly, after 0.15 to 8 s | 60 | 0 |
+
+A paused phone's own late completion or late refusal is not counted as a failure.
+
+**Finding 19.** One cell has 200 phones, of which 4 lie. Its bus has 1,600 Mbit/s with 30% loss, the origin has 50 Mbit/s,
+and the deadline is 40 s. Three requests for a republished 150 MB clip take 42.5 to 44.1 s. One copy takes 24 s of the
+origin, which is at its cap throughout. The workload passes without the liars or without the republication, and still
+fails without its moves and cache damage. The probable cause, not isolated: the origin has no reserve for the repair.
+It passes at a9525e7 and b5df19a (34.8 s), and fails from 240cbda on. Whether that commit causes the defect or only exposes it
+is unknown. a9525e7 passes all 600 new combinations, with a mean served share of 57.6%, against 57.4% now.
+
+**Finding 20.** The fix of finding 15 refuses nearly the whole crowd. Of the 160 requests for the new clip:
+
+| Bus loss | 5% | 15% | 20% | 22% | 25% | 27% | 30% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Served | 100 | 82 | 38 | 1 | 11 | 1 | 1 (3 on real processes) |
+
+At 30%, the origin alone serves that request, and no phone sends more than 0.1 MB. On real processes, the share served
+on time fell from 39.1% to 31.1%, and by bytes from 18.5% to 4.0%. The mean served share of the 200 earlier crowds without a
+fault fell from 24.2% to 22.8%; one that had no late request fell from 42% to 3%. No other repeated family lost more than 0.4 points.
+The bus can carry more: 240cbda serves 51.9% on time, with 6 requests late by up to 0.2 s, and 7fd5067 serves 32.3%.
+
 ## Findings
 
 | | Finding | State |
@@ -173,12 +242,14 @@ serves only the receivers that lost that piece, while admission has charged one 
 | 10 | A takedown on an open connection to a paused replica took effect when it resumed, and removed a newer version (3 of 3; 0 of 3 if the client had closed the connection) | Fixed: 0 of 6 takedowns and 0 of 24 other writes took effect |
 | 11 | The simulator never recovered after two of three replicas were emptied (17% served; real processes 93%), and kept its majority after two leader crashes (100%; real 53%) | Fixed: 86% and 52% |
 | 12 | Bytes by source included padding, so the cache bytes of tiny clips exceeded what any cache could supply | Fixed |
-| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | The IDs are fixed. **Open**, minor, for the scales: of 225 requests, 4 are late at 20000 and 2 at 8000; none is unfinished |
+| 13 | Negative phone IDs are refused, and spaces around a workload's clip IDs are removed. At `--scale 20000` (7.5 kB clips), 9 requests were late and 2 unfinished; 8000 passed | The IDs are fixed. Scales above 5,000 are now refused, a limit that the original format does not have; 4,000 and 5,000 pass |
 | 14 | When many paused phones resume, their overdue requests take priority and make other phones' requests late, inside the envelope | Fixed, for pauses of 0.5 to 22 s |
-| 15 | Late requests **without any fault**, when a crowd requests a new clip that fills a bus with 25% loss or more: 41 late simulated, and 44 on real processes, by up to 4.9 s | **Open**, inside the envelope. With its original faults, the workload has 42 late, and had 119 at cbd2ab5 |
-| 16 | A requester that changes cells every 0.3 s is late by up to 0.5 s, although only 2 of 150 move. A planner ignores a request after its 8th takeover, so the phone falls back to the origin. These runs also have one or two changes of planner without a fault | **Open**, minor. The manual states the limit only for misreporting receivers. Two of the four workloads passed at cbd2ab5 |
-| 17 | With a 40 s deadline, 158 moves among 320 phones and 10 receivers at 40% loss, a request for 600 MB took 40.7 s. Its own phone had no fault. It is on time without either the moves or the losses | **Open**, minor. The manual excludes this sum; the original design does not |
-| 18 | If half of 4 or 6 senders lie and there is no origin, a request takes 25 to 105 s. If 3 of 4 lie, it stays open without an event; with an origin of 50 Mbit/s it takes 26.5 s | **Open**, beyond the envelope. The manual says that such requests finish late |
+| 15 | Late requests **without any fault**, when a crowd requests a new clip that fills a bus with 25% loss or more: 41 late simulated, and 44 on real processes, by up to 4.9 s | Fixed: none is late, simulated or on real processes. Finding 20 is the cost |
+| 16 | A requester that changes cells every 0.3 s is late by up to 0.5 s, although only 2 of 150 move. A planner ignores a request after its 8th takeover, so the phone falls back to the origin. These runs also have one or two changes of planner without a fault | Fixed, also for a change of cells every 0.15 s |
+| 17 | With a 40 s deadline, 158 moves among 320 phones and 10 receivers at 40% loss, a request for 600 MB took 40.7 s. Its own phone had no fault. It is on time without either the moves or the losses | **Open**, minor: one request takes 40.3 s. The manual lists it as a known gap; the original design does not exclude it |
+| 18 | If half of 4 or 6 senders lie and there is no origin, a request takes 25 to 105 s. If 3 of 4 lie, it stays open without an event; with an origin of 50 Mbit/s it takes 26.5 s | Unchanged, beyond the envelope. The manual now says that such a request stays open until an origin serves it |
+| 19 | With 4 liars among 200 phones and a slow origin, 3 requests for a republished clip are late by up to 4.1 s | **Open**, inside the manual's envelope and not among its known gaps |
+| 20 | Above 20% loss, admission refuses nearly all of a crowd whose new clip fills the bus | **Open**. It breaks no promise |
 
 No run gave a wrong or stale clip, a lost placement record, a transmission without consent, or a panic.
 
@@ -214,6 +285,24 @@ schedules, the time of a publication was still unchecked. The changes from cbd2a
 | Beyond the envelope, accepted requests finish late | Not without an origin (finding 18) |
 | A suspended phone can miss its own deadline | Unavoidable, but the size is not stated. Of 117 requests paused for 1 to 2 s, 4 were late, and one took 33 s |
 | The phone verifies its cached pieces before the app hears of the acceptance | A cache that is not verified by the decision timeout counts as intact |
+
+## Review of tests and manual at 4cd4ef5
+
+Since a9525e7, no test was removed or weakened, and six stored workloads were added.
+
+| Change | Verdict |
+| --- | --- |
+| Seed 4391 must serve 37% instead of 30% | **Stricter** |
+| After that limit failed at 36.9%, `RATIO_TOLERANCE` rose from 0.01 to 0.03 | The test is unchanged. The constant limits an estimate that had no limit at a9525e7. None of 600 crowds without a fault has a late request |
+| After the 45% limit of `repeated-handovers` failed at 43.0%, a returning phone counts as inflow once | The test is unchanged, and its workload serves 53%. None of 76 workloads with returning phones has a late request |
+| The new `crowd-on-lossy-bus` must serve 30% | It detects late requests, but not finding 20: the requests for other clips alone are 31.9% |
+| An isolated planner reports no load; scales above 5,000 are refused | No test was added for either |
+
+The manual now answers the objections above, and lists known gaps. Three inaccuracies remain in docs/guarantees.md:
+
+- Promise 2 is said to hold with "a few lying senders", and no known gap covers finding 19. "A few" should also be relative to the number of senders (finding 18).
+- "A planner takes one request over at most 8 times" no longer holds for a phone that returns before its deadline. It keeps its allowances, so their bound holds.
+- The known gaps link to a section "Remaining failures", which journal/admission.md does not have.
 
 ## Failures attributed to the machine
 
