@@ -54,6 +54,61 @@ An acknowledgment per order would double the control messages. Receivers' report
 - **Requesters of one clip do not always share transmissions.** When phones hold most of a clip that has no surplus pieces, each lacks different ones, and the cost is the union of their needs. Charging the maximum made 55 requests late with no fault. The schedule now limits sharing to the pieces that earlier requesters lack too.
 - **A top-up evicted a clip from under an accepted request.** A republication during the burst took its space from another clip, whose requester was then 3 s late. New allocations now wait for the end of a burst, and the replicated state rejects one that shrinks a clip with an open request. The first guess, that the planner had missed the last few opt-outs, was wrong; that gap existed too, and any change of the sharers now counts within 2 s.
 
-## Open: many unplaced clips together with lying senders
+## Late requests in small venues
 
-`workload generate --preset random --republish-count 8 --unplaced-share 0.3 --max-clip-mb 60 --malicious-share 0.02` keeps a small venue's origin saturated with relayed clips. A lying relay with only two receivers was never quarantined (seed 3252, 9 late), so one report now ends a phone's use as a relay. The reserve for a sharer loss also got 10% of slack (seed 3114 without liars, 5 late). Both seeds now pass, but 2 of seeds 4001 to 4200 do not: 4179 (1 late) and 4130 (62 late, with a mass crash and two leader pauses). The likely cause is that a liar's copy must be fetched and broadcast again, for which admission reserves nothing. It is not confirmed.
+The independent check left several workloads with late requests, all with a small origin. To find their causes we simulated four families of seeded small venues, each within or near the envelope. They are overloaded on purpose.
+
+| Family | Contents |
+| --- | --- |
+| Combinations | The independent check's: 1 to 4 cells of 0 to 200 phones, loss up to 30%, up to 20% of requesters moving at once |
+| Unplaced | `--preset random --republish-count 8 --unplaced-share 0.3 --max-clip-mb 60 --malicious-share 0.02` |
+| Mixed | Churn, 10% moving, lying and lossy phones, cancels, new clips |
+| Crowds | Like Mixed, with up to 90% of the phones requesting one new clip within 0.2 to 15 s |
+
+At cbd2ab5, 10 of 2,000 Combinations failed, 4 of 400 Unplaced and 45 of 1,000 Crowds. Our guess for Unplaced had been that admission reserves nothing for a liar's copy. That was the smaller of its two causes.
+
+### Causes
+
+Each row was found in a trace of the planner's state. Rows 1 to 6 were changed together, and were not measured apart. The workloads named here are in `crates/xorcast-sim/tests/workloads`.
+
+| | Cause | Example | Change |
+| --- | --- | --- | --- |
+| 1 | A booking held only what its request added. Of two concurrent requests for one unplaced clip, the second added nothing, and was accepted although the pool refused the first | Unplaced 4179: 144% of the cap admitted | A booking holds the cell's total, and only committed requests count as already paid for |
+| 2 | The pool knew nothing of work from faults and moves, and a waiting cell's share stayed at its old value | Unplaced 4130 | Cells report their load twice a second when it has changed. This replaced the pool's timestamp |
+| 3 | Symbol hashes queued behind earlier deadlines, so a lying relay was found after 9 s | Unplaced 4296 | The origin serves hashes first |
+| 4 | Nothing was reserved for a move to an empty cell | `move-to-empty-cell` | The handover reserve, below |
+| 5 | The supply after a sharer loss was its mean, although a few phones held most pieces | `unequal-caches` | Two standard deviations less; 0 for equal caches |
+| 6 | With several stripes, a piece that mostly arrives is not repeated, so it yields less than one piece | `partial-pieces` | The supply is scaled by that yield |
+| 7 | Dozens of requesters with large caches lack different pieces, and one transmission serves only some. Lossy receivers, our first guess, were not the cause | `crowd-with-large-caches`: 102 late | Only pieces that all lack count as fully shared. Cost: 0.1 points in 8 reference cells, but 33.5% to 18.7% when 600 requests arrive in one instant |
+| 8 | A relay's grant had the request's deadline, so the origin could send it too late for the bus. Every requester then fetched a copy | `relayed-clip-fills-bus`: 54 late | Relayed grants are due earlier by their airtime, and run beside a requester's own grants |
+| 9 | With all relay buffers full, each requester fetched a copy | `full-relay-buffers`, `clip-exceeds-relay-buffers` | A later requester fetches, or a buffer is reused. The first version reused buffers that the clip's *earliest* request no longer needed, and made `late-requester-of-relayed-clip` late |
+| 10 | Exactly k pieces were relayed, and each receiver's losses were repeated separately | Crowds | With 4 or more requesters, new pieces replace losses. The first version stopped at 1.25k pieces, which failed above 22% loss. The second also replaced the losses of cached clips, which nothing had booked (`liars-of-cached-clip`) |
+| 11 | A request's first report counted frames of earlier rounds, so a cell at 30% loss measured 17% during a burst | `crowd-on-lossy-bus` | That sample is ignored, the estimate rises at most 0.03 above its long-term value, and a crowd is charged for its slowest receiver. A limit of 0.01 cost 0.1 points more on Unplaced |
+| 12 | The outage limit omitted pieces in flight, which on a fast bus are whole clips | `outage-of-fast-bus` | They count |
+| 13 | A phone at a cell's edge exceeded the limit of 8 takeovers | `repeated-handovers` | A returning phone continues its allowances and is not counted. Counting it as inflow only once raised that workload from 43% to 53% |
+| 14 | Keepalives discarded the credit of a piece that took longer than their interval, so a very slow origin sent no piece for 600 s | `slow-origin` | The limiter's burst is at least one piece |
+
+The reference venue's served share did not change. Without `coded`'s slack, the fresher loads cost the baselines up to 0.6 points.
+
+### The handover reserve
+
+No finite origin covers arbitrary moves: all requesters could enter empty cells, which only `tolerated_sharer_loss = 1` survives. So moves need a limit, like faults.
+
+| Option | Result |
+| --- | --- |
+| Reserve for 20% moving to random cells | No failure from sparse cells in 2,000 Combinations. Two full cells and an empty one: 88.9% instead of 92.0% |
+| **10%, at most 8 per sparse cell** | No such failure either; 92.0% there. A crowd for a new clip beside four empty cells: 36% instead of 77% with 5 late. Ten venues at the reference rates, with empty cells and crowds moving: within 0.6 points |
+| The same sum for moves into full cells | It counted each of a crowd as a separate copy: 67% instead of 99.8% for a new clip. Removed |
+| **Room for the largest single request** to move or become lossy | About 0.6 points on Unplaced. It refuses only requests that need the origin, so that a venue without an origin still serves |
+
+The price is highest where the origin cannot carry even one clip per deadline and a cell is empty: one such venue fell from 58% to 4%.
+
+### Damaged own caches and suspended phones
+
+Refusing a request whose cache is damaged was simplest, but would refuse every request of such a phone. It is admitted again instead, at the cost of one more commit.
+
+A suspended phone's request used to keep its deadline, and took capacity that admission had given to others: 61 of 1,000 `random-pauses` schedules failed. Lowering its priority on the phone alone would not survive a takeover, so the planner signs a later deadline. All 1,000 pass. The first version always postponed by 20 s, which turned a pause of 1 s into a wait of 33 s; it now tries 2.5 s first.
+
+### Remaining failures
+
+Of 12,000 new seeds, 3,000 per family, 7 failed before causes 11 to 14 were removed.

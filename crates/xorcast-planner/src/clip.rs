@@ -79,7 +79,7 @@ pub struct Clip {
     pub mean_holder_count: f64,
     /// Forecast number of later requesters that share a plain transmission of the clip.
     pub expected_overlap: f64,
-    /// Whether pieces from the origin have been ordered for a broadcast.
+    /// Whether the clip is broadcast mostly from pieces that the origin sends.
     pub is_relayed: bool,
     /// Peers exchange only pieces with indexes below this.
     pub bus_piece_count: usize,

@@ -33,6 +33,8 @@ const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
 const MIN_RELAY_TIME_S: f64 = 1.0;
 /// Pieces can be broadcast only when their grant ends, so a relayed grant lasts this long at the cell's origin share.
 const RELAY_GRANT_S: f64 = 0.15;
+/// In copies of the clip among all sharers' caches.
+const MAX_CACHED_SUPPLY_OF_RELAYED_CLIP: f64 = 0.25;
 
 #[derive(Debug)]
 struct OpenGrant {
@@ -297,7 +299,9 @@ impl GrantLedger {
         if request.is_none() {
             self.relays.insert_pieces(phone, clip, cell.requests[slot].id, pieces.clone());
         }
-        cell.clips[clip].is_relayed |= is_relayed;
+        // Admission books replacements only for origin pieces, so the losses of a clip that caches supply are repeated.
+        let cached_supply = cell.clips[clip].cached_fraction * cell.phones.count_sharers() as f64;
+        cell.clips[clip].is_relayed |= is_relayed && cached_supply < MAX_CACHED_SUPPLY_OF_RELAYED_CLIP;
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
         let grant = Grant {

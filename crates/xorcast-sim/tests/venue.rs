@@ -167,6 +167,7 @@ fn stored_overloaded_workloads_pass() {
         ("partial-pieces", 0.005),
         ("relayed-clip-fills-bus", 0.35),
         ("unequal-caches", 0.1),
+        ("liars-of-cached-clip", 0.4),
         ("late-requester-of-relayed-clip", 0.9),
         ("crowd-on-lossy-bus", 0.3),
         ("repeated-handovers", 0.45),
@@ -210,4 +211,18 @@ fn republishing_during_the_burst_makes_no_request_late() {
 fn keepalives_do_not_starve_the_pieces_of_a_slow_origin() {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/slow-origin");
     assert_promises(&Workload::load(directory.as_ref(), &[], 4000).unwrap(), Scheme::Coded, directory);
+}
+
+#[test]
+fn planner_that_receives_nothing_does_not_close_the_origin_pool() {
+    let workloads = [build_faulty_workload(&[]), build_faulty_workload(&[FaultKind::LeaderPartitionInbound])];
+    let [expected, actual] =
+        workloads.map(|workload| assert_promises(&workload, Scheme::Coded, "partition").figures.served_share);
+    assert!(actual > expected - 0.03, "served {actual} instead of {expected}");
+}
+
+#[test]
+fn scale_above_its_limit_is_refused() {
+    let error = generate_workload(&reduce_preset(Preset::Reference)).unwrap().apply_scale(5001).unwrap_err();
+    assert!(error.to_string().contains("5000"), "{error}");
 }
