@@ -88,7 +88,7 @@ Each row was found in a trace of the planner's state. Rows 1 to 6 were changed t
 | 13 | A phone at a cell's edge exceeded the limit of 8 takeovers | `repeated-handovers` | A returning phone continues its allowances and is not counted. Counting it as inflow only once raised that workload from 43% to 53% |
 | 14 | Keepalives discarded the credit of a piece that took longer than their interval, so a very slow origin sent no piece for 600 s | `slow-origin` | The limiter's burst is at least one piece |
 
-The reference venue's served share did not change. Without `coded`'s slack, the fresher loads cost the baselines up to 0.6 points.
+The reference venue's served share did not change. The baselines share the rule, and lost up to 0.6 points; we did not isolate which change costs them that.
 
 ### The handover reserve
 
@@ -111,4 +111,13 @@ A suspended phone's request used to keep its deadline, and took capacity that ad
 
 ### Remaining failures
 
-Of 12,000 new seeds, 3,000 per family, 7 failed before causes 11 to 14 were removed.
+Of 12,000 new seeds, 3,000 per family, 7 failed at 4075cae. At 39792f3, 4 of another 12,800 fail. None is fixed.
+
+| Seed | Late | Cause in the trace | Possible change |
+| --- | --- | --- | --- |
+| Unplaced 20886 | 2, by up to 2.1 s | The clip's relayed pieces were lost 3 s before the deadline, while senders crashed. The bus had fallen behind, so the need after a sharer loss had grown to twice the cap | The guard keeps only the bus limit true after admission. It could keep the origin's limits too |
+| Combination 21364 | 2, by 0.6 s | In a cell with 100% loss, pieces were still fetched for relays | Do not relay below some delivery ratio |
+| Combination 23041 | 1, by 0.4 s | A clip that needs more than the whole origin moved to an empty cell. Two standard deviations do not cover one rare, large move | Reserve for the largest request, which would refuse every such clip |
+| Mixed 21044 | 26, by up to 7.2 s | Not traced. It has three new clips, moves, liars and 30 Mbit/s of origin per cell | |
+
+Earlier seeds also failed when 16 to 20% of the requesters moved within 3 s, and when 8 sharers remained in a cell of 40.

@@ -137,3 +137,5 @@ phones' receive path (6%).
 
 In the 45 idle minutes of `realistic`, context switches took 15% of the CPU. The main loop now runs inside the thread
 pool, and windows with few messages run on one thread; the largest scheduler symbol fell from 6.5% to 1.6%.
+
+With rescheduling, all 1,000 schedules pass ([admission.md](admission.md#damaged-own-caches-and-suspended-phones)).
