@@ -116,3 +116,5 @@ The planner does not know whom a phone withholds, so those senders keep using th
 These workloads exposed a second way to stay open, without any liar. A phone reported a piece as held when it had more than
 half of its symbols, and left the remainder to its final fetch. With several stripes, no surplus pieces among the sharers and no
 origin, nothing repeated them. Such a phone now reports the pieces of its least complete stripe.
+
+An overdue request that has used up its allowance is now resumed with a new one, up to 8 times. All 14 then finish at the default scale, 4 of them late.

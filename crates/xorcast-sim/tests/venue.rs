@@ -215,7 +215,12 @@ fn keepalives_do_not_starve_the_pieces_of_a_slow_origin() {
 
 #[test]
 fn planner_that_receives_nothing_does_not_close_the_origin_pool() {
-    let workloads = [build_faulty_workload(&[]), build_faulty_workload(&[FaultKind::LeaderPartitionInbound])];
+    // With this small an origin, the reserve for one seemingly empty cell would refuse most requests.
+    let workloads = [vec![], vec!["leader-partition-inbound@2+28".parse().unwrap()]].map(|faults| {
+        let mut workload = build_workload(&GeneratorOptions { faults, ..reduce_preset(Preset::Reference) });
+        workload.scenario.origin_mbit_s /= 4.0;
+        workload
+    });
     let [expected, actual] =
         workloads.map(|workload| assert_promises(&workload, Scheme::Coded, "partition").figures.served_share);
     assert!(actual > expected - 0.03, "served {actual} instead of {expected}");
