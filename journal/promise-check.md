@@ -4,7 +4,7 @@ The project's generator, harness and checker share their authors' assumptions. A
 therefore checked the promises with its own client, checker and workloads, which are not in this repository. It started
 shortly before commit a966050 and ended at 2e16a19. A second model, which wrote none of the code either, repeated the
 check at e3e7e57 and at 13aec20, and reviewed the changes to fault tests. A third such model did the same at a9525e7,
-and a fourth at 4cd4ef5. The findings' states are those of 4cd4ef5.
+a fourth at 4cd4ef5, and a fifth at 39792f3. The findings' states are those of 39792f3.
 
 ## Promises
 
@@ -226,6 +226,44 @@ on time fell from 39.1% to 31.1%, and by bytes from 18.5% to 4.0%. The mean serv
 fault fell from 24.2% to 22.8%; one that had no late request fell from 42% to 3%. No other repeated family lost more than 0.4 points.
 The bus can carry more: 240cbda serves 51.9% on time, with 6 requests late by up to 0.2 s, and 7fd5067 serves 32.3%.
 
+## Repetition at 39792f3
+
+**Real processes.** The same 20 scenarios ran seven at a time, beside simulations at the lowest priority, at load
+averages of 37 to 175. The client's timer stalled for 0.4 to 2.6 s in total per finished run.
+
+| Runs | Completed | Refused | Violations |
+| --- | --- | --- | --- |
+| 15 scenarios inside the envelope | 9,278 | 1,626 | none; 6 explicit failures after revocations |
+| Origins killed; sharers killed: first runs, both aborted | 717; 700 | 141; 67 | none before the abort |
+| The same two, second runs | 728; 690 | 95; 75 | none |
+| Beyond the envelope: both origins stay down, without and with liars | 394; 391 | 68; 56 | none |
+| Beyond the envelope: two replicas, all replicas, both origins, then every server killed | 619 | 412 | 121 late, no other |
+
+The two runs aborted in the final check of promise 3, after their other checks had passed. The shell that started them
+exited while their phones were paused. On this machine that ends a paused process with SIGHUP, as a test with `sleep` confirmed.
+Every accepted request of a paused phone finished; the longest took 80.9 s.
+
+**Simulator.**
+
+| Workloads | Count | Failed |
+| --- | --- | --- |
+| Unusual workloads | 124 | The same 2, which lose their only replica or its disk |
+| New seeded combinations, 250,001 to 250,600 | 600 | 0; also 0 at 4cd4ef5 |
+| The stored workloads of findings 6, 7, 15, 16, 19 and 20 | 13 | 0 |
+| Those of findings 17 and 18 | 4 | 4, as before |
+| The earlier crowds for a new clip: in combinations, with faults, without faults, and on a lossy bus | 1,016 | 0 |
+| New: finding 19 with other simulator seeds, half of them with other liars | 100 | 0; 36 at 4cd4ef5 |
+| New: its bus and origin, with 4 liars and an unplaced clip | 200 | 0; also 0 at 4cd4ef5 |
+| New: no fault; a crowd for a clip of which the sharers' quotas hold 0.1 to 1.5 copies | 200 | 0; also 0 at 4cd4ef5, but see finding 22 |
+| The [remaining failures](admission.md#remaining-failures) of the authors' 12,800 seeds | 4 | 4, with the same figures at 4cd4ef5 (finding 21) |
+
+At the authors' rate of 1 failure in 3,200, most samples of 600 seeds have none, so this one does not show that none remain.
+
+**Finding 22.** The fix of finding 19 lowers the mean served share of the crowds for a partly cached clip from 24% to 21%.
+Of the 200, 19 lose more than 10 points and 1 gains as much. The worst falls from 87% to 21%: 160 requests for a 250 MB
+clip, 0.4 copies in the sharers' quotas, a bus of 200 Mbit/s with 5% loss and an origin of 250 Mbit/s. Its longest wait
+was 10.8 s at 4cd4ef5, so the capacity exists. The means of the combinations and of the earlier crowds changed by less than 0.1 points.
+
 ## Findings
 
 | | Finding | State |
@@ -248,8 +286,10 @@ The bus can carry more: 240cbda serves 51.9% on time, with 6 requests late by up
 | 16 | A requester that changes cells every 0.3 s is late by up to 0.5 s, although only 2 of 150 move. A planner ignores a request after its 8th takeover, so the phone falls back to the origin. These runs also have one or two changes of planner without a fault | Fixed, also for a change of cells every 0.15 s |
 | 17 | With a 40 s deadline, 158 moves among 320 phones and 10 receivers at 40% loss, a request for 600 MB took 40.7 s. Its own phone had no fault. It is on time without either the moves or the losses | **Open**, minor: one request takes 40.3 s. The manual lists it as a known gap; the original design does not exclude it |
 | 18 | If half of 4 or 6 senders lie and there is no origin, a request takes 25 to 105 s. If 3 of 4 lie, it stays open without an event; with an origin of 50 Mbit/s it takes 26.5 s | Unchanged, beyond the envelope. The manual now says that such a request stays open until an origin serves it |
-| 19 | With 4 liars among 200 phones and a slow origin, 3 requests for a republished clip are late by up to 4.1 s | **Open**, inside the manual's envelope and not among its known gaps |
-| 20 | Above 20% loss, admission refuses nearly all of a crowd whose new clip fills the bus | **Open**. It breaks no promise |
+| 19 | With 4 liars among 200 phones and a slow origin, 3 requests for a republished clip are late by up to 4.1 s | Fixed: the longest wait is 38.5 s of 40 s, and the served share rose from 56.5% to 89.5% |
+| 20 | Above 20% loss, admission refuses nearly all of a crowd whose new clip fills the bus | **Open**, unchanged. It breaks no promise |
+| 21 | Four small overloaded venues, found by the authors, have late requests: 26 by up to 7.2 s after 29 moves among 350 phones, with new clips; 2 by up to 2.1 s after 10 of 150 phones and the leader crash; 2 by 0.6 s in a tolerated cell outage; 1 by 0.4 s after a move to an empty cell. Each passes without its moves, phone crashes or outage | **Open**, inside the original design's envelope. The manual lists them as known gaps; the first was not traced, so its match is only probable |
+| 22 | Since the fix of finding 19, admission refuses more of a crowd for a partly cached clip | **Open**. It breaks no promise |
 
 No run gave a wrong or stale clip, a lost placement record, a transmission without consent, or a panic.
 
@@ -298,11 +338,20 @@ Since a9525e7, no test was removed or weakened, and six stored workloads were ad
 | The new `crowd-on-lossy-bus` must serve 30% | It detects late requests, but not finding 20: the requests for other clips alone are 31.9% |
 | An isolated planner reports no load; scales above 5,000 are refused | No test was added for either |
 
-The manual now answers the objections above, and lists known gaps. Three inaccuracies remain in docs/guarantees.md:
+The manual now answers the objections above, and lists known gaps. Three inaccuracies remained in docs/guarantees.md:
 
 - Promise 2 is said to hold with "a few lying senders", and no known gap covers finding 19. "A few" should also be relative to the number of senders (finding 18).
 - "A planner takes one request over at most 8 times" no longer holds for a phone that returns before its deadline. It keeps its allowances, so their bound holds.
 - The known gaps link to a section "Remaining failures", which journal/admission.md does not have.
+
+## Review of tests and manual at ab9a243
+
+This commit has the product code of 39792f3. Since 4cd4ef5, no test was removed or weakened, and one stored workload and
+two tests were added. One of those, for an isolated planner, was then made **stricter**: its partition lasts 28 s instead
+of 8 s, with a quarter of the origin and the same assertions.
+
+The three inaccuracies above are corrected. One remains: the manual says without qualification that promise 2 and the
+admission invariant hold inside the envelope, and does not say that most of its known gaps are inside it.
 
 ## Failures attributed to the machine
 
