@@ -118,6 +118,8 @@ Of 12,000 new seeds, 3,000 per family, 7 failed at 4075cae. At 39792f3, 4 of ano
 | Unplaced 20886 | 2, by up to 2.1 s | The clip's relayed pieces were lost 3 s before the deadline, while senders crashed. The bus had fallen behind, so the need after a sharer loss had grown to twice the cap | The guard keeps only the bus limit true after admission. It could keep the origin's limits too |
 | Combination 21364 | 2, by 0.6 s | In a cell with 100% loss, pieces were still fetched for relays | Do not relay below some delivery ratio |
 | Combination 23041 | 1, by 0.4 s | A clip that needs more than the whole origin moved to an empty cell. Two standard deviations do not cover one rare, large move | Reserve for the largest request, which would refuse every such clip |
-| Mixed 21044 | 26, by up to 7.2 s | Not traced. It has three new clips, moves, liars and 30 Mbit/s of origin per cell | |
+| Mixed 21044 | 26, by up to 7.2 s | Not traced. It has three new clips and 30 Mbit/s of origin per cell, and passes without its moves | Reserve a copy of an unplaced clip for each cell that its requesters may enter |
+
+Repeating the losses of partly cached clips (cause 10) has a price: crowds for such clips fell from 24% to 21% served, and one from 87% to 21%. Booking their replacements at admission would recover that; it was not tried.
 
 Earlier seeds also failed when 16 to 20% of the requesters moved within 3 s, and when 8 sharers remained in a cell of 40.
