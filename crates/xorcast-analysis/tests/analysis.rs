@@ -41,8 +41,9 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
     let mut venue = generate_workload(&GeneratorOptions { bus_mbit_s: 30.0, ..build_small_options() }).unwrap();
     venue.events.clear();
     let schemes = &[Scheme::Coded, Scheme::Origin];
+    // One burst has only 45 requests, so each would move a share by 2 points.
     let planner =
-        CapacityPlanner { venue: &venue, schemes, scale: DEFAULT_SCALE, burst_count: 1, report_progress: &|| {} };
+        CapacityPlanner { venue: &venue, schemes, scale: DEFAULT_SCALE, burst_count: 4, report_progress: &|| {} };
     let plan = planner.compute_plan().unwrap();
     for sweep in &plan.sweeps {
         let gain = sweep.rows.last().unwrap().served_shares[0] - sweep.rows[0].served_shares[0];
