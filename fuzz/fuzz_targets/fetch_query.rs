@@ -12,12 +12,12 @@ const GRANTED_PIECES: u32 = 10;
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 static CLIP: LazyLock<Arc<MemoryClip>> = LazyLock::new(|| Arc::new(MemoryClip::new(vec![7; 250], GEOMETRY).unwrap()));
 static GRANT: LazyLock<Signed<Grant>> = LazyLock::new(|| {
-    let ((phone, serial, content, deadline), clip_hash) = (Default::default(), CLIP.get_manifest().clip_hash);
+    let ((phone, serial, content, deadline), encoding_hash) = (Default::default(), CLIP.get_manifest().clip_hash);
     KEY.sign(Grant {
         phone,
         serial,
         content,
-        clip_hash,
+        encoding_hash,
         piece_count: GRANTED_PIECES,
         priority: Priority::Rescue,
         deadline,

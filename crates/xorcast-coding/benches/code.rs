@@ -32,7 +32,7 @@ fn create_coder() -> Coder {
 
 fn create_clip(size_bytes: usize) -> (Vec<u8>, Manifest) {
     let clip = generate_clip(1, "clip", 1, size_bytes);
-    let manifest = build_manifest(&clip, Geometry::for_clip_size(size_bytes as u64)).unwrap();
+    let manifest = build_manifest(&clip, Geometry::for_clip_size(size_bytes as u64), None).unwrap();
     (clip, manifest)
 }
 
@@ -105,7 +105,7 @@ fn decode_once(redundancy: f64) {
         size_bytes: 3_000_000,
         source_piece_count,
         code_piece_count,
-        ..build_manifest(&[0], geometry).unwrap()
+        ..build_manifest(&[0], geometry, None).unwrap()
     };
     let symbol = vec![1; geometry.symbol_bytes as usize];
     let symbols = draw_pieces(&manifest, redundancy).into_iter().map(|piece| (piece, &symbol));

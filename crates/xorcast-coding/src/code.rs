@@ -16,7 +16,7 @@ pub use self::backend::Backend;
 pub use self::locator::{ErrorLocator, FingerprintKey};
 use self::matrix::Matrix;
 use self::transform::Shape;
-use crate::{get_stripe_range, hash_bytes};
+use crate::{get_stripe_range, hash_bytes, read_segment};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -32,7 +32,8 @@ pub enum DecodeError {
 
 /// Reusable work buffers. A new coder allocates nothing; drop it to release the buffers.
 ///
-/// Every method requires a manifest that passes [`crate::validate_manifest`].
+/// Every method requires a manifest that passes [`crate::validate_manifest`]. A method that takes one stripe requires
+/// the manifest of one codeword, from [`Manifest::extract_segment`].
 #[derive(Default)]
 pub struct Coder {
     backend: Backend,
@@ -86,13 +87,31 @@ impl Coder {
         }
     }
 
-    /// Returns the bytes of `pieces`, one whole piece after another.
+    /// Returns the bytes of `pieces`, one whole piece after another. `clip` is the whole file, and can have segments.
     pub fn encode_pieces(&mut self, manifest: &Manifest, clip: &[u8], pieces: Range<u32>) -> Vec<u8> {
+        let (map, piece_bytes) = (manifest.build_piece_map(), manifest.geometry.piece_bytes() as usize);
+        if map.segment_count() == 1 {
+            return self.encode_codeword(manifest, &read_segment(manifest, clip, 0), pieces);
+        }
+        let mut output = vec![0; pieces.len() * piece_bytes];
+        let local_ranges = map.divide_prefix(pieces.start).into_iter().zip(map.divide_prefix(pieces.end));
+        for (segment, (start, end)) in local_ranges.enumerate() {
+            let bytes = read_segment(manifest, clip, segment);
+            let encoded = self.encode_codeword(&manifest.extract_segment(segment), &bytes, start..end);
+            for (local_piece, bytes) in (start..end).zip(encoded.chunks(piece_bytes)) {
+                let position = usize::from(map.get_piece(segment, local_piece as PieceIndex)) - pieces.start as usize;
+                output[position * piece_bytes..][..piece_bytes].copy_from_slice(bytes);
+            }
+        }
+        output
+    }
+
+    fn encode_codeword(&mut self, manifest: &Manifest, bytes: &[u8], pieces: Range<u32>) -> Vec<u8> {
         let piece_bytes = manifest.geometry.piece_bytes() as usize;
         let mut output = vec![0; pieces.len() * piece_bytes];
         for stripe in 0..manifest.geometry.stripe_count {
             let offset = output.len().min(usize::from(stripe) * manifest.geometry.symbol_bytes as usize);
-            let stripe_bytes = &clip[get_stripe_range(manifest, stripe)];
+            let stripe_bytes = &bytes[get_stripe_range(manifest, stripe)];
             self.encode_stripe_into(manifest, stripe_bytes, pieces.clone(), &mut output[offset..], piece_bytes);
         }
         output

@@ -19,8 +19,8 @@ pub fn parse_hash(text: &str) -> Option<Hash> {
 }
 
 /// Returns the SHA-256 of a piece and its identity, so a piece of another clip or index does not match.
-pub fn digest_piece(clip_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> [u8; 32] {
-    Sha256::new().chain_update(bytes).chain_update(clip_hash).chain_update(piece.to_le_bytes()).finalize().into()
+pub fn digest_piece(encoding_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> [u8; 32] {
+    Sha256::new().chain_update(bytes).chain_update(encoding_hash).chain_update(piece.to_le_bytes()).finalize().into()
 }
 
 /// [`digest_pieces`] is fastest on a multiple of this many pieces.
@@ -29,7 +29,7 @@ pub const DIGEST_GROUP_LENGTH: usize = 16;
 /// The arguments of [`digest_piece`].
 #[derive(Clone, Copy, Debug)]
 pub struct PieceInput<'a> {
-    pub clip_hash: &'a Hash,
+    pub encoding_hash: &'a Hash,
     pub piece: PieceIndex,
     pub bytes: &'a [u8],
 }
@@ -47,7 +47,7 @@ pub fn digest_pieces(inputs: &[PieceInput]) -> Vec<[u8; 32]> {
         }
     }
     let remaining_inputs = &inputs[digests.len()..];
-    digests.extend(remaining_inputs.iter().map(|input| digest_piece(input.clip_hash, input.piece, input.bytes)));
+    digests.extend(remaining_inputs.iter().map(|input| digest_piece(input.encoding_hash, input.piece, input.bytes)));
     digests
 }
 
@@ -58,6 +58,6 @@ pub fn hash_symbol(key: &SymbolHashKey, symbol: &[u8]) -> SymbolHash {
 }
 
 /// Returns the statement that an origin signs for pieces with these [`digest_piece`] results.
-pub fn digest_piece_list(clip_hash: &Hash, piece_digests: &[[u8; 32]]) -> PieceListDigest {
-    PieceListDigest { clip_hash: *clip_hash, digest: hash_bytes(piece_digests.as_flattened()) }
+pub fn digest_piece_list(encoding_hash: &Hash, piece_digests: &[[u8; 32]]) -> PieceListDigest {
+    PieceListDigest { encoding_hash: *encoding_hash, digest: hash_bytes(piece_digests.as_flattened()) }
 }

@@ -61,7 +61,7 @@ fn digest_lanes(inputs: &[PieceInput; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
     let mut tails = [[0; 2 * BLOCK_BYTES]; LANE_COUNT];
     for (tail, input) in tails.iter_mut().zip(inputs) {
         tail[..remainder_bytes].copy_from_slice(&input.bytes[piece_bytes - remainder_bytes..]);
-        tail[remainder_bytes..][..32].copy_from_slice(input.clip_hash);
+        tail[remainder_bytes..][..32].copy_from_slice(input.encoding_hash);
         tail[remainder_bytes..][32..IDENTITY_BYTES].copy_from_slice(&input.piece.to_le_bytes());
         tail[remainder_bytes + IDENTITY_BYTES] = 0x80;
         tail[tail_bytes - 8..tail_bytes].copy_from_slice(&((piece_bytes + IDENTITY_BYTES) as u64 * 8).to_be_bytes());

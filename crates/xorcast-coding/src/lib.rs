@@ -1,6 +1,6 @@
 //! Reed-Solomon stripes, XOR, hashes and signatures.
 //!
-//! A clip with `k` source pieces is cut into stripes of `k * symbol_bytes` consecutive bytes, and zero-padded at its
+//! A segment with `k` source pieces is cut into stripes of `k * symbol_bytes` consecutive bytes, and zero-padded at its
 //! end. Symbol `p` of stripe `s` is symbol `s` of piece `p`, and a piece's bytes are its symbols in stripe order.
 //! A receiver can therefore decode, verify and write out a clip one stripe at a time.
 

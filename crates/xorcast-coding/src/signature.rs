@@ -8,9 +8,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xorcast_proto::{Acceptance, FillGrant, Grant, Manifest, PieceListDigest, Signed, wire};
 
 /// A type that can be signed.
-pub trait Signable: Serialize {
+pub trait Signable: Serialize + Sized {
     /// Unique among signable types.
     const DOMAIN: &'static str;
+
+    fn encode_payload(&self) -> Vec<u8> {
+        wire::encode_message(self)
+    }
 }
 
 macro_rules! impl_signable {
@@ -22,11 +26,22 @@ macro_rules! impl_signable {
 }
 
 impl_signable! {
-    Acceptance => "xorcast acceptance v1",
+    Acceptance => "xorcast acceptance v2",
     FillGrant => "xorcast fill grant v1",
     Grant => "xorcast grant v1",
-    Manifest => "xorcast manifest v1",
     PieceListDigest => "xorcast piece list v1",
+}
+
+impl Signable for Manifest {
+    const DOMAIN: &'static str = "xorcast manifest v1";
+
+    /// An absent `playback` adds no byte, so the signatures in stores of format version 1 stay valid.
+    fn encode_payload(&self) -> Vec<u8> {
+        let Self { clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes, playback } =
+            self;
+        let fields = (clip_hash, size_bytes, geometry, source_piece_count, code_piece_count, stripe_hashes);
+        [wire::encode_message(&fields), playback.as_ref().map(wire::encode_message).unwrap_or_default()].concat()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,7 +106,7 @@ impl VerifyingKey {
 }
 
 fn encode_signed_message<T: Signable>(payload: &T) -> Vec<u8> {
-    [T::DOMAIN.as_bytes(), &[0], &wire::encode_message(payload)].concat()
+    [T::DOMAIN.as_bytes(), &[0], &payload.encode_payload()].concat()
 }
 
 impl Serialize for SigningKey {

@@ -16,7 +16,7 @@ struct EncodedClip {
 impl EncodedClip {
     fn new(size_bytes: usize, symbol_bytes: u32, stripe_count: u16) -> Self {
         let clip = generate_clip(1, "clip", 1, size_bytes);
-        let manifest = build_manifest(&clip, Geometry { symbol_bytes, stripe_count }).unwrap();
+        let manifest = build_manifest(&clip, Geometry { symbol_bytes, stripe_count }, None).unwrap();
         let code = Coder::default().encode_pieces(&manifest, &clip, 0..manifest.code_piece_count);
         Self { clip, manifest, code, backend: Backend::default() }
     }

@@ -3,16 +3,17 @@
 use xorcast_coding::{PieceInput, digest_piece, digest_pieces, hash_bytes};
 
 fn assert_digests_agree(lengths: &[usize]) {
-    let clip_hashes: Vec<_> = (0..lengths.len()).map(|index| hash_bytes(&index.to_le_bytes())).collect();
+    let encoding_hashes: Vec<_> = (0..lengths.len()).map(|index| hash_bytes(&index.to_le_bytes())).collect();
     let mut data = vec![0; lengths.len() + lengths.iter().max().unwrap_or(&0)];
     blake3::Hasher::new().finalize_xof().fill(&mut data);
     let build_input = |(index, &length): (usize, &usize)| PieceInput {
-        clip_hash: &clip_hashes[index],
+        encoding_hash: &encoding_hashes[index],
         piece: index as u16 * 1001,
         bytes: &data[index..][..length],
     };
     let inputs: Vec<_> = lengths.iter().enumerate().map(build_input).collect();
-    let expected: Vec<_> = inputs.iter().map(|input| digest_piece(input.clip_hash, input.piece, input.bytes)).collect();
+    let expected: Vec<_> =
+        inputs.iter().map(|input| digest_piece(input.encoding_hash, input.piece, input.bytes)).collect();
     assert!(digest_pieces(&inputs) == expected, "lengths {lengths:?}");
 }
 

@@ -10,7 +10,8 @@ struct Stripe {
 impl Stripe {
     fn new(source_count: usize, symbol_bytes: usize) -> Self {
         let clip = generate_clip(0, "clip", 1, source_count * symbol_bytes - 1);
-        let manifest = build_manifest(&clip, Geometry { symbol_bytes: symbol_bytes as u32, stripe_count: 1 }).unwrap();
+        let manifest =
+            build_manifest(&clip, Geometry { symbol_bytes: symbol_bytes as u32, stripe_count: 1 }, None).unwrap();
         let pieces = Coder::default().encode_pieces(&manifest, &clip, 0..manifest.code_piece_count);
         Self { manifest, symbols: pieces.chunks(symbol_bytes).map(Vec::from).collect() }
     }

@@ -7,7 +7,7 @@ const GEOMETRY: Geometry = Geometry { symbol_bytes: 64, stripe_count: 2 };
 
 #[test]
 fn altered_forged_and_substituted_manifests_are_refused() {
-    let (key, manifest) = (SigningKey::generate(), build_manifest(&[1; 1000], GEOMETRY).unwrap());
+    let (key, manifest) = (SigningKey::generate(), build_manifest(&[1; 1000], GEOMETRY, None).unwrap());
     let verify = |signed| verify_manifest(&key.verifying_key(), &signed, &manifest.clip_hash).cloned();
     assert_eq!(verify(key.sign(manifest.clone())), Ok(manifest.clone()));
     let alterations: [fn(&mut Manifest); 4] = [
@@ -22,8 +22,8 @@ fn altered_forged_and_substituted_manifests_are_refused() {
         assert!(matches!(verify(signed), Err(ManifestError::Signature(_))));
     }
     assert!(matches!(verify(SigningKey::generate().sign(manifest.clone())), Err(ManifestError::Signature(_))));
-    let other_clip = key.sign(build_manifest(&[2; 1000], GEOMETRY).unwrap());
-    assert!(matches!(verify(other_clip), Err(ManifestError::ClipHashMismatch { .. })));
+    let other_clip = key.sign(build_manifest(&[2; 1000], GEOMETRY, None).unwrap());
+    assert!(matches!(verify(other_clip), Err(ManifestError::EncodingHashMismatch { .. })));
     assert_eq!(
         verify(key.sign(Manifest { source_piece_count: 0, ..manifest.clone() })),
         Err(ManifestError::InconsistentCount { field: "source_piece_count", expected: 8, actual: 0 })
@@ -38,14 +38,14 @@ fn signature_is_invalid_for_another_type_with_the_same_encoding() {
         const DOMAIN: &'static str = "test";
     }
     let key = SigningKey::generate();
-    let Signed { payload, signature } = key.sign(build_manifest(&[1], GEOMETRY).unwrap());
+    let Signed { payload, signature } = key.sign(build_manifest(&[1], GEOMETRY, None).unwrap());
     assert!(key.verifying_key().verify(&Signed { payload: Wrapper(payload), signature }).is_err());
 }
 
 #[test]
 fn clip_verifier_refuses_stripes_of_another_clip() {
     for stripe_count in [1, 2] {
-        let manifest = build_manifest(&[1; 1000], Geometry { stripe_count, ..GEOMETRY }).unwrap();
+        let manifest = build_manifest(&[1; 1000], Geometry { stripe_count, ..GEOMETRY }, None).unwrap();
         let mut verifier = ClipVerifier::default();
         (0..stripe_count)
             .for_each(|stripe| verifier.add_stripe(&manifest, &[1; 1000][get_stripe_range(&manifest, stripe)]));

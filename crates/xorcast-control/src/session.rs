@@ -84,7 +84,7 @@ impl Session {
                 holdings.iter().try_for_each(validate_holding)
             }
             PhoneMessage::Resume { progress, .. } | PhoneMessage::Progress(progress) => {
-                check_limit("deficit", progress.deficit as usize, MAX_SOURCE_PIECES as usize)
+                check_limit("deficit", progress.sum_deficits() as usize, MAX_SOURCE_PIECES as usize)
             }
             PhoneMessage::ReportSenders { senders, .. } => {
                 check_limit("the sender count", senders.len(), MAX_REPORTED_SENDERS)

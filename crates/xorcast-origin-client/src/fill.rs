@@ -72,13 +72,13 @@ impl FillClient {
     /// After an error, the caller retries with a backoff. Cancel safe.
     pub async fn download_pieces(
         &mut self,
-        clip_hash: &Hash,
+        encoding_hash: &Hash,
         pieces: &[PieceIndex],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
         let mut batches = Vec::new();
         for batch in pieces.chunks(get_max_fill_pieces(self.geometry)) {
-            batches.push(self.download_parts(&[FillPart { clip_hash, pieces: batch }], grant).await?);
+            batches.push(self.download_parts(&[FillPart { encoding_hash, pieces: batch }], grant).await?);
         }
         Ok(match <[_; 1]>::try_from(batches) {
             Ok([batch]) => batch,
@@ -178,7 +178,8 @@ struct FillVerifier<'a> {
 
 impl<'a> FillVerifier<'a> {
     fn new(geometry: Geometry, parts: &[FillPart<'a>]) -> Self {
-        let pieces = parts.iter().flat_map(|part| part.pieces.iter().map(|&piece| (part.clip_hash, piece))).collect();
+        let pieces =
+            parts.iter().flat_map(|part| part.pieces.iter().map(|&piece| (part.encoding_hash, piece))).collect();
         Self { pieces, piece_bytes: geometry.piece_bytes() as usize, digests: Vec::new() }
     }
 
@@ -192,7 +193,7 @@ impl<'a> FillVerifier<'a> {
         let mut inputs: Vec<_> = self.pieces[self.digests.len()..]
             .iter()
             .zip(data.chunks_exact(self.piece_bytes))
-            .map(|(&(clip_hash, piece), bytes)| PieceInput { clip_hash, piece, bytes })
+            .map(|(&(encoding_hash, piece), bytes)| PieceInput { encoding_hash, piece, bytes })
             .collect();
         if body_prefix.len() < self.count_body_bytes() {
             inputs.truncate(inputs.len() - inputs.len() % DIGEST_GROUP_LENGTH);

@@ -27,7 +27,7 @@ const MAX_FILL_BYTES: u64 = 4 << 20;
 /// The pieces of one clip in a fill request.
 #[derive(Clone, Copy, Debug)]
 pub struct FillPart<'a> {
-    pub clip_hash: &'a Hash,
+    pub encoding_hash: &'a Hash,
     pub pieces: &'a [PieceIndex],
 }
 
@@ -36,13 +36,13 @@ pub fn get_max_fill_pieces(geometry: Geometry) -> usize {
     (MAX_FILL_BYTES / geometry.piece_bytes()).clamp(1, MAX_FILL_PIECES) as usize
 }
 
-pub fn format_clip_path(clip_hash: &Hash) -> String {
-    format!("/v1/clips/{}", format_hash(clip_hash))
+pub fn format_clip_path(encoding_hash: &Hash) -> String {
+    format!("/v1/clips/{}", format_hash(encoding_hash))
 }
 
 /// Returns [`format_parts_path`] for one clip.
-pub fn format_fill_path(clip_hash: &Hash, pieces: &[PieceIndex]) -> String {
-    format_parts_path(&[FillPart { clip_hash, pieces }])
+pub fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
+    format_parts_path(&[FillPart { encoding_hash, pieces }])
 }
 
 /// The response depends only on this path, so a cache can keep it forever.
@@ -51,7 +51,7 @@ pub fn format_parts_path(parts: &[FillPart]) -> String {
         URL_SAFE_NO_PAD.encode(part.pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
     };
     let (hashes, lists): (Vec<_>, Vec<_>) =
-        parts.iter().map(|part| (format_hash(part.clip_hash), format_list(part))).unzip();
+        parts.iter().map(|part| (format_hash(part.encoding_hash), format_list(part))).unzip();
     format!("/v1/clips/{}/pieces/{}", hashes.join(FILL_PART_SEPARATOR), lists.join(FILL_PART_SEPARATOR))
 }
 

@@ -54,7 +54,7 @@ impl Permission {
 #[derive(Clone, Debug)]
 pub(crate) struct AuthorizedFetch {
     pub permission: Permission,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     /// `None` stands for the clip's source piece count.
     pub piece_limit: Option<u32>,
     pub query: FetchQuery,
@@ -111,7 +111,12 @@ fn verify_authorization(
                 deadline: grant.deadline,
                 expires_at: grant.deadline + grace_period,
             };
-            AuthorizedFetch { permission, clip_hash: grant.clip_hash, piece_limit: Some(grant.piece_count), query }
+            AuthorizedFetch {
+                permission,
+                encoding_hash: grant.encoding_hash,
+                piece_limit: Some(grant.piece_count),
+                query,
+            }
         }
         FetchAuthorization::Acceptance(signed) => {
             let acceptance = coordinator_key.verify(signed).ok()?;
@@ -122,7 +127,7 @@ fn verify_authorization(
                 deadline: acceptance.deadline,
                 expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
             };
-            AuthorizedFetch { permission, clip_hash: acceptance.clip_hash, piece_limit: None, query }
+            AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }
     })
 }

@@ -171,7 +171,7 @@ impl<S: PieceSource> Origin<S> {
             Action::Fetch(fetch) if !self.queue.has_capacity(connection, fetch.permission.priority) => {
                 self.reject_fetch(key, FetchRejection::Unavailable);
             }
-            Action::Fetch(fetch) => match self.source.poll_clip(&fetch.clip_hash, fetch.query.pieces()) {
+            Action::Fetch(fetch) => match self.source.poll_clip(&fetch.encoding_hash, fetch.query.pieces()) {
                 Poll::Ready(clip) => self.start_fetch(now, key, fetch, clip),
                 Poll::Pending => self.queue.insert(now, key, Entry::Loading(fetch)),
             },
@@ -288,7 +288,7 @@ impl<S: PieceSource> Origin<S> {
     fn poll_loading_fetches(&mut self, now: Timestamp) {
         for key in self.queue.loading_keys().clone() {
             if let Some(Entry::Loading(fetch)) = self.queue.get_entry(key)
-                && let Poll::Ready(clip) = self.source.poll_clip(&fetch.clip_hash, fetch.query.pieces())
+                && let Poll::Ready(clip) = self.source.poll_clip(&fetch.encoding_hash, fetch.query.pieces())
                 && let Some(Entry::Loading(fetch)) = self.queue.remove(key)
             {
                 self.start_fetch(now, key, fetch, clip);

@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
 use rustc_hash::FxHashMap;
-use xorcast_coding::{Coder, ManifestError, build_manifest};
-use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex};
+use xorcast_coding::{Coder, ManifestError, build_manifest, hash_encoding};
+use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex, Playback};
 
 /// The encoded pieces of one clip.
 pub trait ClipPieces {
@@ -25,7 +25,11 @@ pub trait PieceSource {
 
     /// Returns the clip once those of `pieces` that are within its code can be read without blocking.
     /// The state machine polls a pending clip again every few milliseconds.
-    fn poll_clip(&mut self, clip_hash: &Hash, pieces: &[PieceIndex]) -> Poll<Result<Arc<Self::Clip>, FetchRejection>>;
+    fn poll_clip(
+        &mut self,
+        encoding_hash: &Hash,
+        pieces: &[PieceIndex],
+    ) -> Poll<Result<Arc<Self::Clip>, FetchRejection>>;
 }
 
 /// A clip in memory. The first read encodes its whole code.
@@ -36,8 +40,8 @@ pub struct MemoryClip {
 }
 
 impl MemoryClip {
-    pub fn new(clip: Vec<u8>, geometry: Geometry) -> Result<Self, ManifestError> {
-        Ok(Self { manifest: build_manifest(&clip, geometry)?, clip, code: OnceLock::new() })
+    pub fn new(clip: Vec<u8>, geometry: Geometry, playback: Option<Playback>) -> Result<Self, ManifestError> {
+        Ok(Self { manifest: build_manifest(&clip, geometry, playback)?, clip, code: OnceLock::new() })
     }
 }
 
@@ -60,14 +64,14 @@ pub struct MemorySource(FxHashMap<Hash, Arc<MemoryClip>>);
 
 impl MemorySource {
     pub fn insert_clip(&mut self, clip: Arc<MemoryClip>) {
-        self.0.insert(clip.manifest.clip_hash, clip);
+        self.0.insert(hash_encoding(&clip.manifest), clip);
     }
 }
 
 impl PieceSource for MemorySource {
     type Clip = MemoryClip;
 
-    fn poll_clip(&mut self, clip_hash: &Hash, _: &[PieceIndex]) -> Poll<Result<Arc<MemoryClip>, FetchRejection>> {
-        Poll::Ready(self.0.get(clip_hash).cloned().ok_or(FetchRejection::UnknownClip))
+    fn poll_clip(&mut self, encoding_hash: &Hash, _: &[PieceIndex]) -> Poll<Result<Arc<MemoryClip>, FetchRejection>> {
+        Poll::Ready(self.0.get(encoding_hash).cloned().ok_or(FetchRejection::UnknownClip))
     }
 }

@@ -45,7 +45,7 @@ impl Segment {
         let piece_bytes = manifest.geometry.piece_bytes() as usize;
         let inputs: Vec<_> = (first_piece..)
             .zip(data.chunks(piece_bytes))
-            .map(|(piece, bytes)| PieceInput { clip_hash: &manifest.clip_hash, piece: piece as PieceIndex, bytes })
+            .map(|(piece, bytes)| PieceInput { encoding_hash: &manifest.clip_hash, piece: piece as PieceIndex, bytes })
             .collect();
         let groups = inputs.par_chunks(DIGEST_GROUP_LENGTH);
         let (digests, checksums) = groups

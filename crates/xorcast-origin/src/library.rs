@@ -134,7 +134,7 @@ impl Library {
                 let response =
                     send_request(self.http_client.get(address.format_url(&format_clip_path(&clip_hash)))).await?;
                 let (content, geometry) = (response.bytes().await.map_err(|error| error.to_string())?, self.geometry);
-                run_blocking(move || match build_manifest(&content, geometry) {
+                run_blocking(move || match build_manifest(&content, geometry, None) {
                     Ok(manifest) if manifest.clip_hash == clip_hash => Ok(build_clip_file(&manifest, &content)),
                     _ => Err("the content does not match the clip hash".to_owned()),
                 })

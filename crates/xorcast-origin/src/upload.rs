@@ -41,7 +41,7 @@ pub async fn put_clip(
     let _permit = context.upload_permits.acquire_many(size_bytes.div_ceil(1024) as u32).await;
     let (clip, context) = (read_body(body, size_bytes as usize).await?, context.clone());
     run_blocking(move || {
-        let manifest = build_manifest(&clip, geometry)?;
+        let manifest = build_manifest(&clip, geometry, None)?;
         if manifest.clip_hash != clip_hash {
             return Err(ManifestError::ClipHashMismatch { expected: clip_hash, actual: manifest.clip_hash }.into());
         }

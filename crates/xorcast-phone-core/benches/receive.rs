@@ -69,7 +69,7 @@ impl Delivery {
     fn new(scale: u64) -> Self {
         let (key, geometry) = (SigningKey::from_seed([0; 32]), VenueParameters::reference(scale).geometry);
         let clip = generate_clip(0, "clip", 1, 150_000_000 / scale as usize);
-        let manifest = build_manifest(&clip, geometry).unwrap();
+        let manifest = build_manifest(&clip, geometry, None).unwrap();
         let placed_count = manifest.source_piece_count * 5 / 4;
         let encoded = Coder::default().encode_pieces(&manifest, &clip, 0..placed_count);
         let mut pieces = Vec::from_iter((0..).zip(encoded.chunks(geometry.piece_bytes() as usize)));
@@ -98,7 +98,14 @@ impl Delivery {
             secret: [0; 32],
         };
         let mut phone = Phone::new(config, Arc::new(UniformCache::new(geometry)));
-        let acceptance = self.key.sign(Acceptance { request, content: TARGET, version: 1, clip_hash, deadline: NOW });
+        let acceptance = self.key.sign(Acceptance {
+            request,
+            content: TARGET,
+            version: 1,
+            rendition: Default::default(),
+            encoding_hash: clip_hash,
+            deadline: NOW,
+        });
         let accepted = Box::new(Accepted {
             acceptance,
             manifest: self.manifest.clone(),

@@ -17,7 +17,7 @@ const AMPLE_QUOTA_BYTES: u64 = 1 << 30;
 fn build_entry(content: ContentId, piece_count: u32) -> AssignmentEntry {
     let family = SubsetFamily::Balanced { role_count: 10 };
     let layout = Layout { content, source_piece_count: 8000, placed_piece_count: 10_000, family };
-    AssignmentEntry { layout, clip_hash: [0; 32], piece_count }
+    AssignmentEntry { layout, encoding_hash: [0; 32], piece_count }
 }
 
 fn list_prefix(content: ContentId, length: u32) -> Vec<PieceIndex> {

@@ -18,7 +18,7 @@ const PIECE_BYTES: usize = 8;
 fn build_entry(content: u32, piece_count: u32) -> AssignmentEntry {
     let family = SubsetFamily::Balanced { role_count: 100 };
     let layout = Layout { content: ContentId(content), source_piece_count: 2240, placed_piece_count: 2800, family };
-    AssignmentEntry { layout, clip_hash: blake3::hash(&content.to_le_bytes()).into(), piece_count }
+    AssignmentEntry { layout, encoding_hash: blake3::hash(&content.to_le_bytes()).into(), piece_count }
 }
 
 fn list_terms(content: u32, positions: Range<u32>) -> Vec<Term> {
@@ -151,7 +151,7 @@ fn old_index_does_not_claim_reused_or_missing_slots() {
 fn pieces_of_another_role_or_cluster_conflict() {
     let directory = tempdir().unwrap();
     let cache = create_cache(directory.path(), &[(1, 3), (2, 3)]);
-    let entries = vec![build_entry(1, 9), AssignmentEntry { clip_hash: [7; 32], ..build_entry(2, 3) }];
+    let entries = vec![build_entry(1, 9), AssignmentEntry { encoding_hash: [7; 32], ..build_entry(2, 3) }];
     let assignment = Assignment {
         role: ROLE,
         revision: 1,
@@ -172,7 +172,7 @@ fn format_is_pinned_and_another_version_is_refused_unchanged() {
     let layout = Layout { content: ContentId(9), source_piece_count: 1, placed_piece_count: 1, family };
     let cache = open_cache(directory.path());
     cache
-        .store_pieces(ROLE, &AssignmentEntry { layout, clip_hash: [b'h'; 32], piece_count: 1 }, 0, b"01234567")
+        .store_pieces(ROLE, &AssignmentEntry { layout, encoding_hash: [b'h'; 32], piece_count: 1 }, 0, b"01234567")
         .unwrap();
     cache.commit().unwrap();
     let read_file = |name| fs::read(directory.path().join(name)).unwrap();

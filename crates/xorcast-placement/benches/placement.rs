@@ -11,7 +11,7 @@ fn main() {
 fn build_catalog(clip_count: u32) -> Vec<ClipForecast> {
     let build_clip = |rank| ClipForecast {
         content: ContentId(rank),
-        clip_hash: [0; 32],
+        encoding_hash: [0; 32],
         source_piece_count: 2000 + rank * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     };

@@ -13,7 +13,7 @@ pub const MILLIPIECES_PER_PIECE: u32 = 1000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ClipForecast {
     pub content: ContentId,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     pub source_piece_count: u32,
     /// Popularity on any scale. A value that is negative or not finite counts as 0.
     pub forecast_weight: f64,
@@ -23,7 +23,7 @@ pub struct ClipForecast {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClipAllocation {
     pub layout: Layout,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     /// Mean pieces on a phone with the typical quota, in thousandths. It can be 0.
     pub millipiece_count: u32,
 }

@@ -62,7 +62,7 @@ impl Allocation {
         order.sort_unstable();
         let build_entry = |(_, index): (u64, usize)| AssignmentEntry {
             layout: self.clips[index].layout,
-            clip_hash: self.clips[index].clip_hash,
+            encoding_hash: self.clips[index].encoding_hash,
             piece_count: piece_counts[index],
         };
         order.into_iter().map(build_entry).collect()

@@ -78,7 +78,7 @@ impl AllocationPolicy {
                     placed_piece_count,
                     family: storage.family,
                 },
-                clip_hash: clip.clip_hash,
+                encoding_hash: clip.encoding_hash,
                 millipiece_count: (storage.fraction * f64::from(source_piece_count * MILLIPIECES_PER_PIECE)) as u32,
             }
         });

@@ -9,7 +9,7 @@ use xorcast_proto::{ContentId, Role, Scheme, VenueParameters, count_code_pieces,
 fn build_clip(content: u32, rank: u32) -> ClipForecast {
     ClipForecast {
         content: ContentId(content),
-        clip_hash: [content as u8; 32],
+        encoding_hash: [content as u8; 32],
         source_piece_count: 2000 + content * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     }

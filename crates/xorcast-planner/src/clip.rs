@@ -66,7 +66,7 @@ pub type ClipSlot = usize;
 #[derive(Debug)]
 pub struct Clip {
     pub content: ContentId,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     pub source_piece_count: u32,
     pub requesters: Vec<RequestSlot>,
     /// Pieces that a sharer held at the last [`Self::refresh_availability`].
@@ -114,7 +114,7 @@ impl Clip {
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
             content: spec.content,
-            clip_hash: spec.clip_hash,
+            encoding_hash: spec.encoding_hash,
             source_piece_count: spec.source_piece_count,
             requesters: Vec::new(),
             available: vec![0; bits::count_words(bus_piece_count)],

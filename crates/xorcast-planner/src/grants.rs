@@ -308,7 +308,7 @@ impl GrantLedger {
             phone: cell.phones[phone].id,
             serial,
             content: cell.clips[clip].content,
-            clip_hash: cell.clips[clip].clip_hash,
+            encoding_hash: cell.clips[clip].encoding_hash,
             piece_count: pieces.len() as u32,
             priority,
             deadline,

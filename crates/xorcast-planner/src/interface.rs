@@ -34,7 +34,7 @@ pub struct PlacementRecord<'a> {
 pub struct RequestSpec {
     pub id: RequestId,
     pub content: ContentId,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     pub source_piece_count: u32,
     /// When the fan must have the clip: the time of the fan's request plus the venue's deadline.
     /// The planner subtracts its own time reserves.

@@ -372,7 +372,7 @@ impl Planner {
         let stripe_count = self.cell.parameters.geometry.stripe_count.into();
         let request = &mut self.cell.requests[slot];
         request.handle_progress(now, &self.clock, stripe_count, progress);
-        if progress.deficit > 0 {
+        if progress.sum_deficits() > 0 {
             self.cell.clips[request.clip].load_holders();
         }
         if let Some(pieces) = &progress.pieces {

@@ -187,8 +187,8 @@ impl Request {
 
     pub fn handle_progress(&mut self, now: Timestamp, clock: &BusClock, stripe_count: f64, progress: &Progress) {
         self.reported_at = now;
-        self.reported_deficit = progress.deficit.min(self.source_piece_count);
-        self.open_fetch_piece_count = progress.open_fetch_piece_count;
+        self.reported_deficit = progress.sum_deficits().min(self.source_piece_count);
+        self.open_fetch_piece_count = progress.segments.iter().map(|segment| segment.open_fetch_piece_count).sum();
 
         let first_unsettled = clock.get_first_unsettled(now);
         let (current_round, current_frame_count) = progress

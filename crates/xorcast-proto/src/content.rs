@@ -1,8 +1,11 @@
 //! Descriptions of a clip version: its manifest and its placement.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ContentId, Geometry, PieceIndex};
+use crate::{ContentId, Geometry, PerSegment, PieceIndex, PieceMap, Playback, Segment};
 
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
@@ -15,18 +18,85 @@ pub struct Signed<T> {
     pub signature: [[u8; 32]; 2],
 }
 
-/// What a receiver needs to decode and verify a clip. The origin signs it, and stores the clip under `clip_hash`.
+/// What a receiver needs to decode and verify a clip. The origin signs it.
+///
+/// The *encoding hash*, which `xorcast-coding` derives from it, names the clip's pieces. It equals `clip_hash` if there
+/// is no `playback`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The hash of the published file.
     pub clip_hash: Hash,
     pub size_bytes: u64,
     pub geometry: Geometry,
-    /// `k`: any this many symbols of a stripe decode it.
+    /// `k`, the sum over the segments. Any `source_piece_count` symbols of a segment's stripe decode it.
     pub source_piece_count: u32,
     /// `n`: every piece index is below this. It equals [`count_code_pieces`] of `k`.
     pub code_piece_count: u32,
-    /// Hash of each stripe's source symbols.
+    /// Hash of each stripe's source symbols: all stripes of the first segment, then those of the next.
     pub stripe_hashes: Vec<Hash>,
+    /// `None` for content without a duration, which is one segment in file order.
+    #[serde(skip)]
+    pub playback: Option<Playback>,
+}
+
+impl Manifest {
+    pub fn list_segments(&self) -> PerSegment<Segment> {
+        let whole = Segment { source_piece_count: self.source_piece_count, start_time: Duration::ZERO };
+        self.playback.as_ref().map_or_else(|| [whole].into_iter().collect(), |playback| playback.segments.clone())
+    }
+
+    pub fn build_piece_map(&self) -> PieceMap {
+        let counts: PerSegment<_> = self.list_segments().iter().map(|segment| segment.source_piece_count).collect();
+        PieceMap::new(&counts)
+    }
+
+    /// Returns the bytes of the stream that `segment` holds.
+    pub fn get_segment_range(&self, segment: usize) -> Range<u64> {
+        let get_offset = |index: usize| {
+            let piece_count: u32 = self.list_segments()[..index].iter().map(|other| other.source_piece_count).sum();
+            (u64::from(piece_count) * self.geometry.piece_bytes()).min(self.size_bytes)
+        };
+        get_offset(segment)..get_offset(segment + 1)
+    }
+
+    /// Returns the parts of the file whose concatenation is `stream_range`.
+    pub fn list_file_ranges(&self, stream_range: Range<u64>) -> Vec<Range<u64>> {
+        let Some(playback) = &self.playback else { return vec![stream_range] };
+        let mut offset = 0;
+        let select_part = |extent: &Range<u64>| {
+            let (extent_start, extent_bytes) = (offset, extent.end - extent.start);
+            offset += extent_bytes;
+            let to_file = |position: u64| extent.start + position.saturating_sub(extent_start).min(extent_bytes);
+            to_file(stream_range.start)..to_file(stream_range.end)
+        };
+        playback.extents.iter().map(select_part).filter(|part| !part.is_empty()).collect()
+    }
+
+    /// Describes the bytes of `segment` as an unsegmented clip, which is what the coder takes. Its piece indexes are
+    /// those of the segment's codeword, and its `clip_hash` remains the whole file's.
+    pub fn extract_segment(&self, segment: usize) -> Self {
+        let (range, stripe_count) = (self.get_segment_range(segment), usize::from(self.geometry.stripe_count));
+        let source_piece_count = self.list_segments()[segment].source_piece_count;
+        Self {
+            clip_hash: self.clip_hash,
+            size_bytes: range.end - range.start,
+            geometry: self.geometry,
+            source_piece_count,
+            code_piece_count: count_code_pieces(source_piece_count),
+            stripe_hashes: self.stripe_hashes.iter().skip(segment * stripe_count).take(stripe_count).copied().collect(),
+            playback: None,
+        }
+    }
+}
+
+/// One of the files of a clip version. Each has its own [`ContentId`] and manifest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rendition {
+    #[default]
+    Original,
+    /// A smaller file of the same duration, delivered when the original does not fit.
+    Low,
 }
 
 /// Returns the code length for `source_piece_count`.
@@ -71,7 +141,7 @@ pub struct Layout {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentEntry {
     pub layout: Layout,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     pub piece_count: u32,
 }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest, PhoneId,
-    PieceIndex, PieceSet, RequestSerial, Role, RoundTag, Signed, Terms,
+    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest,
+    PerSegment, PhoneId, PieceIndex, PieceSet, RequestSerial, Role, RoundTag, Signed, Terms,
 };
 
 /// A phone has at most this many open requests; further ones are refused.
@@ -39,7 +39,14 @@ pub enum PhoneMessage {
     RenewLease,
     /// To the planner; repeated to a new planner while undecided. `age` is the time since the fan's request.
     /// With `intact_pieces`, the phone has discarded an `Accepted` that assumed too small a deficit.
-    Request { serial: RequestSerial, clip_id: String, age: Duration, intact_pieces: Option<Box<IntactPieces>> },
+    /// With `allows_low_rendition`, the planner accepts the low rendition if the original does not fit.
+    Request {
+        serial: RequestSerial,
+        clip_id: String,
+        allows_low_rendition: bool,
+        age: Duration,
+        intact_pieces: Option<Box<IntactPieces>>,
+    },
     /// To a new planner, after `Status`, for each accepted request. Also to the planner after a suspension of the phone.
     Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress, was_suspended: bool },
     /// To the planner, periodically for each accepted request until `Close`.
@@ -139,6 +146,8 @@ pub struct PhoneStatus {
     pub cell: CellId,
     pub has_radio: bool,
     pub is_sharing: bool,
+    /// The measured rate at which the phone decodes and verifies a clip, in MB/s.
+    pub decode_mb_s: u32,
     pub seeds: Vec<Seed>,
 }
 
@@ -176,10 +185,7 @@ pub enum RefusalReason {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub serial: RequestSerial,
-    /// Symbols that the least complete stripe lacks, including the surplus for a repair. 0 while the phone decodes.
-    pub deficit: u32,
-    /// Pieces that have arrived for grants whose `FetchResult` has not been sent. `deficit` reflects them.
-    pub open_fetch_piece_count: u32,
+    pub segments: PerSegment<SegmentProgress>,
     /// Frames with a term of this clip version, decodable or not, since the acceptance or the last `Resume`.
     pub frame_count: u32,
     /// Among those frames, the round that most recently appeared for the first time, and its frame count.
@@ -187,6 +193,20 @@ pub struct Progress {
     /// The pieces of which the phone has more than half of the symbols. Always present in `Resume`.
     /// While no origin is usable, it holds the pieces of the least complete stripe instead.
     pub pieces: Option<PieceSet>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentProgress {
+    /// Symbols that the least complete stripe lacks, including the surplus for a repair. 0 while the phone decodes.
+    pub deficit: u32,
+    /// Pieces that have arrived for grants whose `FetchResult` has not been sent. `deficit` reflects them.
+    pub open_fetch_piece_count: u32,
+}
+
+impl Progress {
+    pub fn sum_deficits(&self) -> u32 {
+        self.segments.iter().fold(0, |sum, segment| sum.saturating_add(segment.deficit))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ContentId, GrantSerial, Hash, PhoneId, RequestId, Signed, Timestamp};
+use crate::{ContentId, GrantSerial, Hash, PhoneId, Rendition, RequestId, Signed, Timestamp};
 
 /// Proof that a request's admission has committed.
 ///
@@ -14,7 +14,8 @@ pub struct Acceptance {
     pub content: ContentId,
     /// The clip's version, counted from 1.
     pub version: u32,
-    pub clip_hash: Hash,
+    pub rendition: Rendition,
+    pub encoding_hash: Hash,
     pub deadline: Timestamp,
 }
 
@@ -35,7 +36,7 @@ pub struct Grant {
     pub phone: PhoneId,
     pub serial: GrantSerial,
     pub content: ContentId,
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     pub piece_count: u32,
     pub priority: Priority,
     /// The origin drops a `Spare` fetch that it has not started by then. It serves a `Rescue` fetch even when late.

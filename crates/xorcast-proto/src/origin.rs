@@ -79,7 +79,7 @@ pub enum FetchRejection {
 /// What an origin signs when it hands over pieces for placement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceListDigest {
-    pub clip_hash: Hash,
+    pub encoding_hash: Hash,
     /// BLAKE3 of the pieces' untruncated hashes, in the order of the response.
     pub digest: Hash,
 }

@@ -38,8 +38,14 @@ fn phone_messages_match_their_vectors() {
     assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
     assert_encoding(PhoneMessage::RenewLease, "03");
     assert_encoding(
-        PhoneMessage::Request { serial: SERIAL, clip_id: "é".into(), age: Duration::new(1, 2), intact_pieces: None },
-        "04 04 02c3a9 0102 00",
+        PhoneMessage::Request {
+            serial: SERIAL,
+            clip_id: "é".into(),
+            allows_low_rendition: true,
+            age: Duration::new(1, 2),
+            intact_pieces: None,
+        },
+        "04 04 02c3a9 01 0102 00",
     );
     assert_encoding(PhoneMessage::Close { serial: SERIAL, outcome: CloseOutcome::Cancelled }, "07 04 01");
     assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "0c 03 0902");
@@ -65,12 +71,20 @@ fn signed_payloads_match_their_vectors() {
         source_piece_count: 3,
         code_piece_count: 64,
         stripe_hashes: vec![HASH; 2],
+        playback: None,
     };
     assert_encoding(add_signature(manifest), "H ac02 4002 03 40 02HH HH");
     let request = RequestId { phone: PHONE, serial: SERIAL };
     assert_encoding(
-        Acceptance { request, content: CONTENT, version: 1, clip_hash: HASH, deadline: Timestamp(8) },
-        "0604 05 01 H 08",
+        Acceptance {
+            request,
+            content: CONTENT,
+            version: 1,
+            rendition: Rendition::Low,
+            encoding_hash: HASH,
+            deadline: Timestamp(8),
+        },
+        "0604 05 01 01 H 08",
     );
     assert_encoding(FillGrant { phone: PHONE, byte_count: 300, expires_at: Timestamp(8) }, "06 ac02 08");
 }
@@ -81,7 +95,7 @@ fn origin_messages_match_their_vectors() {
         phone: PHONE,
         serial: GrantSerial(4),
         content: CONTENT,
-        clip_hash: HASH,
+        encoding_hash: HASH,
         piece_count: 2,
         priority: Priority::Spare,
         deadline: Timestamp(8),

@@ -39,7 +39,8 @@ impl Library {
             let byte_count = clip.size_bytes.div_ceil(nominal_geometry.piece_bytes()) * payload_geometry.piece_bytes();
             version_counts[index] += 1;
             let content = workload.generate_content(index, version_counts[index], byte_count as usize);
-            let pieces = MemoryClip::new(content, payload_geometry).expect("a scaled workload has valid clip sizes");
+            let pieces =
+                MemoryClip::new(content, payload_geometry, None).expect("a scaled workload has valid clip sizes");
             let publication = Publication {
                 clip_id: clip.id.clone(),
                 manifest: key.sign(pieces.get_manifest().clone()),

@@ -119,7 +119,7 @@ impl<'a> Venue<'a> {
             let mut allocation = allocation.clone();
             for clip in &mut allocation.clips {
                 let version = context.library.get_version(clip.layout.content);
-                clip.clip_hash = version.publication.manifest.payload.clip_hash;
+                clip.encoding_hash = xorcast_coding::hash_encoding(&version.publication.manifest.payload);
             }
             update.replace_allocation(allocation);
         }

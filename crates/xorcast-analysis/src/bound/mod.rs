@@ -52,7 +52,7 @@ pub fn list_forecasts(workload: &Workload, parameters: &VenueParameters) -> Vec<
         .filter_map(|(index, clip)| {
             Some(ClipForecast {
                 content: ContentId(index),
-                clip_hash: [0; 32],
+                encoding_hash: [0; 32],
                 source_piece_count: parameters.geometry.count_source_pieces(clip.size_bytes)?,
                 forecast_weight: clip.forecast_weight,
             })

@@ -46,8 +46,8 @@ struct Proposal {
 
 pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
     let manifest = &version.manifest.payload;
-    let (clip_hash, source_piece_count) = (manifest.clip_hash, manifest.source_piece_count);
-    RequestSpec { id, content: version.content, clip_hash, source_piece_count, deadline, intact_pieces: None }
+    let (encoding_hash, source_piece_count) = (xorcast_coding::hash_encoding(manifest), manifest.source_piece_count);
+    RequestSpec { id, content: version.content, encoding_hash, source_piece_count, deadline, intact_pieces: None }
 }
 
 impl PlannerTerm {
@@ -160,7 +160,8 @@ impl PlannerTerm {
             request: id,
             content: version.content,
             version: version.version,
-            clip_hash: version.manifest.payload.clip_hash,
+            rendition: xorcast_proto::Rendition::Original,
+            encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
             deadline: request.requested_at + config.parameters.deadline(),
         });
         let accepted = Accepted { acceptance, manifest: version.manifest, seed_piece_count, admitted_deficit };

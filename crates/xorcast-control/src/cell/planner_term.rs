@@ -153,7 +153,7 @@ impl PlannerTerm {
             }
             // The phone sent this to an earlier planner, and repeats it when it receives the `Announce`.
             _ if !self.phones.contains_key(&phone) => {}
-            PhoneMessage::Request { serial, clip_id, age, intact_pieces } => {
+            PhoneMessage::Request { serial, clip_id, age, intact_pieces, .. } => {
                 self.handle_request(context, RequestId { phone, serial }, clip_id, age, intact_pieces);
             }
             PhoneMessage::Resume { acceptance, progress, was_suspended } => {

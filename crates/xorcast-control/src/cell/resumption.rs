@@ -34,9 +34,9 @@ impl PlannerTerm {
         progress: &Progress,
         was_suspended: bool,
     ) {
-        let Acceptance { request: id, content, clip_hash, .. } = acceptance.payload;
+        let Acceptance { request: id, content, encoding_hash, .. } = acceptance.payload;
         let Some(version) = context.state.get_version(content) else { return };
-        if id.phone != phone || version.manifest.payload.clip_hash != clip_hash {
+        if id.phone != phone || xorcast_coding::hash_encoding(&version.manifest.payload) != encoding_hash {
             return;
         }
         // A later deadline for the same version is a `Rescheduled` that the phone has not received yet.
@@ -62,7 +62,8 @@ impl PlannerTerm {
             self.planner.close(id);
             let manifest = version.manifest.clone();
             let seed_piece_count = manifest.payload.source_piece_count;
-            let accepted = Accepted { acceptance, manifest, seed_piece_count, admitted_deficit: progress.deficit };
+            let accepted =
+                Accepted { acceptance, manifest, seed_piece_count, admitted_deficit: progress.sum_deficits() };
             self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });
             self.phones.entry(phone).and_modify(|announcements| announcements.repeat_count = 0);
             context.shared.counters.resumed_count += 1;

@@ -113,7 +113,7 @@ impl VenueState {
             .filter(|&(&content, entry)| !entry.is_retired || is_in_use(content))
             .map(|(&content, entry)| ClipForecast {
                 content,
-                clip_hash: entry.version.manifest.payload.clip_hash,
+                encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
                 source_piece_count: entry.version.manifest.payload.source_piece_count,
                 forecast_weight: entry.forecast_weight,
             })

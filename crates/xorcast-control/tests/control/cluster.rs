@@ -124,7 +124,13 @@ impl Cluster {
         let (serial, clip_id) = (RequestSerial(serial), clip_id.to_owned());
         self.send_to_planner(
             phone,
-            PhoneMessage::Request { serial, clip_id, age: Duration::ZERO, intact_pieces: None },
+            PhoneMessage::Request {
+                serial,
+                clip_id,
+                allows_low_rendition: false,
+                age: Duration::ZERO,
+                intact_pieces: None,
+            },
         );
     }
 
@@ -223,6 +229,7 @@ impl Cluster {
 
     pub fn send_status(&mut self, phone: usize, replica: usize) {
         let status = PhoneStatus {
+            decode_mb_s: 300,
             cell: self.phones[phone].cell,
             has_radio: true,
             is_sharing: self.phones[phone].is_sharing,
@@ -234,7 +241,12 @@ impl Cluster {
 
 fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
     let serial = acceptance.payload.request.serial;
-    Progress { serial, deficit: 2000, pieces: Some(PieceSet::default()), ..Progress::default() }
+    Progress {
+        serial,
+        segments: [xorcast_proto::SegmentProgress { deficit: 2000, open_fetch_piece_count: 0 }].into_iter().collect(),
+        pieces: Some(PieceSet::default()),
+        ..Progress::default()
+    }
 }
 
 pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {

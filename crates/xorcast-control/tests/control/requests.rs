@@ -166,7 +166,10 @@ fn request_with_fewer_intact_pieces_is_admitted_again() {
     let Acceptance { request, content, .. } = request_clip(&mut cluster, 0, "clip-0").unwrap().payload;
     let intact_pieces = Some(Box::new(IntactPieces { content, pieces: PieceSet::default() }));
     let (clip_id, age) = ("clip-0".into(), std::time::Duration::from_millis(100));
-    cluster.send_to_planner(0, PhoneMessage::Request { serial: request.serial, clip_id, age, intact_pieces });
+    cluster.send_to_planner(
+        0,
+        PhoneMessage::Request { serial: request.serial, clip_id, allows_low_rendition: false, age, intact_pieces },
+    );
     cluster.advance_ms(100);
     let get_held_count = |message: &CoordinatorMessage| match message {
         CoordinatorMessage::Accepted(accepted) => {
@@ -186,8 +189,12 @@ fn suspended_request_is_rescheduled_unless_it_is_nearly_complete() {
         let acceptance = Box::new(request_clip(&mut cluster, 0, "clip-0").unwrap());
         let Acceptance { request, deadline, .. } = acceptance.payload;
         cluster.advance_ms(18_500);
-        let progress =
-            Progress { serial: request.serial, deficit, pieces: Some(PieceSet::default()), ..Progress::default() };
+        let progress = Progress {
+            serial: request.serial,
+            segments: [xorcast_proto::SegmentProgress { deficit, open_fetch_piece_count: 0 }].into_iter().collect(),
+            pieces: Some(PieceSet::default()),
+            ..Progress::default()
+        };
         cluster.send_to_planner(0, PhoneMessage::Resume { acceptance, progress, was_suspended: true });
         cluster.advance_ms(100);
         let is_rescheduling =

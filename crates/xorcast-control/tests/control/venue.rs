@@ -16,6 +16,7 @@ pub fn create_publication(clip_id: &str, seed: u32, forecast_weight: Option<f64>
         source_piece_count,
         code_piece_count,
         stripe_hashes: vec![clip_hash],
+        playback: None,
     };
     Publication { clip_id: clip_id.to_owned(), manifest: Signed { payload, signature: [[0; 32]; 2] }, forecast_weight }
 }

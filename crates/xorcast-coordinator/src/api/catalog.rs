@@ -53,7 +53,7 @@ pub async fn publish_clips(
 
 fn check_manifest(config: &ClusterConfig, publication: &Publication) -> Result<(), String> {
     let signed = &publication.manifest;
-    let manifest = verify_manifest(&config.trust.origin_key, signed, &signed.payload.clip_hash);
+    let manifest = verify_manifest(&config.trust.origin_key, signed, &xorcast_coding::hash_encoding(&signed.payload));
     match manifest.map_err(|error| error.to_string())?.geometry {
         geometry if geometry == config.venue.geometry => Ok(()),
         geometry => Err(format!("the manifest has {geometry:?}; the venue has {:?}", config.venue.geometry)),

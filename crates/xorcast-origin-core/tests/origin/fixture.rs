@@ -14,7 +14,7 @@ pub const SOURCE_PIECE_COUNT: u16 = 1000;
 pub static COORDINATOR_KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 pub static CLIP: LazyLock<Arc<MemoryClip>> = LazyLock::new(|| {
     let content = generate_clip(1, "clip", 1, 8 * usize::from(SOURCE_PIECE_COUNT));
-    Arc::new(MemoryClip::new(content, Geometry { symbol_bytes: 4, stripe_count: 2 }).unwrap())
+    Arc::new(MemoryClip::new(content, Geometry { symbol_bytes: 4, stripe_count: 2 }, None).unwrap())
 });
 
 pub fn get_time(elapsed_ms: u64) -> Timestamp {
@@ -37,8 +37,8 @@ pub fn create_origin(now: Timestamp, origin_index: u8, origin_count: u8) -> Orig
 }
 
 pub fn create_grant(phone: u64, piece_count: u16, priority: Priority, deadline: Timestamp) -> Grant {
-    let (phone, clip_hash, piece_count) = (PhoneId(phone), CLIP.get_manifest().clip_hash, piece_count.into());
-    Grant { phone, serial: GrantSerial(1), content: ContentId(1), clip_hash, piece_count, priority, deadline }
+    let (phone, encoding_hash, piece_count) = (PhoneId(phone), CLIP.get_manifest().clip_hash, piece_count.into());
+    Grant { phone, serial: GrantSerial(1), content: ContentId(1), encoding_hash, piece_count, priority, deadline }
 }
 
 pub fn sign_grant(grant: Grant) -> FetchAuthorization {

@@ -100,7 +100,8 @@ fn sign_acceptance() -> FetchAuthorization {
         request: RequestId { phone: PhoneId(1), serial: RequestSerial(1) },
         content: ContentId(1),
         version: 1,
-        clip_hash: CLIP.get_manifest().clip_hash,
+        rendition: Default::default(),
+        encoding_hash: CLIP.get_manifest().clip_hash,
         deadline: START,
     }))
 }
@@ -188,7 +189,7 @@ fn queries_outside_the_clip_are_rejected() {
     for query in [query_pieces(0..0), query_pieces(4999..5001), query_stripes(0, 3), query_stripes(2, 1)] {
         assert_eq!(Driver::new().try_fetch(&sign_grant(grant.clone()), query), Some(FetchRejection::InvalidQuery));
     }
-    let other_clip = sign_grant(Grant { clip_hash: [0; 32], ..grant });
+    let other_clip = sign_grant(Grant { encoding_hash: [0; 32], ..grant });
     assert_eq!(Driver::new().try_fetch(&other_clip, query_pieces(0..1)), Some(FetchRejection::UnknownClip));
 }
 

@@ -182,7 +182,7 @@ impl Cluster {
             phone: PHONE,
             serial: GrantSerial(u64::from_le_bytes(generate_random_bytes())),
             content: ContentId(1),
-            clip_hash: clip.hash,
+            encoding_hash: clip.hash,
             piece_count: pieces.len() as u32,
             priority: Priority::Rescue,
             deadline: get_timestamp(),

@@ -32,7 +32,7 @@ async fn fill_response_is_immutable_and_any_change_fails_verification() {
     assert_eq!(bodies[0], bodies[1]);
     let origin_key = &cluster.setup.config.trust.origin_key;
     let is_valid = |pieces: &[PieceIndex], body| {
-        verify_fill_response(origin_key, GEOMETRY, &[FillPart { clip_hash: &clip.hash, pieces }], body).is_some()
+        verify_fill_response(origin_key, GEOMETRY, &[FillPart { encoding_hash: &clip.hash, pieces }], body).is_some()
     };
     assert!(is_valid(&[3, 40], bodies[0].clone()));
     assert!(!is_valid(&[3, 41], bodies[0].clone()));
@@ -48,8 +48,8 @@ async fn one_signature_binds_each_piece_to_its_own_clip() {
     let cluster = Cluster::start(1).await;
     let clips = [cluster.upload_clip(5000).await, cluster.upload_clip(6000).await];
     let parts = [
-        FillPart { clip_hash: &clips[0].hash, pieces: &[3, 40] },
-        FillPart { clip_hash: &clips[1].hash, pieces: &[7] },
+        FillPart { encoding_hash: &clips[0].hash, pieces: &[3, 40] },
+        FillPart { encoding_hash: &clips[1].hash, pieces: &[7] },
     ];
     let verified = cluster.create_fill_client().download_parts(&parts, None).await.unwrap();
     assert!(verified == [clips[0].encode_pieces(&[3, 40]), clips[1].encode_pieces(&[7])].concat());
@@ -60,20 +60,20 @@ async fn one_signature_binds_each_piece_to_its_own_clip() {
     let origin_key = &cluster.setup.config.trust.origin_key;
     let is_valid = |parts: &[FillPart]| verify_fill_response(origin_key, GEOMETRY, parts, body.clone()).is_some();
     assert!(is_valid(&parts));
-    assert!(!is_valid(&[parts[0], FillPart { clip_hash: &clips[0].hash, ..parts[1] }]));
+    assert!(!is_valid(&[parts[0], FillPart { encoding_hash: &clips[0].hash, ..parts[1] }]));
 }
 
 #[tokio::test]
 async fn malformed_fill_paths_get_client_errors() {
     let cluster = Cluster::start(1).await;
     let (clip, client) = (cluster.upload_clip(1).await, cluster.create_http_client(Scope::Phone(PHONE)));
-    let part = FillPart { clip_hash: &clip.hash, pieces: &[0] };
+    let part = FillPart { encoding_hash: &clip.hash, pieces: &[0] };
     for (path, expected_status) in [
         (format_parts_path(&[part; MAX_FILL_PARTS + 1]), 400),
         (format_parts_path(&[part, FillPart { pieces: &[0; 2560], ..part }]), 400),
         (format_parts_path(&[part, FillPart { pieces: &[], ..part }]), 400),
         (format_parts_path(&[part, FillPart { pieces: &[64], ..part }]), 400),
-        (format_parts_path(&[part, FillPart { clip_hash: &[0; 32], ..part }]), 404),
+        (format_parts_path(&[part, FillPart { encoding_hash: &[0; 32], ..part }]), 404),
         (format_parts_path(&[part]) + ",AAA", 400),
         (format_fill_path(&clip.hash, &[64]), 400),
         (format_fill_path(&clip.hash, &[u16::MAX]), 400),

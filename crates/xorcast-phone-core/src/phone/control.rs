@@ -104,7 +104,13 @@ impl Phone {
 
     pub fn get_status(&self) -> PhoneStatus {
         let (cell, has_radio) = (self.get_cell(), self.radio_cell.is_some());
-        PhoneStatus { cell, has_radio, is_sharing: self.is_sharing(), seeds: self.retained.list_seeds() }
+        PhoneStatus {
+            cell,
+            has_radio,
+            is_sharing: self.is_sharing(),
+            decode_mb_s: 300,
+            seeds: self.retained.list_seeds(),
+        }
     }
 
     pub fn handle_replica_connected(&mut self, now: Timestamp, replica: ReplicaIndex, outputs: &mut Vec<Output>) {

@@ -311,7 +311,7 @@ impl Phone {
         let mut source_bytes = source_bytes.scale_to_total(manifest.payload.size_bytes);
         let shared_bytes = SourceBytes { cache: manifest.payload.size_bytes, ..SourceBytes::default() };
         let build_event = |request: &super::AcceptedRequest| {
-            let clip = request.describe_clip(manifest.payload.size_bytes);
+            let clip = request.describe_clip(&manifest.payload);
             let source_bytes = std::mem::replace(&mut source_bytes, shared_bytes);
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };

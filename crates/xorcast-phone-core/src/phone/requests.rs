@@ -96,9 +96,9 @@ impl AcceptedRequest {
         self.final_fetch_at.max(self.suspension_reported_until)
     }
 
-    pub fn describe_clip(&self, size_bytes: u64) -> ClipVersion {
-        let Acceptance { content, version, clip_hash, .. } = self.acceptance.payload;
-        ClipVersion { content, version, clip_hash, size_bytes }
+    pub fn describe_clip(&self, manifest: &xorcast_proto::Manifest) -> ClipVersion {
+        let Acceptance { content, version, .. } = self.acceptance.payload;
+        ClipVersion { content, version, clip_hash: manifest.clip_hash, size_bytes: manifest.size_bytes }
     }
 }
 
@@ -154,7 +154,10 @@ impl Phone {
         request.first_epoch = request.first_epoch.or(epoch);
         let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
         let intact_pieces = request.intact_pieces.clone();
-        self.link.send_to_planner(PhoneMessage::Request { serial, clip_id, age, intact_pieces }, outputs);
+        self.link.send_to_planner(
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition: false, age, intact_pieces },
+            outputs,
+        );
         self.link.expect_reply(now);
     }
 
@@ -192,7 +195,7 @@ impl Phone {
         accepted: Accepted,
         outputs: &mut Vec<Output>,
     ) {
-        let Acceptance { request: id, content, clip_hash, .. } = accepted.acceptance.payload;
+        let Acceptance { request: id, content, encoding_hash, .. } = accepted.acceptance.payload;
         let (serial, is_from_planner) = (id.serial, self.link.get_planner() == Some(replica));
         let Some(undecided) = self.take_undecided_request(serial) else {
             match self.find_accepted_request(serial) {
@@ -206,10 +209,9 @@ impl Phone {
             return;
         };
         // A coordinator that was restored from a backup can assign a content ID to a second clip.
-        if self
-            .find_download(content)
-            .is_some_and(|index| self.downloads[index].manifest.payload.clip_hash != clip_hash)
-        {
+        if self.find_download(content).is_some_and(|index| {
+            xorcast_coding::hash_encoding(&self.downloads[index].manifest.payload) != encoding_hash
+        }) {
             self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
             return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
         }
@@ -261,7 +263,7 @@ impl Phone {
             let Some(unconfirmed) = request.unconfirmed.take_if(|_| request.content == content) else { continue };
             let download = self.get_download(content);
             if download.get_deficit() <= unconfirmed.admitted_deficit {
-                let clip = self.accepted_requests[index - 1].describe_clip(download.manifest.payload.size_bytes);
+                let clip = self.accepted_requests[index - 1].describe_clip(&download.manifest.payload);
                 outputs
                     .push(Output::Request { serial: unconfirmed.request.serial, event: RequestEvent::Accepted(clip) });
                 continue;
@@ -292,8 +294,8 @@ impl Phone {
     }
 
     fn verify_accepted(&self, accepted: &Accepted) -> Result<(), DownloadError> {
-        let clip_hash = &accepted.acceptance.payload.clip_hash;
-        let actual = verify_manifest(&self.config.origin_key, &accepted.manifest, clip_hash)?.geometry;
+        let encoding_hash = &accepted.acceptance.payload.encoding_hash;
+        let actual = verify_manifest(&self.config.origin_key, &accepted.manifest, encoding_hash)?.geometry;
         let expected = self.config.geometry;
         if actual == expected { Ok(()) } else { Err(DownloadError::GeometryMismatch { expected, actual }) }
     }
@@ -403,8 +405,9 @@ impl Phone {
         request.next_report_at = now + PROGRESS_INTERVAL;
         Progress {
             serial: request.serial,
-            deficit: download.get_deficit(),
-            open_fetch_piece_count,
+            segments: [xorcast_proto::SegmentProgress { deficit: download.get_deficit(), open_fetch_piece_count }]
+                .into_iter()
+                .collect(),
             frame_count: request.frames.frame_count,
             latest_round: request.frames.latest_round,
             pieces: std::mem::take(&mut request.is_piece_set_requested).then(|| download.store.build_piece_set()),

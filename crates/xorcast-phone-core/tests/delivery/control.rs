@@ -12,7 +12,16 @@ fn new_phone_reports_its_ticket_cell_and_does_not_share() {
     fixture.connect_replica(2);
     fixture.move_to_cell(Some(CELL));
     let build_status = |cell, has_radio| {
-        (2, PhoneMessage::Status(PhoneStatus { cell, has_radio, is_sharing: false, seeds: Vec::new() }))
+        (
+            2,
+            PhoneMessage::Status(PhoneStatus {
+                cell,
+                has_radio,
+                is_sharing: false,
+                decode_mb_s: 300,
+                seeds: Vec::new(),
+            }),
+        )
     };
     assert_eq!(fixture.log.messages, [build_status(CellId(0), false), build_status(CELL, true)]);
 }
@@ -29,7 +38,12 @@ fn takeover_sends_status_then_resume_then_request() {
     fixture.announce_epoch(CELL, NEXT_EPOCH);
 
     let pieces = Some(PieceSet::from_iter([3, 4, 12]));
-    let progress = Progress { serial: RequestSerial(1), deficit: 7, pieces, ..Progress::default() };
+    let progress = Progress {
+        serial: RequestSerial(1),
+        segments: [xorcast_proto::SegmentProgress { deficit: 7, open_fetch_piece_count: 0 }].into_iter().collect(),
+        pieces,
+        ..Progress::default()
+    };
     let expected = [
         PhoneMessage::Status(fixture.phone.get_status()),
         PhoneMessage::Resume {
@@ -38,6 +52,7 @@ fn takeover_sends_status_then_resume_then_request() {
             was_suspended: false,
         },
         PhoneMessage::Request {
+            allows_low_rendition: false,
             serial: RequestSerial(2),
             clip_id: "clip".into(),
             age: Duration::from_millis(100),

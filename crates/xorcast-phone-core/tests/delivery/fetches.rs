@@ -16,7 +16,10 @@ fn grant_reports_open_pieces_and_continues_at_the_next_origin() {
         fixture.advance_time(ORIGIN_KEEPALIVE_INTERVAL);
         fixture.send_response(0, OriginResponse::Keepalive);
     }
-    assert!(matches!(fixture.get_last_progress(), Progress { deficit: 16, open_fetch_piece_count: 4, .. }));
+    assert!(matches!(
+        fixture.get_last_progress().segments[0],
+        xorcast_proto::SegmentProgress { deficit: 16, open_fetch_piece_count: 4 }
+    ));
     assert_eq!(fixture.log.fetches[0].id, fetch.id);
 
     fixture.advance_time(ORIGIN_TIMEOUT);
@@ -25,7 +28,10 @@ fn grant_reports_open_pieces_and_continues_at_the_next_origin() {
     fixture.log.messages.clear();
     assert_eq!(fixture.serve_fetch(&clip), build_symbol_query(29..35));
     assert_eq!(fixture.log.messages[0], (0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 10 }));
-    assert!(matches!(fixture.get_last_progress(), Progress { deficit: 10, open_fetch_piece_count: 0, .. }));
+    assert!(matches!(
+        fixture.get_last_progress().segments[0],
+        xorcast_proto::SegmentProgress { deficit: 10, open_fetch_piece_count: 0 }
+    ));
 }
 
 #[test]

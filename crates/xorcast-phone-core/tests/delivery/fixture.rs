@@ -41,7 +41,7 @@ impl Clip {
 
     pub fn with_size(content: u32, size_bytes: u64) -> Self {
         let bytes = generate_clip(0, "clip", content, size_bytes as usize);
-        let manifest = build_manifest(&bytes, GEOMETRY).unwrap();
+        let manifest = build_manifest(&bytes, GEOMETRY, None).unwrap();
         let pieces = Coder::default().encode_pieces(&manifest, &bytes, 0..manifest.code_piece_count);
         Self { content: ContentId(content), bytes, manifest: Arc::new(KEY.sign(manifest)), pieces }
     }
@@ -62,7 +62,14 @@ impl Clip {
         let Manifest { clip_hash, source_piece_count, .. } = self.manifest.payload;
         let request = RequestId { phone: PHONE, serial: RequestSerial(serial) };
         // The coordinator's clock is unrelated to the phone's.
-        let acceptance = Acceptance { request, content: self.content, version: 1, clip_hash, deadline: Timestamp(1) };
+        let acceptance = Acceptance {
+            request,
+            content: self.content,
+            version: 1,
+            rendition: Default::default(),
+            encoding_hash: clip_hash,
+            deadline: Timestamp(1),
+        };
         let seed_piece_count = 2 * source_piece_count;
         Accepted {
             acceptance: KEY.sign(acceptance),
@@ -77,7 +84,7 @@ impl Clip {
             phone: PHONE,
             serial: GrantSerial(serial),
             content: self.content,
-            clip_hash: self.manifest.payload.clip_hash,
+            encoding_hash: self.manifest.payload.clip_hash,
             piece_count: pieces.len() as u32,
             priority,
             deadline: Timestamp(1),

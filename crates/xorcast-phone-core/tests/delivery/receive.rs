@@ -41,7 +41,14 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
     fixture.send_message(0, CoordinatorMessage::ProgressAck { epoch: EPOCH, serial, is_piece_set_requested: true });
     fixture.advance_time(PROGRESS_INTERVAL);
     let (latest_round, pieces) = (Some((RoundTag(0), 3)), Some(PieceSet::from_iter([0, 2])));
-    let expected = Progress { serial, deficit: 9, frame_count: 9, latest_round, pieces, ..Progress::default() };
+    let expected = Progress {
+        serial,
+        segments: [xorcast_proto::SegmentProgress { deficit: 9, open_fetch_piece_count: 0 }].into_iter().collect(),
+        frame_count: 9,
+        latest_round,
+        pieces,
+        ..Progress::default()
+    };
     assert_eq!(*fixture.get_last_progress(), expected);
     fixture.advance_time(PROGRESS_INTERVAL);
     assert_eq!(*fixture.get_last_progress(), Progress { pieces: None, ..expected });
@@ -53,7 +60,7 @@ fn zero_deficit_is_reported_before_decoding() {
     fixture.are_jobs_deferred = true;
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(PEER, &clip, 30..150);
-    assert_eq!((fixture.get_last_progress().deficit, fixture.phone.count_open_requests()), (0, 1));
+    assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.phone.count_open_requests()), (0, 1));
     fixture.are_jobs_deferred = false;
     fixture.run_jobs();
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 0.0, 0.0, 120.0]);

@@ -32,7 +32,7 @@ fn repair_near_the_deadline_takes_two_round_trips_although_the_liar_keeps_sendin
 #[test]
 fn wrong_symbols_are_replaced_by_peers_if_time_permits() {
     let (mut fixture, clip) = check_download(20, Duration::ZERO);
-    assert_eq!((fixture.get_last_progress().deficit, fixture.log.fetches.len()), (20, 0));
+    assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.log.fetches.len()), (20, 0));
     fixture.deliver_pieces(PEER, &clip, 0..20);
     assert_eq!(fixture.verify_completion(1, &clip), [10.0, 0.0, 0.0, 30.0]);
 }
@@ -46,7 +46,10 @@ fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
     fixture.deliver_pieces(PhoneId(1), &clip, 5..7);
     fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] });
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces == [0, 1, 2, 3, 4]));
-    assert_eq!((fixture.get_last_progress().deficit, fixture.list_reported_senders()), (6, vec![MALICIOUS_PEER]));
+    assert_eq!(
+        (fixture.get_last_progress().sum_deficits(), fixture.list_reported_senders()),
+        (6, vec![MALICIOUS_PEER])
+    );
     fixture.advance_time(Duration::from_secs(1));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 7..13);
     fixture.deliver_pieces(PEER, &clip, 7..13);
@@ -61,7 +64,10 @@ fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
     fixture.advance_time(timing::PROGRESS_INTERVAL);
     assert!(matches!(fixture.serve_fetch(&clip), FetchQuery::SymbolHashes { pieces, .. } if pieces.len() == 1));
     fixture.serve_fetch(&clip);
-    assert_eq!((fixture.get_last_progress().deficit, fixture.list_reported_senders()), (100, vec![MALICIOUS_PEER]));
+    assert_eq!(
+        (fixture.get_last_progress().sum_deficits(), fixture.list_reported_senders()),
+        (100, vec![MALICIOUS_PEER])
+    );
 }
 
 #[test]
@@ -96,7 +102,7 @@ fn damaged_cache_pieces_are_found_at_the_start_and_never_used() {
     fixture.storage.damage_piece(&clip, 5);
     fixture.storage.damage_piece(&other, 1);
     fixture.start_download(1, &clip);
-    assert_eq!(fixture.get_last_progress().deficit, 1);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 1);
     fixture.deliver_frames(PEER, &build_frames(1, &[(&clip, 8), (&other, 1)]));
     fixture.deliver_pieces(PEER, &clip, [5]);
     assert_eq!(fixture.verify_completion(1, &clip), [7.0, 0.0, 0.0, 1.0]);

@@ -57,7 +57,7 @@ fn requests_of_one_clip_share_a_download_that_outlives_a_cancellation() {
     fixture.deliver_pieces(PEER, &clip, 0..3);
     fixture.start_download(2, &clip);
     fixture.start_download(3, &clip);
-    assert_eq!(fixture.get_last_progress().deficit, 3);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 3);
     assert!(fixture.cancel_request(1));
     assert_eq!(fixture.phone.get_received_share(RequestSerial(2)), Some(0.5));
     fixture.deliver_pieces(PEER, &clip, 7..10);
@@ -90,7 +90,7 @@ fn repeated_request_uses_the_completed_clip_unless_it_is_damaged() {
     let Some(RequestEvent::Completed(completed)) = fixture.get_last_event(2) else { unreachable!() };
     completed.buffer.write_at(100, b"damage").unwrap();
     fixture.start_download(3, &clip);
-    assert_eq!((fixture.get_last_progress().deficit, fixture.phone.get_status().seeds.len()), (4, 0));
+    assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.phone.get_status().seeds.len()), (4, 0));
     fixture.deliver_pieces(PEER, &clip, 0..4);
     assert_eq!(fixture.verify_completion(3, &clip), [0.0, 0.0, 0.0, 4.0]);
 }

@@ -33,7 +33,8 @@ fn serve_deficit(
         if fixture.phone.count_open_requests() == 0 {
             break;
         }
-        let Progress { deficit, pieces, .. } = fixture.get_last_progress().clone();
+        let (deficit, pieces) =
+            (fixture.get_last_progress().sum_deficits(), fixture.get_last_progress().pieces.clone());
         let Some(held_pieces) = pieces else { continue };
         for piece in (0..supply_count).filter(|&piece| !held_pieces.contains(piece)).take(deficit as usize) {
             fixture.deliver_pieces(choose_sender(piece), clip, [piece]);
@@ -65,9 +66,9 @@ fn surplus_is_requested_only_when_the_hashes_are_overdue() {
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..3);
     fixture.deliver_pieces(PEER, &clip, 3..SOURCE_COUNT);
     fixture.advance_time(2 * ROUND);
-    assert_eq!(fixture.get_last_progress().deficit, 0);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 0);
     fixture.advance_time(ROUND);
-    assert_eq!(fixture.get_last_progress().deficit, 10);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 10);
     serve_deficit(&mut fixture, &clip, 800, |_| PEER);
     assert_eq!((fixture.list_reported_senders(), fixture.log.fetches.len()), (vec![MALICIOUS_PEER], 0));
 }
@@ -79,7 +80,7 @@ fn late_hashes_end_the_request_for_a_surplus() {
     fixture.deliver_pieces(PEER, &clip, 3..SOURCE_COUNT);
     fixture.advance_time(3 * ROUND);
     fixture.serve_fetch(&clip);
-    assert_eq!(fixture.get_last_progress().deficit, 3);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 3);
     assert_eq!(serve_deficit(&mut fixture, &clip, 800, |_| PEER), 3);
 }
 
@@ -127,7 +128,7 @@ fn symbols_of_suspects_are_replaced_early_and_only_liars_are_reported() {
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..12);
     fixture.deliver_pieces(PEER, &clip, 12..17);
     fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] });
-    assert_eq!(fixture.get_last_progress().deficit, u32::from(SOURCE_COUNT));
+    assert_eq!(fixture.get_last_progress().sum_deficits(), u32::from(SOURCE_COUNT));
     assert_eq!(serve_deficit(&mut fixture, &clip, 800, choose_liar_below(0)), SOURCE_COUNT);
     assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER]);
 }
@@ -137,7 +138,7 @@ fn false_suspicion_costs_at_most_an_eighth_of_a_clip_and_does_not_delay_decoding
     let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
     fixture.deliver_pieces(PEER, &clip, 0..150);
     fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![PEER] });
-    assert_eq!(fixture.get_last_progress().deficit, 10 + 20);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 10 + 20);
     fixture.deliver_pieces(PEER, &clip, 150..SOURCE_COUNT);
     fixture.advance_time(ROUND);
     fixture.verify_completion(1, &clip);

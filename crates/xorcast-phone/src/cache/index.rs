@@ -13,7 +13,7 @@ pub(super) type Slot = u32;
 pub(super) type Fingerprint = [u8; 8];
 
 fn get_fingerprint(entry: &AssignmentEntry) -> Fingerprint {
-    std::array::from_fn(|index| entry.clip_hash[index])
+    std::array::from_fn(|index| entry.encoding_hash[index])
 }
 
 /// A prefix of the role's list for one clip version.

@@ -19,7 +19,7 @@ pub(super) struct ChunkPart {
 
 impl ChunkPart {
     pub fn as_fill_part(&self) -> FillPart<'_> {
-        FillPart { clip_hash: &self.entry.clip_hash, pieces: &self.pieces }
+        FillPart { encoding_hash: &self.entry.encoding_hash, pieces: &self.pieces }
     }
 }
 

@@ -78,9 +78,9 @@ impl Download {
     }
 
     fn insert_piece(&mut self, piece: PieceIndex) -> bool {
-        let is_useful = self.progress.deficit > 0 && !self.pieces.contains(piece);
+        let is_useful = self.progress.segments[0].deficit > 0 && !self.pieces.contains(piece);
         self.pieces.insert(piece);
-        self.progress.deficit -= u32::from(is_useful);
+        self.progress.segments[0].deficit -= u32::from(is_useful);
         is_useful
     }
 }
@@ -134,7 +134,7 @@ impl MockCell {
         let forecast: Vec<f64> = weights.iter().map(|weight| weight / weights.iter().sum::<f64>()).collect();
         let create_forecast = |(index, &forecast_weight)| ClipForecast {
             content: ContentId(index),
-            clip_hash: [0; 32],
+            encoding_hash: [0; 32],
             source_piece_count,
             forecast_weight,
         };
@@ -152,7 +152,8 @@ impl MockCell {
                 placement.holdings[clip][role].prefix_length = entry.piece_count;
             }
         }
-        let status = PhoneStatus { cell: CellId(0), has_radio: true, is_sharing: false, seeds: Vec::new() };
+        let status =
+            PhoneStatus { cell: CellId(0), has_radio: true, is_sharing: false, decode_mb_s: 300, seeds: Vec::new() };
         let phone = MockPhone {
             status,
             is_crashed: false,
@@ -219,7 +220,7 @@ impl MockCell {
         let spec = RequestSpec {
             id,
             content,
-            clip_hash: [0; 32],
+            encoding_hash: [0; 32],
             source_piece_count: self.source_piece_count,
             deadline,
             intact_pieces: None,
@@ -240,7 +241,13 @@ impl MockCell {
                 plain_count: 0,
                 origin_count: 0,
                 pieces: held.into_iter().collect(),
-                progress: Progress { serial: id.serial, deficit, ..Progress::default() },
+                progress: Progress {
+                    serial: id.serial,
+                    segments: [xorcast_proto::SegmentProgress { deficit, open_fetch_piece_count: 0 }]
+                        .into_iter()
+                        .collect(),
+                    ..Progress::default()
+                },
                 is_piece_set_requested: false,
                 report_at: self.now + PROGRESS_INTERVAL,
             });
@@ -323,7 +330,7 @@ impl MockCell {
                 self.open.push(download);
                 continue;
             }
-            if download.progress.deficit == 0 && !is_lying {
+            if download.progress.segments[0].deficit == 0 && !is_lying {
                 download.finished_at = Some(self.now);
                 self.planner.close(id);
                 if self.offers_seeds {
@@ -337,7 +344,13 @@ impl MockCell {
                 let mut progress = download.progress.clone();
                 progress.pieces = download.is_piece_set_requested.then(|| download.pieces.clone());
                 if is_lying {
-                    progress = Progress { deficit: u32::MAX, pieces: Some(PieceSet::default()), ..progress };
+                    progress = Progress {
+                        segments: [xorcast_proto::SegmentProgress { deficit: u32::MAX, open_fetch_piece_count: 0 }]
+                            .into_iter()
+                            .collect(),
+                        pieces: Some(PieceSet::default()),
+                        ..progress
+                    };
                 }
                 self.send_message(self.now, id.phone, PhoneMessage::Progress(progress));
             }
@@ -410,7 +423,7 @@ impl MockCell {
         for download in &mut self.open {
             if (download.spec.id.phone, download.spec.content) == (grant.phone, grant.content) {
                 download.origin_count += u32::from(download.insert_piece(piece));
-                let open_count = &mut download.progress.open_fetch_piece_count;
+                let open_count = &mut download.progress.segments[0].open_fetch_piece_count;
                 *open_count += 1;
                 if following_count == 0 {
                     *open_count = open_count.saturating_sub(grant.piece_count);

@@ -52,7 +52,8 @@ struct Download {
 
 impl Download {
     fn insert_piece(&mut self, piece: PieceIndex) {
-        self.progress.deficit = self.progress.deficit.saturating_sub((!self.pieces.contains(piece)).into());
+        self.progress.segments[0].deficit =
+            self.progress.segments[0].deficit.saturating_sub((!self.pieces.contains(piece)).into());
         self.pieces.insert(piece);
     }
 }
@@ -92,8 +93,13 @@ impl CellModel {
             self.send_periodic_messages(tick as usize);
             if TICK * tick >= idle_duration && self.random.f64() < requests_per_s * TICK.as_secs_f64() {
                 let clip_id = self.random.choice(&clips).unwrap().to_string();
-                let request =
-                    PhoneMessage::Request { serial: SERIAL, clip_id, age: Duration::ZERO, intact_pieces: None };
+                let request = PhoneMessage::Request {
+                    serial: SERIAL,
+                    clip_id,
+                    allows_low_rendition: false,
+                    age: Duration::ZERO,
+                    intact_pieces: None,
+                };
                 self.phones[requesters.pop().unwrap()].sender.send(&request);
             }
         }
@@ -101,7 +107,7 @@ impl CellModel {
 
     fn send_status(&self, index: usize) {
         let is_sharing = fastrand::Rng::with_seed(index as u64).f64() >= self.venue.forecast_refusal_share;
-        let status = PhoneStatus { cell: self.cell, has_radio: true, is_sharing, seeds: Vec::new() };
+        let status = PhoneStatus { cell: self.cell, has_radio: true, is_sharing, decode_mb_s: 300, seeds: Vec::new() };
         self.phones[index].sender.send(&PhoneMessage::Status(status));
     }
 
@@ -112,7 +118,13 @@ impl CellModel {
             CoordinatorMessage::Accepted(accepted) => {
                 let (content, deficit) =
                     (accepted.acceptance.payload.content, accepted.manifest.payload.source_piece_count);
-                let progress = Progress { serial: SERIAL, deficit, ..Progress::default() };
+                let progress = Progress {
+                    serial: SERIAL,
+                    segments: [xorcast_proto::SegmentProgress { deficit, open_fetch_piece_count: 0 }]
+                        .into_iter()
+                        .collect(),
+                    ..Progress::default()
+                };
                 let mut download = Download { phone_index: index, pieces: PieceSet::default(), progress };
                 list_cached_pieces(&phone.assignment, content)
                     .into_iter()
@@ -179,14 +191,14 @@ impl CellModel {
         for downloads in self.downloads.values_mut() {
             downloads.retain_mut(|Download { phone_index, progress, .. }| {
                 let sender = &self.phones[*phone_index].sender;
-                if progress.deficit == 0 {
+                if progress.segments[0].deficit == 0 {
                     let outcome = CloseOutcome::Completed(SourceBytes::default());
                     sender.send(&PhoneMessage::Close { serial: SERIAL, outcome });
                 } else if (tick + *phone_index).is_multiple_of(progress_ticks) {
                     sender.send(&PhoneMessage::Progress(progress.clone()));
                     progress.pieces = None;
                 }
-                progress.deficit > 0
+                progress.segments[0].deficit > 0
             });
         }
     }

@@ -23,6 +23,7 @@ pub fn create_publication(setup: &ClusterSetup, index: usize) -> Publication {
         source_piece_count,
         code_piece_count: count_code_pieces(source_piece_count),
         stripe_hashes: vec![[0; 32]; geometry.stripe_count.into()],
+        playback: None,
     };
     let forecast_weight = Some(((index + 1) as f64).powf(-0.8));
     Publication { clip_id: index.to_string(), manifest: setup.origin.signing_key.sign(manifest), forecast_weight }
