@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::Timestamp;
-use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
+use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
 
 /// Airtime that a cell loses to one fault: a takeover, or the detection of vanished senders.
 pub const FAULT_GAP_S: f64 = 0.6;
@@ -19,7 +19,7 @@ const RESERVED_RTT_COUNT: u32 = 4;
 
 /// Returns when the last symbol must have arrived. The remainder covers one decoding, a repair and a second decoding.
 pub fn get_delivery_deadline(deadline: Timestamp, clip_bytes: u64, control_rtt: Duration) -> Timestamp {
-    let decode_time = estimate_decode_time(clip_bytes);
+    let decode_time = estimate_decode_time(clip_bytes, DEFAULT_DECODE_MB_S);
     let network_time = control_rtt.saturating_sub(INCLUDED_RTT) * RESERVED_RTT_COUNT;
     deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time.mul_f64(1.5) + network_time)
 }

@@ -94,6 +94,7 @@ impl Delivery {
             deadline: Duration::from_secs(20),
             origin_count: 1,
             origin_mbit_s: 10_000.0,
+            decode_mb_s: 300,
             origin_key: Arc::new(self.key.verifying_key()),
             secret: [0; 32],
         };
@@ -112,7 +113,7 @@ impl Delivery {
             seed_piece_count: 0,
             admitted_deficit: u32::MAX,
         });
-        phone.request_clip(NOW, request.serial, String::new(), &mut Vec::new());
+        phone.request_clip(NOW, request.serial, String::new(), false, &mut Vec::new());
         phone.handle_coordinator_message(NOW, ReplicaIndex(0), CoordinatorMessage::Accepted(accepted), &mut Vec::new());
         phone
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use xorcast_coding::{ManifestError, VerifyingKey};
 use xorcast_proto::{
-    CellId, ContentId, Geometry, Hash, OriginRequest, PhoneId, PhoneMessage, RefusalReason, ReplicaIndex,
-    RequestSerial, SourceBytes, Term,
+    CellId, ContentId, Geometry, Hash, Manifest, OriginRequest, PhoneId, PhoneMessage, RefusalReason, Rendition,
+    ReplicaIndex, RequestSerial, Signed, SourceBytes, Term,
 };
 use xorcast_radio::RadioCommand;
 
@@ -27,6 +27,8 @@ pub struct PhoneConfig {
     pub origin_count: usize,
     /// The cap of all origins together.
     pub origin_mbit_s: f64,
+    /// The decoding rate in MB/s until the phone's jobs have measured it.
+    pub decode_mb_s: u32,
     /// Verifies manifests.
     pub origin_key: Arc<VerifyingKey>,
     /// Random bytes that no peer knows. Symbol hash keys and jitter are derived from them.
@@ -75,7 +77,12 @@ pub enum Output {
 /// Unless the app cancels it, a request ends with exactly one of `Refused`, `Completed` and `Failed`.
 #[derive(Clone, Debug)]
 pub enum RequestEvent {
-    Accepted(ClipVersion),
+    Accepted(AcceptedClip),
+    /// The first `stream_bytes` bytes of the stream are in [`AcceptedClip::buffer`] and match the signed manifest. The
+    /// phone never writes to them again. [`Manifest::list_file_ranges`] locates them. Each event has a longer prefix.
+    Readable {
+        stream_bytes: u64,
+    },
     Refused {
         reason: RefusalReason,
         retry_after: Duration,
@@ -94,9 +101,19 @@ pub struct ClipVersion {
 }
 
 #[derive(Clone, Debug)]
+pub struct AcceptedClip {
+    pub clip: ClipVersion,
+    pub rendition: Rendition,
+    pub manifest: Arc<Signed<Manifest>>,
+    /// Holds the bytes at their offsets in the file. Only those of [`RequestEvent::Readable`] may be read.
+    pub buffer: Arc<dyn Buffer>,
+}
+
+#[derive(Clone, Debug)]
 pub struct CompletedClip {
     pub clip: ClipVersion,
     /// Its first `clip.size_bytes` bytes match `clip.clip_hash`. The phone no longer writes to it.
+    /// It is [`AcceptedClip::buffer`], unless faulty storage has altered that one.
     pub buffer: Arc<dyn Buffer>,
     /// Of the requests that share a download, all but the first count its bytes as `cache`, so none counts twice.
     pub source_bytes: SourceBytes,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use xorcast_coding::{Coder, get_stripe_range, hash_symbol};
 use xorcast_proto::{
@@ -95,6 +96,8 @@ pub struct JobResult {
     pub(crate) content: ContentId,
     pub(crate) download: Option<DownloadId>,
     pub(crate) outcome: io::Result<TaskOutcome>,
+    /// The time that the job took, from which the phone measures its decoding rate. A simulator overwrites it.
+    pub duration: Duration,
 }
 
 /// Buffers that consecutive jobs, of any phones, reuse. A new workspace allocates nothing.
@@ -128,7 +131,7 @@ impl Job {
 
     pub fn run(self, workspace: &mut JobWorkspace) -> JobResult {
         let JobDescription { content, download, manifest, storage, task } = *self.0;
-        let manifest = &manifest.payload;
+        let (manifest, started_at) = (&manifest.payload, Instant::now());
         let outcome = match task {
             Task::LoadCache { log, pieces } => workspace.load_cache(manifest, &*storage, content, &log, &pieces),
             Task::Decode { log, selections, clip } => workspace.decode_stripes(manifest, &log, selections, &*clip),
@@ -137,7 +140,7 @@ impl Job {
             Task::VerifyClip { clip } => workspace.verify_clip(manifest, &*clip),
             Task::EncodeSeed { clip, piece_count } => workspace.encode_seed(manifest, &*storage, &*clip, piece_count),
         };
-        JobResult { content, download, outcome }
+        JobResult { content, download, outcome, duration: started_at.elapsed() }
     }
 }
 

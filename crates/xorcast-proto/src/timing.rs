@@ -31,7 +31,10 @@ pub const ORIGIN_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(150);
 /// A phone moves its fetches to another origin after this long without a message.
 pub const ORIGIN_TIMEOUT: Duration = Duration::from_millis(450);
 
-/// Returns the time that the slowest supported phone, at 300 MB/s, needs to decode and verify `byte_count` bytes.
-pub fn estimate_decode_time(byte_count: u64) -> Duration {
-    Duration::from_micros(byte_count / 300)
+/// The decoding rate in MB/s that is assumed for a phone whose rate is unknown.
+pub const DEFAULT_DECODE_MB_S: u32 = 300;
+
+/// Returns the time that a phone needs to decode and verify `byte_count` bytes at `decode_mb_s`.
+pub fn estimate_decode_time(byte_count: u64, decode_mb_s: u32) -> Duration {
+    Duration::from_micros(byte_count / u64::from(decode_mb_s.max(1)))
 }

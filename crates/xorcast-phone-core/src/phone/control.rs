@@ -108,7 +108,7 @@ impl Phone {
             cell,
             has_radio,
             is_sharing: self.is_sharing(),
-            decode_mb_s: 300,
+            decode_mb_s: self.config.decode_mb_s,
             seeds: self.retained.list_seeds(),
         }
     }

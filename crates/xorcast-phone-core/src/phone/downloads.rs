@@ -212,7 +212,7 @@ impl Phone {
     }
 
     pub fn handle_job_result(&mut self, now: Timestamp, result: JobResult, outputs: &mut Vec<Output>) {
-        let JobResult { content, download: download_id, outcome } = result;
+        let JobResult { content, download: download_id, outcome, .. } = result;
         let Some(download_id) = download_id else { return self.finish_seed_encoding(content, outcome, outputs) };
         let Some(index) = self.downloads.iter().position(|download| download.id == download_id) else { return };
         self.downloads[index].is_job_running = false;

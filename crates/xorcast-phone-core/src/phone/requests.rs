@@ -16,7 +16,7 @@ use xorcast_proto::{
 
 use super::Phone;
 use crate::download::Download;
-use crate::{ClipVersion, DownloadError, Output, RequestEvent};
+use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
 
 /// A local refusal suggests a retry after one to two times this.
 const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -30,6 +30,7 @@ const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) struct UndecidedRequest {
     serial: RequestSerial,
     clip_id: String,
+    allows_low_rendition: bool,
     requested_at: Timestamp,
     /// The epoch of the first planner to which the request was sent.
     first_epoch: Option<Epoch>,
@@ -104,14 +105,29 @@ impl AcceptedRequest {
 
 impl Phone {
     /// Requests the current version of a clip. `serial` must exceed every earlier one, across restarts too.
-    pub fn request_clip(&mut self, now: Timestamp, serial: RequestSerial, clip_id: String, outputs: &mut Vec<Output>) {
+    /// With `allows_low_rendition`, the phone gets the low rendition if the original does not fit.
+    pub fn request_clip(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        clip_id: String,
+        allows_low_rendition: bool,
+        outputs: &mut Vec<Output>,
+    ) {
         if clip_id.len() > MAX_CLIP_ID_BYTES {
             return self.refuse_locally(serial, RefusalReason::UnknownClip, outputs);
         }
         if self.count_open_requests() >= MAX_OPEN_REQUESTS_PER_PHONE {
             return self.refuse_locally(serial, RefusalReason::TooManyRequests, outputs);
         }
-        let request = UndecidedRequest { serial, clip_id, requested_at: now, first_epoch: None, intact_pieces: None };
+        let request = UndecidedRequest {
+            serial,
+            clip_id,
+            allows_low_rendition,
+            requested_at: now,
+            first_epoch: None,
+            intact_pieces: None,
+        };
         self.undecided_requests.push(request);
         self.send_request(now, self.undecided_requests.len() - 1, outputs);
     }
@@ -153,9 +169,9 @@ impl Phone {
         let request = &mut self.undecided_requests[index];
         request.first_epoch = request.first_epoch.or(epoch);
         let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
-        let intact_pieces = request.intact_pieces.clone();
+        let (allows_low_rendition, intact_pieces) = (request.allows_low_rendition, request.intact_pieces.clone());
         self.link.send_to_planner(
-            PhoneMessage::Request { serial, clip_id, allows_low_rendition: false, age, intact_pieces },
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces },
             outputs,
         );
         self.link.expect_reply(now);
@@ -224,7 +240,7 @@ impl Phone {
             serial,
             content,
             acceptance: Box::new(accepted.acceptance.clone()),
-            final_fetch_at: deadline - FINAL_FETCH_MARGIN - estimate_decode_time(size_bytes),
+            final_fetch_at: deadline - FINAL_FETCH_MARGIN - estimate_decode_time(size_bytes, self.config.decode_mb_s),
             frames: FrameCounter::default(),
             is_final_fetch_due: false,
             unconfirmed: Some(Box::new(unconfirmed)),
@@ -263,7 +279,13 @@ impl Phone {
             let Some(unconfirmed) = request.unconfirmed.take_if(|_| request.content == content) else { continue };
             let download = self.get_download(content);
             if download.get_deficit() <= unconfirmed.admitted_deficit {
-                let clip = self.accepted_requests[index - 1].describe_clip(&download.manifest.payload);
+                let request = &self.accepted_requests[index - 1];
+                let clip = AcceptedClip {
+                    clip: request.describe_clip(&download.manifest.payload),
+                    rendition: request.acceptance.payload.rendition,
+                    manifest: download.manifest.clone(),
+                    buffer: download.clip.clone(),
+                };
                 outputs
                     .push(Output::Request { serial: unconfirmed.request.serial, event: RequestEvent::Accepted(clip) });
                 continue;

@@ -76,7 +76,9 @@ fn final_fetch_covers_what_rescue_grants_do_not() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(PEER, &clip, [0, 1, 2, 3, 24]);
-    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN - estimate_decode_time(clip.bytes.len() as u64) - MICROSECOND);
+    fixture.advance_time(
+        DEADLINE - FINAL_FETCH_MARGIN - estimate_decode_time(clip.bytes.len() as u64, DECODE_MB_S) - MICROSECOND,
+    );
     fixture.send_message(0, clip.build_fetch(1, Priority::Spare, vec![10, 11]));
     fixture.take_fetch();
     fixture.send_message(0, clip.build_fetch(2, Priority::Rescue, vec![3, 12, 13]));

@@ -23,6 +23,7 @@ pub const DEADLINE: Duration = Duration::from_secs(20);
 pub const GEOMETRY: Geometry = Geometry { symbol_bytes: 1344, stripe_count: 3 };
 pub const PIECE_BYTES: u64 = 3 * 1344;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
+pub const DECODE_MB_S: u32 = 300;
 const ORIGIN_MBIT_S: f64 = 200.0;
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 
@@ -230,6 +231,7 @@ impl Fixture {
             deadline: DEADLINE,
             origin_count: 2,
             origin_mbit_s,
+            decode_mb_s: DECODE_MB_S,
             origin_key: Arc::new(KEY.verifying_key()),
             secret: [2; 32],
         };
@@ -322,7 +324,9 @@ impl Fixture {
     }
 
     pub fn request_clip(&mut self, serial: u64) {
-        self.apply_input(|phone, now, outputs| phone.request_clip(now, RequestSerial(serial), "clip".into(), outputs));
+        self.apply_input(|phone, now, outputs| {
+            phone.request_clip(now, RequestSerial(serial), "clip".into(), false, outputs)
+        });
     }
 
     pub fn cancel_request(&mut self, serial: u64) -> bool {

@@ -31,7 +31,7 @@ fn undecided_request_is_refused_at_the_timeout_and_a_late_acceptance_is_closed()
 fn requests_beyond_the_limits_are_refused_at_once() {
     let mut fixture = Fixture::new();
     let clip_id = "x".repeat(MAX_CLIP_ID_BYTES + 1);
-    fixture.apply_input(|phone, now, outputs| phone.request_clip(now, RequestSerial(0), clip_id, outputs));
+    fixture.apply_input(|phone, now, outputs| phone.request_clip(now, RequestSerial(0), clip_id, false, outputs));
     let last_serial = MAX_OPEN_REQUESTS_PER_PHONE as u64 + 1;
     (1..=last_serial).for_each(|serial| fixture.request_clip(serial));
     assert_eq!(

@@ -112,8 +112,9 @@ impl Driver {
     fn publish_request_event(&self, state: &mut DeliveryState, serial: RequestSerial, event: RequestEvent) {
         let Some(request) = state.requests.get(&serial) else { return };
         let result = match event {
-            RequestEvent::Accepted(version) => {
-                return request.send_modify(|request| request.acceptance = Some(version));
+            RequestEvent::Readable { .. } => return,
+            RequestEvent::Accepted(accepted) => {
+                return request.send_modify(|request| request.acceptance = Some(accepted.clip));
             }
             RequestEvent::Refused { reason, retry_after } => Err(RequestError::Refused { reason, retry_after }),
             RequestEvent::Completed(clip) => Ok(self.gateway.register_clip(clip)),
@@ -130,7 +131,7 @@ impl Driver {
             state.last_serial = now.0.max(state.last_serial + 1);
             let serial = RequestSerial(state.last_serial);
             state.requests.insert(serial, sender);
-            state.machine.request_clip(now, serial, clip_id.to_owned(), &mut state.outputs);
+            state.machine.request_clip(now, serial, clip_id.to_owned(), false, &mut state.outputs);
             serial
         });
         self.fail_requests_if_rejected();

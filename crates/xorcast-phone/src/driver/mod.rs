@@ -66,6 +66,7 @@ impl Driver {
             deadline: cluster.venue.deadline(),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,
+            decode_mb_s: xorcast_proto::timing::DEFAULT_DECODE_MB_S,
             origin_key: Arc::new(cluster.trust.origin_key),
             secret: generate_random_bytes(),
         };

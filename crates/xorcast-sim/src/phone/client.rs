@@ -33,6 +33,7 @@ impl Client {
                 record.decided_at_s.get_or_insert(to_seconds(now));
                 return;
             }
+            RequestEvent::Readable { .. } => return,
             RequestEvent::Refused { reason, .. } if record.decided_at_s.is_none() => {
                 *runtime.counters.refusal_counts.entry(format!("{reason:?}")).or_default() += 1;
                 Outcome::Refused

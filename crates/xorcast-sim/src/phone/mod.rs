@@ -173,7 +173,7 @@ impl PhoneNode {
                     self.client.close_requests(now, Outcome::Refused, |_, _| true, runtime);
                 }
                 self.call_phone(now, runtime, |phone, outputs| {
-                    phone.request_clip(now, serial, clip_id.clone(), outputs)
+                    phone.request_clip(now, serial, clip_id.clone(), false, outputs)
                 });
             }
             EventKind::Cancel { clip, .. } => {

@@ -6,7 +6,7 @@ use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
-use xorcast_proto::timing::estimate_decode_time;
+use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, estimate_decode_time};
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp,
 };
@@ -39,6 +39,7 @@ impl Process {
             deadline: context.parameters.deadline(),
             origin_count: scenario.origin_count.into(),
             origin_mbit_s: context.parameters.origin_mbit_s,
+            decode_mb_s: DEFAULT_DECODE_MB_S,
             origin_key: context.origin_public_key.clone(),
             secret: std::array::from_fn(|_| node.rng.u8(..)),
         };
@@ -237,8 +238,10 @@ impl PhoneNode {
     fn run_job(&self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {
         let byte_count =
             job.count_decoded_symbols() as u64 * u64::from(runtime.context.parameters.geometry.symbol_bytes);
-        let end = now + TIMER_RESOLUTION + estimate_decode_time(byte_count);
-        let input = ProcessInput::JobEnded(Box::new(job.run(&mut runtime.workspace)));
+        let mut result = job.run(&mut runtime.workspace);
+        result.duration = estimate_decode_time(byte_count, DEFAULT_DECODE_MB_S);
+        let end = now + TIMER_RESOLUTION + result.duration;
+        let input = ProcessInput::JobEnded(Box::new(result));
         runtime.mailbox.push(end, Message::Phone(self.id, PhoneInput::Process(connection, input)));
     }
 }
