@@ -90,6 +90,9 @@ pub struct Clip {
     pub size_bytes: u64,
     #[serde(with = "hex")]
     pub clip_hash: Hash,
+    /// The name of the clip at the origins. It equals `clip_hash` if the clip has no segments.
+    #[serde(with = "hex")]
+    pub encoding_hash: Hash,
     pub forecast_weight: f64,
     /// The fraction of the clip that the allocation assigns to a phone with the typical quota.
     pub stored_fraction: f64,

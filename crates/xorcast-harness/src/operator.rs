@@ -60,8 +60,11 @@ impl Operator {
     /// Stores the clip at the origins. The caller commits the returned publication.
     pub async fn upload_clip(&self, clip: ClipContent) -> Result<Publication> {
         let ClipContent { clip_id, content, forecast_weight } = clip;
-        let manifest =
-            self.publisher.upload_clip(content).await.with_context(|| format!("cannot upload {clip_id:?}"))?;
+        let manifest = self
+            .publisher
+            .upload_clip(&content.into(), None)
+            .await
+            .with_context(|| format!("cannot upload {clip_id:?}"))?;
         Ok(Publication { clip_id, manifest, forecast_weight: Some(forecast_weight) })
     }
 

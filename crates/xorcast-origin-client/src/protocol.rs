@@ -2,9 +2,10 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use reqwest::header::{HeaderMap, HeaderName};
 use xorcast_api::ErrorBody;
 use xorcast_coding::format_hash;
-use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed, wire};
+use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Playback, Signed, wire};
 
 /// Limit on an `OriginRequest`: 65,536 piece indexes of 3 bytes, and an authorization.
 pub const MAX_REQUEST_BYTES: usize = 200_000;
@@ -13,6 +14,8 @@ pub const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// A fill response is a signature of this length, followed by the pieces.
 pub const FILL_SIGNATURE_BYTES: usize = 64;
 pub const UPLOAD_CHECK_PATH: &str = "/v1/upload-permission";
+/// Carries a clip's `Playback` as JSON, in an upload and in a download of the whole clip.
+pub const PLAYBACK_HEADER: &str = "xorcast-playback";
 pub const FILL_GRANT_HEADER: &str = "xorcast-fill-grant";
 
 /// Limit on the clips of one fill request.
@@ -36,8 +39,23 @@ pub fn get_max_fill_pieces(geometry: Geometry) -> usize {
     (MAX_FILL_BYTES / geometry.piece_bytes()).clamp(1, MAX_FILL_PIECES) as usize
 }
 
-pub fn format_clip_path(encoding_hash: &Hash) -> String {
-    format!("/v1/clips/{}", format_hash(encoding_hash))
+/// `hash` is the file's hash in an upload, and the encoding hash in a download.
+pub fn format_clip_path(hash: &Hash) -> String {
+    format!("/v1/clips/{}", format_hash(hash))
+}
+
+/// Returns no header for `None`.
+pub fn format_playback_header(playback: Option<&Playback>) -> HeaderMap {
+    let format_header = |playback| {
+        let json = serde_json::to_string(playback).expect("a playback has only numbers");
+        (HeaderName::from_static(PLAYBACK_HEADER), json.try_into().expect("JSON without strings is ASCII"))
+    };
+    playback.map(format_header).into_iter().collect()
+}
+
+pub fn parse_playback_header(headers: &HeaderMap) -> Result<Option<Playback>, String> {
+    let playback = headers.get(PLAYBACK_HEADER).map(|value| serde_json::from_slice(value.as_bytes()));
+    playback.transpose().map_err(|error| format!("invalid header {PLAYBACK_HEADER}: {error}"))
 }
 
 /// Returns [`format_parts_path`] for one clip.

@@ -44,6 +44,7 @@ pub fn select_clips(path: &Path) -> Result<Vec<ClipUpload>, SelectionError> {
             clips.push(ClipUpload {
                 clip_id: names.join("/"),
                 content: ClipContent::File(entry.into_path()),
+                playback: None,
                 forecast_weight: None,
             });
         }
@@ -96,7 +97,7 @@ mod tests {
     #[test]
     fn forecast_matches_a_file_name_in_another_normalization_form() {
         let content = ClipContent::File("cafe\u{301}.mp4".into());
-        let mut clips = [ClipUpload { clip_id: "cafe\u{301}".into(), content, forecast_weight: None }];
+        let mut clips = [ClipUpload { clip_id: "cafe\u{301}".into(), content, playback: None, forecast_weight: None }];
         apply_forecast(&mut clips, vec![Forecast { clip_id: "caf\u{e9}".into(), forecast_weight: 3.0 }]).unwrap();
         assert_eq!(clips[0].forecast_weight, Some(3.0));
     }

@@ -57,7 +57,9 @@ pub async fn maintain_store(context: Arc<Context>, api: ApiClient, is_caught_up:
         let mut catalog = Vec::new();
         match tokio::time::timeout(CATALOG_TIMEOUT, api.list_clips()).await {
             Ok(Ok(clips)) => {
-                if let Err(error) = reconcile_store(&context, clips.iter().map(|clip| clip.clip_hash).collect()).await {
+                if let Err(error) =
+                    reconcile_store(&context, clips.iter().map(|clip| clip.encoding_hash).collect()).await
+                {
                     tracing::error!(%error, "cannot bring the store up to date with the catalog");
                 }
                 catalog = clips;
@@ -84,7 +86,7 @@ async fn pre_encode_clips(context: &Context, mut clips: Vec<Clip>, deadline: Ins
         }
         let piece_count = geometry.count_source_pieces(clip.size_bytes).map_or(0, count_primary_pieces);
         let pieces: Vec<_> = (0..piece_count).map(|piece| piece as PieceIndex).collect();
-        unencoded_count -= i64::from(library.load_pieces(clip.clip_hash, &pieces).await.is_ok());
+        unencoded_count -= i64::from(library.load_pieces(clip.encoding_hash, &pieces).await.is_ok());
     }
     context.metrics.unencoded_clips.set(unencoded_count);
 }

@@ -18,6 +18,11 @@ pub trait PlacementView {
     /// Returns the committed record of `phone` for `content`, if any.
     /// The planner calls this for every phone of its cell when a clip gets its first requester.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
+
+    /// Returns whether a running origin holds `content` intact.
+    fn has_origin(&self, _content: ContentId) -> bool {
+        true
+    }
 }
 
 /// A prefix of the list of `role`, less the `retracted` pieces.

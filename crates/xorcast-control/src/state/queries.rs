@@ -66,6 +66,7 @@ impl VenueState {
             content,
             size_bytes: manifest.payload.size_bytes,
             clip_hash: manifest.payload.clip_hash,
+            encoding_hash: xorcast_coding::hash_encoding(&manifest.payload),
             forecast_weight: entry.forecast_weight,
             stored_fraction: mean_piece_count / f64::from(manifest.payload.source_piece_count),
             holder_count: self.phones.count_holders(entry.slot),

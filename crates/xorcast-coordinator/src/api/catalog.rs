@@ -41,6 +41,7 @@ pub async fn publish_clips(
                 content,
                 size_bytes,
                 clip_hash,
+                encoding_hash: xorcast_coding::hash_encoding(&manifest.payload),
                 forecast_weight,
                 stored_fraction,
                 holder_count,

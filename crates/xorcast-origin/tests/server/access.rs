@@ -50,7 +50,10 @@ async fn invalid_tokens_cannot_fill_fetch_or_upload() {
         assert!(!is_fetch_served(&cluster, &mut FetchClient::new(config, token).unwrap(), &clip).await);
     }
     for (token, cause) in list_invalid_tokens(&cluster, Scope::Editor) {
-        assert_error_names(Publisher::new(config, &token).unwrap().upload_clip(clip.content.clone()).await, cause);
+        assert_error_names(
+            Publisher::new(config, &token).unwrap().upload_clip(&clip.content.clone().into(), None).await,
+            cause,
+        );
     }
 }
 

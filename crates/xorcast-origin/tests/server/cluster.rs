@@ -44,7 +44,8 @@ impl TestClip {
     pub fn to_catalog_entry(&self) -> Clip {
         Clip {
             clip_id: format_hash(&self.hash),
-            clip_hash: self.hash,
+            clip_hash: self.manifest.clip_hash,
+            encoding_hash: self.hash,
             size_bytes: self.manifest.size_bytes,
             version: 1,
             content: ContentId(1),
@@ -173,7 +174,7 @@ impl Cluster {
 
     pub async fn upload_clip(&self, size_bytes: usize) -> TestClip {
         let content = Bytes::from(generate_clip(1, "clip", 1, size_bytes));
-        let manifest = self.create_publisher().upload_clip(content.clone()).await.unwrap().payload;
+        let manifest = self.create_publisher().upload_clip(&content.clone().into(), None).await.unwrap().payload;
         TestClip { content, hash: manifest.clip_hash, manifest }
     }
 

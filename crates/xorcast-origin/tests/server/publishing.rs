@@ -14,6 +14,7 @@ async fn invalid_clips_are_named_before_any_upload() {
     let create_upload = |clip_id: &str, size_bytes, weight| ClipUpload {
         clip_id: clip_id.to_owned(),
         content: ClipContent::Bytes(vec![0; size_bytes].into()),
+        playback: None,
         forecast_weight: Some(weight),
     };
     for (upload, expected_message) in [
@@ -57,6 +58,6 @@ async fn upload_succeeds_while_one_origin_accepts_connections_but_never_answers(
     cluster.stop_origin(0).await;
     let address = &cluster.setup.config.origins[0].http_address;
     let (_silent_listener, publisher) = (address.listen().unwrap(), cluster.create_publisher());
-    publisher.upload_clip(Bytes::from("clip")).await.unwrap();
+    publisher.upload_clip(&Bytes::from("clip").into(), None).await.unwrap();
     assert_eq!(Vec::from_iter(publisher.list_failed_origins().keys()), [address]);
 }

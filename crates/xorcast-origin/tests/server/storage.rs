@@ -118,7 +118,7 @@ async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
 async fn large_clips_are_encoded_before_any_fetch() {
     let mut cluster = Cluster::start(1).await;
     let stored = cluster.upload_clip(10_000_000).await.to_catalog_entry();
-    let absent = Clip { clip_hash: [0; 32], ..stored.clone() };
+    let absent = Clip { encoding_hash: [0; 32], ..stored.clone() };
     cluster.stop_origin(0).await;
     cluster.state.lock().unwrap().catalog = vec![absent, stored];
     cluster.start_origin(0).await;

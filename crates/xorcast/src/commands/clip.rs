@@ -69,7 +69,10 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
         Action::Replace { clip_id, file } => {
             let is_listed = list_clips()?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
-            publish_clips(&api, vec![ClipUpload { clip_id, content: ClipContent::File(file), forecast_weight: None }])
+            publish_clips(
+                &api,
+                vec![ClipUpload { clip_id, content: ClipContent::File(file), playback: None, forecast_weight: None }],
+            )
         }
         Action::TakeDown { clip_ids } => {
             api.call_api(async |client| client.take_down_clips(&clip_ids).await)?;

@@ -1,0 +1,155 @@
+//! Uploads and downloads of whole clips. Files are streamed, so memory does not depend on their size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::fs::File;
+use tokio::io::AsyncWriteExt;
+use xorcast_api::Clip;
+use xorcast_coding::{ManifestError, VerifyingKey, hash_encoding, validate_clip_size, verify_manifest};
+use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
+use xorcast_proto::{Geometry, Hash, Manifest, Playback, Signed};
+
+use crate::protocol::{UPLOAD_CHECK_PATH, format_clip_path, format_playback_header, send_request};
+use crate::{ClipContent, PublishError};
+
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// While no origin has the clip, an upload is abandoned after this many consecutive failed probes; otherwise after one.
+const MAX_FAILED_PROBES: u32 = 15;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Publisher {
+    http_client: reqwest::Client,
+    addresses: Arc<[Address]>,
+    origin_key: VerifyingKey,
+    pub(crate) geometry: Geometry,
+    /// The error of each origin whose last upload failed. Uploads do not wait for these origins.
+    failures: Arc<Mutex<BTreeMap<Address, String>>>,
+}
+
+impl Publisher {
+    /// `token` needs the editor's or the operator's scope.
+    pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
+        Ok(Self {
+            http_client: build_https_client(config, ServerRole::Origin, Some(token))?,
+            addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
+            origin_key: config.trust.origin_key,
+            geometry: config.venue.geometry,
+            failures: Arc::default(),
+        })
+    }
+
+    /// Stores `content` on every origin that answers, without changing the catalog.
+    pub async fn upload_clip(
+        &self,
+        content: &ClipContent,
+        playback: Option<&Playback>,
+    ) -> Result<Signed<Manifest>, PublishError> {
+        validate_clip_size(self.geometry, content.get_size()?)?;
+        let (clip_hash, is_stored) = (content.compute_hash().await?, AtomicBool::new(false));
+        let mut uploads = FuturesUnordered::new();
+        for address in self.addresses.iter() {
+            let upload = self.upload_to_origin(address, &clip_hash, content, playback);
+            let probe = self.wait_until_unresponsive(address, &is_stored);
+            uploads.push(async move {
+                (address, tokio::select! { result = upload => result, cause = probe => Err(cause) })
+            });
+        }
+        let failures = self.list_failed_origins();
+        let mut awaited: BTreeSet<_> =
+            self.addresses.iter().filter(|address| !failures.contains_key(address)).collect();
+        let (mut manifest, mut causes) = (None, Vec::new());
+        while (manifest.is_none() || !awaited.is_empty())
+            && let Some((address, result)) = uploads.next().await
+        {
+            awaited.remove(address);
+            let mut failures = self.failures.lock().expect("no holder of the map panics");
+            match result {
+                Ok(signed) => {
+                    failures.remove(address);
+                    is_stored.store(true, Ordering::Relaxed);
+                    manifest = Some(signed);
+                }
+                Err(cause) => {
+                    causes.push(format!("{address}: {cause}"));
+                    failures.insert(address.clone(), cause);
+                }
+            }
+        }
+        manifest.ok_or(PublishError::Upload { causes })
+    }
+
+    /// Writes the published file of `clip` to `output_path`, from the first origin that has it intact.
+    pub async fn download_clip(&self, clip: &Clip, output_path: &Path) -> Result<(), PublishError> {
+        let mut causes = Vec::new();
+        for address in self.addresses.iter() {
+            let download = self.download_from_origin(address, clip, output_path);
+            let is_stored = AtomicBool::new(false);
+            let probe = self.wait_until_unresponsive(address, &is_stored);
+            match tokio::select! { result = download => result, cause = probe => Err(cause) } {
+                Ok(()) => return Ok(()),
+                Err(cause) => causes.push(format!("{address}: {cause}")),
+            }
+        }
+        Err(PublishError::Download { causes })
+    }
+
+    async fn download_from_origin(&self, address: &Address, clip: &Clip, output_path: &Path) -> Result<(), String> {
+        let request = self.http_client.get(address.format_url(&format_clip_path(&clip.encoding_hash)));
+        let mut response = send_request(request.timeout(TRANSFER_TIMEOUT)).await?;
+        let describe_error = |cause| format!("cannot write {}: {cause}", output_path.display());
+        let (mut file, mut hasher) = (File::create(output_path).await.map_err(describe_error)?, blake3::Hasher::new());
+        while let Some(chunk) = response.chunk().await.map_err(|error| error.to_string())? {
+            hasher.update(&chunk);
+            file.write_all(&chunk).await.map_err(describe_error)?;
+        }
+        file.flush().await.map_err(describe_error)?;
+        match *hasher.finalize().as_bytes() {
+            actual if actual == clip.clip_hash => Ok(()),
+            actual => Err(ManifestError::ClipHashMismatch { expected: clip.clip_hash, actual }.to_string()),
+        }
+    }
+
+    /// Returns the error of each origin whose last upload failed.
+    pub fn list_failed_origins(&self) -> BTreeMap<Address, String> {
+        self.failures.lock().expect("no holder of the map panics").clone()
+    }
+
+    async fn upload_to_origin(
+        &self,
+        address: &Address,
+        clip_hash: &Hash,
+        content: &ClipContent,
+        playback: Option<&Playback>,
+    ) -> Result<Signed<Manifest>, String> {
+        send_request(self.http_client.get(address.format_url(UPLOAD_CHECK_PATH)).timeout(TRANSFER_TIMEOUT)).await?;
+        let request = self.http_client.put(address.format_url(&format_clip_path(clip_hash)));
+        let request = content.attach_body(request.headers(format_playback_header(playback))).await;
+        let response = send_request(request.map_err(|error| error.to_string())?.timeout(TRANSFER_TIMEOUT)).await?;
+        let signed: Signed<Manifest> = response.json().await.map_err(|error| error.to_string())?;
+        let expected = Manifest { clip_hash: *clip_hash, playback: playback.cloned(), ..signed.payload.clone() };
+        verify_manifest(&self.origin_key, &signed, &hash_encoding(&expected)).map_err(|error| error.to_string())?;
+        Ok(signed)
+    }
+
+    /// Distinguishes a slow upload from a paused or unreachable origin.
+    async fn wait_until_unresponsive(&self, address: &Address, is_stored: &AtomicBool) -> String {
+        let mut failure_count = 0;
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            failure_count += 1;
+            match send_request(self.http_client.get(address.format_url("/healthz")).timeout(PROBE_TIMEOUT)).await {
+                Ok(_) => failure_count = 0,
+                Err(cause) if failure_count == MAX_FAILED_PROBES || is_stored.load(Ordering::Relaxed) => return cause,
+                Err(_) => {}
+            }
+        }
+    }
+}
