@@ -1,6 +1,7 @@
 //! What every networked node shares: the cluster configuration, secrets, tokens, TLS and message framing.
 
 mod address;
+mod backoff;
 mod config;
 mod connection;
 mod delay;
@@ -9,12 +10,14 @@ mod http;
 mod init;
 mod process;
 mod record_log;
+mod route;
 mod secrets;
 mod tls;
 mod token;
 mod validation;
 
 pub use address::*;
+pub use backoff::*;
 pub use config::*;
 pub use connection::*;
 pub use framing::*;
@@ -22,6 +25,7 @@ pub use http::*;
 pub use init::*;
 pub use process::*;
 pub use record_log::*;
+pub use route::*;
 pub use secrets::*;
 pub use tls::*;
 pub use token::*;

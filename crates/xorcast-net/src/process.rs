@@ -1,26 +1,37 @@
 //! The process's clock, signals and limits.
 
 use std::sync::LazyLock;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{SignalKind, signal};
 use xorcast_proto::Timestamp;
 
-static CLOCK_ORIGIN: LazyLock<(Instant, Timestamp)> =
-    LazyLock::new(|| (Instant::now(), Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+/// A monotonic clock that runs while the device sleeps. That of [`Instant`] stops.
+#[cfg(any(target_os = "android", target_os = "linux"))]
+const UPTIME_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "android", target_os = "linux")))]
+const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 
-/// Returns the system time at the first call plus the monotonic time since. It follows slews but not steps of the
-/// system clock, so it never decreases.
-pub fn get_timestamp() -> Timestamp {
-    let (instant, timestamp) = *CLOCK_ORIGIN;
-    timestamp + instant.elapsed()
+static CLOCK_ORIGIN: LazyLock<(Duration, Timestamp)> =
+    LazyLock::new(|| (get_uptime(), Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+
+fn get_uptime() -> Duration {
+    clock_gettime(UPTIME_CLOCK).try_into().expect("the uptime is not negative")
 }
 
-/// Returns the instant at which [`get_timestamp`] reaches `timestamp`.
+/// Returns the system time at the first call plus the time since, including device sleep. It follows slews but not
+/// steps of the system clock, so it never decreases.
+pub fn get_timestamp() -> Timestamp {
+    let (uptime, timestamp) = *CLOCK_ORIGIN;
+    timestamp + (get_uptime() - uptime)
+}
+
+/// Returns the instant at which [`get_timestamp`] reaches `timestamp`, if the device stays awake.
 pub fn to_instant(timestamp: Timestamp) -> tokio::time::Instant {
-    let (origin_instant, origin_timestamp) = *CLOCK_ORIGIN;
-    (origin_instant + (timestamp - origin_timestamp)).into()
+    let remaining_time = timestamp - get_timestamp();
+    (Instant::now() + remaining_time).into()
 }
 
 /// Sleeps until `timeout`, such as a state machine's `next_timeout()`. With `None`, never returns.

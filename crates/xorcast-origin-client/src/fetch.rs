@@ -73,6 +73,11 @@ impl FetchClient {
         }
     }
 
+    /// Each open connection ends with [`FetchEvent::Disconnected`].
+    pub fn close_connections(&mut self) {
+        self.tasks.abort_all();
+    }
+
     /// Waits for the next event. Cancel safe.
     pub async fn receive_event(&mut self) -> FetchEvent {
         let ended_task = tokio::select! {

@@ -3,12 +3,12 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{ClusterConfig, Rejection, Token};
+use xorcast_net::{ClusterConfig, Rejection, Token, get_timestamp};
 use xorcast_phone_core::Battery;
 use xorcast_phone_core::placement::FillProgress;
 use xorcast_proto::{CellId, Holding, Role};
@@ -187,13 +187,13 @@ impl Phone {
         clip_id: &str,
         retry_timeout: Duration,
     ) -> impl Future<Output = Result<Clip, RequestError>> + use<> {
-        let (driver, clip_id, started_at) = (Arc::downgrade(&self.driver), clip_id.to_owned(), Instant::now());
+        let (driver, clip_id, started_at) = (Arc::downgrade(&self.driver), clip_id.to_owned(), get_timestamp());
         async move {
             loop {
                 let request = driver.upgrade().ok_or(RequestError::Stopped)?.request_clip(&clip_id);
                 let result = request.wait_for_clip().await;
                 match result.as_ref().err().and_then(RequestError::get_retry_delay) {
-                    Some(delay) if delay < retry_timeout.saturating_sub(started_at.elapsed()) => {
+                    Some(delay) if delay < retry_timeout.saturating_sub(get_timestamp() - started_at) => {
                         tokio::time::sleep(delay).await
                     }
                     _ => return result,

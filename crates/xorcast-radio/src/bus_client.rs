@@ -1,6 +1,7 @@
 //! The radio back end that connects to the bus server of the phone's cell.
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -8,15 +9,15 @@ use tokio::io::AsyncReadExt;
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::sync::mpsc;
 use xorcast_net::{
-    ClusterConfig, ConfigError, ConnectError, Connector, MessageWriter, RadioConfig, ReceiveError, Token,
+    Backoff, ClusterConfig, ConfigError, ConnectError, Connector, MessageWriter, RadioConfig, ReceiveError, Token,
+    get_timestamp,
 };
 use xorcast_proto::CellId;
 
 use crate::radio::CommandQueue;
 use crate::{EventBatch, Radio, RadioCommand, RadioEvent};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 /// Two servers disagree about a phone's cell only while an operator's request is on its way to one of them.
 const REDIRECT_DELAY: Duration = Duration::from_millis(2);
 const MIN_READ_BYTES: usize = 16 << 10;
@@ -28,8 +29,9 @@ impl Radio {
     pub fn connect_to_bus(config: &ClusterConfig, token: Token, default_cell: CellId) -> Result<Self, ConfigError> {
         let (servers, connector) = (config.radios.clone(), Connector::for_radio(config, token)?);
         Ok(Self::spawn(async move |commands, events| {
-            let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false };
-            let mut retry_delay = MIN_RETRY_DELAY;
+            let backoff = Backoff::new(get_timestamp(), RETRY_DELAYS);
+            let mut client = BusClient { commands: &commands, events, cell: default_cell, has_link: false, backoff };
+            let mut is_outage_logged = false;
             // Any server knows the phone's cell, so the first one stands in for a cell that has none.
             let find_server = |cell: CellId| servers.iter().find(|server| server.cells.contains(&cell.0));
             while let Some(server) = find_server(client.cell).or(servers.first()) {
@@ -38,14 +40,13 @@ impl Radio {
                     continue;
                 };
                 if std::mem::take(&mut client.has_link) {
-                    retry_delay = MIN_RETRY_DELAY;
+                    is_outage_logged = false;
                     let _ = client.events.send(EventBatch::from_event(RadioEvent::Cell(None))).await;
                 }
-                if retry_delay == MIN_RETRY_DELAY {
+                if !std::mem::replace(&mut is_outage_logged, true) {
                     tracing::warn!(address = %server.address, %error, "no connection to the radio");
                 }
-                tokio::time::sleep(retry_delay).await;
-                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                tokio::time::sleep(client.backoff.draw_delay(get_timestamp())).await;
             }
         }))
     }
@@ -57,6 +58,7 @@ struct BusClient<'a> {
     /// The latest cell that a server named.
     cell: CellId,
     has_link: bool,
+    backoff: Backoff,
 }
 
 impl BusClient<'_> {
@@ -93,6 +95,7 @@ impl BusClient<'_> {
             for event in batch.iter() {
                 if let RadioEvent::Cell(cell) = event {
                     (self.cell, self.has_link) = (cell.unwrap_or(self.cell), true);
+                    self.backoff.record_connection(get_timestamp());
                     is_redirected = cell.is_some_and(|cell| !server.cells.contains(&cell.0));
                 }
             }

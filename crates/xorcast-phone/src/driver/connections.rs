@@ -1,10 +1,13 @@
 //! Connections to the coordinator replicas and to the origins.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{Address, ClusterConfig, ConnectError, Connector, MessageReader, MessageSender, ReceiveError};
+use xorcast_net::{
+    Address, Backoff, ClusterConfig, ConnectError, Connector, MessageReader, MessageSender, ReceiveError, get_timestamp,
+};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
@@ -12,15 +15,9 @@ use xorcast_proto::{CellId, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
-const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(400);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(20);
+const RECONNECT_DELAYS: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(20);
 /// A connection stays open this long after the phone has left its cell, so that the old planner learns of the move.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
-
-/// Returns about an eighth of the outage so far, with jitter.
-fn draw_reconnect_delay(outage: Duration) -> Duration {
-    (outage / 8).clamp(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY).mul_f64(0.5 + fastrand::f64())
-}
 
 impl super::Driver {
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
@@ -38,7 +35,9 @@ impl super::Driver {
                     && tokio::time::timeout(LINGER_DURATION, cell.wait_for(is_needed)).await.is_ok()
                 {}
             };
+            let mut network_changes = self.network_changes.subscribe();
             tokio::select! {
+                _ = network_changes.changed() => self.set_replica_sender(replica, None),
                 () = self.maintain_replica_connection(replica, &connector, address) => {}
                 () = wait_until_unneeded => self.set_replica_sender(replica, None),
             }
@@ -46,10 +45,11 @@ impl super::Driver {
     }
 
     async fn maintain_replica_connection(&self, replica: ReplicaIndex, connector: &Connector, address: &Address) {
-        let mut disconnected_at = Instant::now();
+        let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
         loop {
             match connector.connect(address, MAX_MESSAGE_BYTES).await {
                 Ok((reader, writer)) => {
+                    backoff.record_connection(get_timestamp());
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
                     self.set_replica_sender(replica, Some(sender.clone()));
                     let error = tokio::select! {
@@ -59,7 +59,6 @@ impl super::Driver {
                     tracing::debug!(%replica, %error, "lost the connection to a replica");
                     sender.close();
                     self.set_replica_sender(replica, None);
-                    disconnected_at = Instant::now();
                 }
                 Err(ConnectError::Rejected(rejection)) => {
                     self.update_status(|status| status.rejection = Some(rejection));
@@ -67,7 +66,7 @@ impl super::Driver {
                 }
                 Err(error) => tracing::debug!(%replica, %error, "cannot connect to a replica"),
             }
-            tokio::time::sleep(draw_reconnect_delay(disconnected_at.elapsed())).await;
+            tokio::time::sleep(backoff.draw_delay(get_timestamp())).await;
         }
     }
 
@@ -104,14 +103,20 @@ impl super::Driver {
         }
     }
 
+    pub(super) async fn run_route_monitor(self: Arc<Self>, server: Address) {
+        xorcast_net::watch_route(&server, || self.network_changes.send_replace(())).await;
+    }
+
     pub(super) async fn run_fetches(
         self: Arc<Self>,
         mut client: FetchClient,
         mut requests: mpsc::UnboundedReceiver<(OriginIndex, OriginRequest)>,
     ) {
+        let mut network_changes = self.network_changes.subscribe();
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = network_changes.changed() => client.close_connections(),
                 Some((origin_index, request)) = requests.recv() => client.send_request(origin_index, request),
                 event = client.receive_event() => self.update_delivery(|delivery, now, outputs| match event {
                     FetchEvent::Response { origin_index, response } => {

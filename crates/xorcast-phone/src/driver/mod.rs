@@ -40,6 +40,8 @@ pub(crate) struct Driver {
     pub access_point_cell: watch::Sender<Option<CellId>>,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
+    /// Notified when the device has another network, so that every connection must be opened again.
+    network_changes: watch::Sender<()>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
@@ -81,6 +83,7 @@ impl Driver {
             placement_timer: Timer::default(),
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
+            network_changes: watch::Sender::default(),
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),
             storage,
@@ -93,6 +96,7 @@ impl Driver {
         for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
             tasks.spawn(driver.clone().run_replica_link(replica, connector.clone(), shared_cluster.clone()));
         }
+        tasks.spawn(driver.clone().run_route_monitor(cluster.coordinators[0].phone_address.clone()));
         tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
         if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
             tasks.spawn(driver.clone().run_radio(radio, radio_queue));
