@@ -2,16 +2,19 @@
 
 use std::io;
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
-use xorcast_control::{Command, Response, VenueState};
+use xorcast_control::{Command, Response, VenueState, Version1State};
 use xorcast_proto::wire::{decode_message, encode_message};
 
-use crate::raft::{Application, StateEncoder};
+use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
 
 #[derive(Default)]
 pub struct SharedVenue {
     state: RwLock<VenueState>,
+    /// Until the first batch of the current format, this is the replicated state, and `state` is its conversion.
+    version_1_state: Mutex<Option<Version1State>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
 }
@@ -20,6 +23,10 @@ impl SharedVenue {
     /// A guard delays commits, so a reader that needs more than a few milliseconds works on a clone.
     pub fn read_state(&self) -> RwLockReadGuard<'_, VenueState> {
         self.state.read()
+    }
+
+    fn replace_state(&self, new_state: VenueState) {
+        drop(self.update_state(|state| std::mem::replace(state, new_state)));
     }
 
     fn update_state<T>(&self, update: impl FnOnce(&mut VenueState) -> T) -> T {
@@ -36,17 +43,38 @@ impl Application for SharedVenue {
     type Response = Response;
 
     fn apply_commands(&self, commands: &[Command]) -> Vec<Response> {
+        if let Some(old_state) = self.version_1_state.lock().take() {
+            self.replace_state(old_state.into());
+        }
         self.update_state(|state| commands.iter().map(|command| state.apply(command)).collect())
     }
 
-    fn capture_state(&self) -> StateEncoder {
-        let state = self.read_state().clone();
-        Box::new(move || encode_message(&state))
+    fn replay_version_1(&self, commands: &[Bytes]) -> io::Result<()> {
+        let mut old_state = self.version_1_state.lock();
+        let old_state = old_state.get_or_insert_default();
+        commands.iter().try_for_each(|bytes| old_state.replay_command(bytes)).map_err(io::Error::other)
     }
 
-    fn restore_state(&self, bytes: &[u8]) -> io::Result<()> {
-        let restored = decode_message(bytes).map_err(io::Error::other)?;
-        drop(self.update_state(|state| std::mem::replace(state, restored)));
+    fn publish_replayed_state(&self) {
+        if let Some(old_state) = self.version_1_state.lock().clone() {
+            self.replace_state(old_state.into());
+        }
+    }
+
+    fn capture_state(&self) -> StateEncoder {
+        if let Some(old_state) = self.version_1_state.lock().clone() {
+            return Box::new(move || (1, encode_message(&old_state)));
+        }
+        let state = self.read_state().clone();
+        Box::new(move || (FORMAT_VERSION, encode_message(&state)))
+    }
+
+    fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()> {
+        let old_state: Option<Version1State> =
+            (format_version == 1).then(|| decode_message(bytes)).transpose().map_err(io::Error::other)?;
+        let state = old_state.clone().map_or_else(|| decode_message(bytes), |old_state| Ok(old_state.into()));
+        self.replace_state(state.map_err(io::Error::other)?);
+        *self.version_1_state.lock() = old_state;
         Ok(())
     }
 }

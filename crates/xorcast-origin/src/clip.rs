@@ -67,7 +67,9 @@ pub fn build_clip_file(manifest: &Manifest, clip: &[u8]) -> Vec<u8> {
 fn parse_clip_file(file: &Bytes) -> Option<(Manifest, Bytes)> {
     let (header_bytes, remainder) = file.split_first_chunk()?;
     let (header, pieces) = remainder.split_at_checked(u32::from_le_bytes(*header_bytes) as usize)?;
-    let manifest: Manifest = wire::decode_message(header).ok()?;
+    // A manifest of format version 1 ends before `playback`, whose absence is a zero byte.
+    let manifest: Manifest =
+        wire::decode_message(header).or_else(|_| wire::decode_message(&[header, &[0]].concat())).ok()?;
     validate_manifest(&manifest).ok()?;
     let is_complete = pieces.len() as u64 == u64::from(manifest.source_piece_count) * manifest.geometry.piece_bytes();
     is_complete.then(|| (manifest, file.slice_ref(pieces)))

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{ContentId, Geometry, PerSegment, PieceIndex, PieceMap, Playback, Segment};
 
@@ -22,7 +23,7 @@ pub struct Signed<T> {
 ///
 /// The *encoding hash*, which `xorcast-coding` derives from it, names the clip's pieces. It equals `clip_hash` if there
 /// is no `playback`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Manifest {
     /// The hash of the published file.
     pub clip_hash: Hash,
@@ -35,8 +36,25 @@ pub struct Manifest {
     /// Hash of each stripe's source symbols: all stripes of the first segment, then those of the next.
     pub stripe_hashes: Vec<Hash>,
     /// `None` for content without a duration, which is one segment in file order.
-    #[serde(skip)]
     pub playback: Option<Playback>,
+}
+
+/// JSON omits an absent `playback`. Postcard has no field names, so it cannot.
+impl Serialize for Manifest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_playback_field = self.playback.is_some() || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Manifest", 6 + usize::from(has_playback_field))?;
+        fields.serialize_field("clip_hash", &self.clip_hash)?;
+        fields.serialize_field("size_bytes", &self.size_bytes)?;
+        fields.serialize_field("geometry", &self.geometry)?;
+        fields.serialize_field("source_piece_count", &self.source_piece_count)?;
+        fields.serialize_field("code_piece_count", &self.code_piece_count)?;
+        fields.serialize_field("stripe_hashes", &self.stripe_hashes)?;
+        if has_playback_field {
+            fields.serialize_field("playback", &self.playback)?;
+        }
+        fields.end()
+    }
 }
 
 impl Manifest {

@@ -73,7 +73,7 @@ fn signed_payloads_match_their_vectors() {
         stripe_hashes: vec![HASH; 2],
         playback: None,
     };
-    assert_encoding(add_signature(manifest), "H ac02 4002 03 40 02HH HH");
+    assert_encoding(add_signature(manifest), "H ac02 4002 03 40 02HH 00 HH");
     let request = RequestId { phone: PHONE, serial: SERIAL };
     assert_encoding(
         Acceptance {

@@ -17,10 +17,10 @@ const BURST_PHONES_PER_REQUEST: usize = 200;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AllocationUpdate {
     pub(super) allocation: Allocation,
-    base_revision: u64,
-    catalog_revision: u64,
+    pub(super) base_revision: u64,
+    pub(super) catalog_revision: u64,
     /// It was computed during a live match, and so moves as few pieces as possible.
-    is_top_up: bool,
+    pub(super) is_top_up: bool,
 }
 
 impl AllocationUpdate {
@@ -35,7 +35,7 @@ pub(super) struct CommittedAllocation {
     pub(super) revision: u64,
     pub(super) update: AllocationUpdate,
     /// Indexes into the allocation's clips.
-    clip_indexes: FxHashMap<ContentId, u32>,
+    pub(super) clip_indexes: FxHashMap<ContentId, u32>,
 }
 
 impl CommittedAllocation {

@@ -25,17 +25,17 @@ pub(super) struct VersionEntry {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct ClipEntry {
+pub(super) struct ClipEntry {
     /// It survives a take-down, so a version number never names two contents.
-    version_count: u32,
-    current: Option<ContentId>,
+    pub(super) version_count: u32,
+    pub(super) current: Option<ContentId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Catalog {
-    clips: BTreeMap<String, ClipEntry>,
+    pub(super) clips: BTreeMap<String, ClipEntry>,
     pub(super) versions: FxHashMap<ContentId, VersionEntry>,
-    free_slots: BTreeSet<Slot>,
+    pub(super) free_slots: BTreeSet<Slot>,
     pub(super) next_content: ContentId,
     /// Counts the changes that call for a new allocation.
     pub(super) revision: u64,

@@ -8,6 +8,7 @@ mod catalog;
 mod phones;
 mod queries;
 mod readiness;
+mod version1;
 mod write_revisions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +18,7 @@ pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
+pub use version1::Version1State;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{OriginBooking, OriginPool};
 use xorcast_planner::{PlacementRecord, PlacementView};

@@ -24,8 +24,8 @@ pub(super) struct PhoneEntry {
     pub(super) quota_bytes: u64,
     pub(super) report_sequence: u64,
     /// A little-endian `u16` for each slot; absent ones are 0.
-    prefix_lengths: Bytes,
-    retracted: BTreeMap<Slot, Vec<PieceIndex>>,
+    pub(super) prefix_lengths: Bytes,
+    pub(super) retracted: BTreeMap<Slot, Vec<PieceIndex>>,
 }
 
 impl PhoneEntry {
@@ -66,9 +66,9 @@ impl PhoneEntry {
 pub(super) struct PhoneTable {
     pub(super) entries: FxHashMap<PhoneId, PhoneEntry>,
     /// For each cell, the number of its phones that have each role.
-    role_counts: BTreeMap<CellId, Vec<u32>>,
+    pub(super) role_counts: BTreeMap<CellId, Vec<u32>>,
     /// For each slot, the number of phones with a record.
-    holder_counts: Vec<u32>,
+    pub(super) holder_counts: Vec<u32>,
 }
 
 impl PhoneTable {

@@ -7,3 +7,4 @@ mod placement;
 mod requests;
 mod stored_format;
 mod venue;
+mod version1;

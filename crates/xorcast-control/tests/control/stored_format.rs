@@ -1,6 +1,6 @@
 //! Pins the encoding and the effect of commands, which logs, snapshots and backups store.
 //!
-//! A change that fails this test needs a new `FORMAT_VERSION` in `xorcast-coordinator`. Then recreate the fixture:
+//! Once a format is released, a change to it needs a new `FORMAT_VERSION` in `xorcast-coordinator`. To recreate the fixture:
 //! `cargo test -p xorcast-control -- --ignored write_fixture`.
 
 use xorcast_admission::{CellLoad, HandoverEnvelope, OriginBooking, OriginNeed};

@@ -21,7 +21,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 use parking_lot::Mutex;
 pub use proposer::{ProposalQueue, Proposer};
-pub use storage::ClusterIdentity;
+pub use storage::{ClusterIdentity, FORMAT_VERSION};
 use storage::{LogStore, StateMachine};
 pub use types::{Application, StateEncoder};
 use types::{LogId, TypeConfig, Vote};

@@ -17,7 +17,7 @@ use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use super::Raft;
 use super::network::{PeerClient, Request};
-use super::storage::ResponseSlot;
+use super::storage::{FORMAT_VERSION, ResponseSlot};
 use super::types::{Application, Batch};
 use crate::peers::Peers;
 
@@ -94,7 +94,7 @@ impl<A: Application> ProposalQueue<A> {
         let mut serial = 0;
         while let Some(first_proposal) = self.0.recv().await {
             serial += 1;
-            let mut batch = Batch { proposer_id, serial, commands: Vec::new() };
+            let mut batch = Batch { proposer_id, serial, commands: Vec::new(), format_version: FORMAT_VERSION };
             let (mut completions, mut barriers, mut byte_count) = (Vec::new(), Vec::new(), 0);
             for (proposal, _) in std::iter::once(first_proposal).chain(std::iter::from_fn(|| self.0.try_recv().ok())) {
                 match proposal {

@@ -27,6 +27,8 @@ pub struct Batch {
     pub serial: u64,
     /// Encoded commands, which replication and storage copy without decoding.
     pub commands: Vec<Bytes>,
+    /// The format version of `commands`. In a log, it never decreases.
+    pub format_version: u32,
 }
 
 impl Batch {
@@ -62,10 +64,17 @@ pub trait Application: Send + Sync + 'static {
     /// Returns one response for each command.
     fn apply_commands(&self, commands: &[Self::Command]) -> Vec<Self::Response>;
 
+    /// Applies commands that a log of format version 1 holds. Nothing waits for their responses.
+    fn replay_version_1(&self, commands: &[Bytes]) -> io::Result<()>;
+
+    /// Shows the effect of [`Self::replay_version_1`] to readers. It can take as long as restoring a snapshot.
+    fn publish_replayed_state(&self) {}
+
     /// Captures the current state. The returned function encodes it while later commands are applied.
     fn capture_state(&self) -> StateEncoder;
 
-    fn restore_state(&self, bytes: &[u8]) -> io::Result<()>;
+    fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()>;
 }
 
-pub type StateEncoder = Box<dyn Fn() -> Vec<u8> + Send + Sync>;
+/// Returns a format version and the state in that format.
+pub type StateEncoder = Box<dyn Fn() -> (u32, Vec<u8>) + Send + Sync>;

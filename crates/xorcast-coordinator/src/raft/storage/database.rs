@@ -87,7 +87,8 @@ impl LogDatabase {
             redb::Builder::new().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path)?;
         let transaction = database.begin_write()?;
         let mut metadata = transaction.open_table(METADATA_TABLE)?;
-        check_format_version(read_value(&metadata, FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION))?;
+        let format_version = read_value(&metadata, FORMAT_VERSION_KEY)?.unwrap_or(FORMAT_VERSION);
+        check_format_version(format_version)?;
         check_identity(read_value(&metadata, IDENTITY_KEY)?.unwrap_or(identity), identity)?;
         write_value(&mut metadata, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         write_value(&mut metadata, IDENTITY_KEY, &identity)?;
@@ -97,13 +98,24 @@ impl LogDatabase {
             last_purged: read_value(&metadata, LAST_PURGED_KEY)?,
             entries: BTreeMap::new(),
         };
-        for row in transaction.open_table(ENTRY_TABLE)?.iter()? {
+        let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
+        for row in entry_table.iter()? {
             let (index, bytes) = row?;
-            content.entries.insert(index.value(), decode_message(bytes.value())?);
+            content.entries.insert(index.value(), decode_entry(format_version, bytes.value())?);
+        }
+        // The entries and the format version change in one transaction.
+        if format_version != FORMAT_VERSION {
+            for (&index, entry) in &content.entries {
+                entry_table.insert(index, encode_message(entry).as_slice())?;
+            }
+            tracing::info!(
+                entry_count = content.entries.len(),
+                "migrating the log from format version {format_version}"
+            );
         }
         let continuity =
             ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
-        drop(metadata);
+        drop((metadata, entry_table));
         transaction.commit()?;
         for synced_directory in [directory, &directory.join("..")] {
             std::fs::File::open(synced_directory)?.sync_all()?;
@@ -135,6 +147,14 @@ impl LogDatabase {
         drop((metadata, entry_table));
         transaction.commit()?;
         Ok(self.continuity.finish_commit()?)
+    }
+}
+
+fn decode_entry(format_version: u32, bytes: &[u8]) -> DatabaseResult<Entry> {
+    match decode_message(bytes) {
+        // In version 1, a batch ends before its `format_version`. Other entries have not changed.
+        Err(_) if format_version == 1 => Ok(decode_message(&[bytes, &[1]].concat())?),
+        result => Ok(result?),
     }
 }
 

@@ -7,6 +7,8 @@
 //! | `start-marker`, `commit-count` | evidence that `log.redb` is not an earlier copy; see [`continuity`] |
 //!
 //! A write is acknowledged only after it is synced. After a failed write, such as on a full disk, the replica stops.
+//!
+//! Each batch and each snapshot carries the format version of its payload, so one log holds old and new commands.
 
 mod continuity;
 mod database;
@@ -25,7 +27,7 @@ pub use snapshot_file::{decode_snapshot, encode_snapshot};
 pub use state_machine::{ResponseSlot, StateMachine};
 
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Returns a function that adds the operation and `path` to an error.
 fn describe_error<E: std::fmt::Display>(operation: &str, path: &Path) -> impl Fn(E) -> io::Error {
@@ -34,7 +36,7 @@ fn describe_error<E: std::fmt::Display>(operation: &str, path: &Path) -> impl Fn
 
 fn check_format_version(version: u32) -> io::Result<()> {
     match version {
-        FORMAT_VERSION => Ok(()),
-        _ => Err(io::Error::other(format!("the format version is {version}; expected {FORMAT_VERSION}"))),
+        1..=FORMAT_VERSION => Ok(()),
+        _ => Err(io::Error::other(format!("the format version is {version}; expected 1 to {FORMAT_VERSION}"))),
     }
 }

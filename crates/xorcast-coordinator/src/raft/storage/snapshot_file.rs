@@ -5,7 +5,7 @@
 //! | 8 | `XCSNAPSH` |
 //! | 4 | format version, little-endian |
 //! | 32 | BLAKE3 hash of the rest |
-//! | the rest | Raft's metadata and the state, encoded with postcard |
+//! | the rest | Raft's metadata, the applied serials, the state and its format version, encoded with postcard |
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -43,8 +43,9 @@ pub fn decode_snapshot(bytes: Bytes) -> io::Result<Snapshot> {
     if hash_bytes(payload) != *checksum {
         return Err(io::Error::other("the checksum does not match: the file is truncated or damaged"));
     }
-    let (meta, data) = decode_message(payload).map_err(io::Error::other)?;
-    Ok(Snapshot { meta, snapshot: bytes.slice_ref(data) })
+    let (meta, data): (_, &[u8]) = decode_message(payload).map_err(io::Error::other)?;
+    // In version 1, the data ends before the state's format version.
+    Ok(Snapshot { meta, snapshot: if version == 1 { [data, &[1]].concat().into() } else { bytes.slice_ref(data) } })
 }
 
 pub struct SnapshotFile {

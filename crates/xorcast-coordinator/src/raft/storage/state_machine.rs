@@ -60,9 +60,9 @@ impl<A: Application> StateMachine<A> {
     async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
         let application = self.application.clone();
         let restore_state = move || {
-            let (serials, state): (AppliedSerials, &[u8]) =
+            let (serials, state, format_version): (AppliedSerials, &[u8], u32) =
                 decode_message(&snapshot.snapshot).map_err(io::Error::other)?;
-            application.restore_state(state).map(|()| serials)
+            application.restore_state(format_version, state).map(|()| serials)
         };
         self.applied_serials = spawn_blocking(restore_state).await??;
         self.applied = snapshot.meta;
@@ -86,10 +86,13 @@ impl<A: Application> StateMachine<A> {
         }
         let application = self.application.clone();
         let apply_commands = move || {
+            if batch.format_version == 1 {
+                return application.replay_version_1(&batch.commands).map(|()| Vec::new());
+            }
             let commands: Result<Vec<_>, _> = batch.commands.iter().map(|bytes| decode_message(bytes)).collect();
-            commands.map(|commands| application.apply_commands(&commands))
+            commands.map(|commands| application.apply_commands(&commands)).map_err(io::Error::other)
         };
-        let responses = spawn_blocking(apply_commands).await?.map_err(io::Error::other)?;
+        let responses = spawn_blocking(apply_commands).await??;
         if let Some((_, sender)) =
             self.response_slot.lock().take_if(|(key, _)| *key == (batch.proposer_id, batch.serial))
         {
@@ -113,10 +116,14 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
+        let mut has_version_1_batch = false;
         while let Some((entry, responder)) = entries.try_next().await? {
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(batch) => self.apply_batch(batch).await?,
+                EntryPayload::Normal(batch) => {
+                    has_version_1_batch |= batch.format_version == 1;
+                    self.apply_batch(batch).await?;
+                }
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
@@ -125,6 +132,10 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
             if let Some(responder) = responder {
                 responder.send(());
             }
+        }
+        if has_version_1_batch {
+            let application = self.application.clone();
+            spawn_blocking(move || application.publish_replayed_state()).await?;
         }
         Ok(())
     }
@@ -167,7 +178,8 @@ impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Self { meta, applied_serials, encode_state, file } = self.clone();
         spawn_blocking(move || {
-            let data = encode_message(&(applied_serials, Bytes::from(encode_state())));
+            let (format_version, state) = encode_state();
+            let data = encode_message(&(applied_serials, Bytes::from(state), format_version));
             let snapshot = Snapshot { meta, snapshot: data.into() };
             file.write_snapshot(&snapshot).map(|()| snapshot)
         })

@@ -28,12 +28,17 @@ impl Application for CommandList {
         commands.iter().map(|&command| self.0.lock().push(command)).collect()
     }
 
-    fn capture_state(&self) -> StateEncoder {
-        let commands = self.0.lock().clone();
-        Box::new(move || commands.clone())
+    fn replay_version_1(&self, commands: &[Bytes]) -> io::Result<()> {
+        self.0.lock().extend(commands.concat());
+        Ok(())
     }
 
-    fn restore_state(&self, bytes: &[u8]) -> io::Result<()> {
+    fn capture_state(&self) -> StateEncoder {
+        let commands = self.0.lock().clone();
+        Box::new(move || (FORMAT_VERSION, commands.clone()))
+    }
+
+    fn restore_state(&self, _: u32, bytes: &[u8]) -> io::Result<()> {
         *self.0.lock() = bytes.to_vec();
         Ok(())
     }
@@ -59,7 +64,7 @@ async fn open_machine(directory: &TempDir) -> (StateMachine<CommandList>, Arc<Co
 }
 
 fn create_entry(index: u64, serial: u64, command: u8) -> Entry {
-    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])] };
+    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])], format_version: 2 };
     Entry { log_id: LogId::new(Vote::new(5, 2).leader_id, index), payload: EntryPayload::Normal(batch) }
 }
 
@@ -92,7 +97,7 @@ async fn repeated_batch_is_applied_once_across_a_restart() {
 }
 
 #[tokio::test]
-async fn stored_bytes_match_format_version_1() {
+async fn stored_bytes_match_format_version_2() {
     let directory = tempdir().unwrap();
     let members: Membership<_, _> = std::collections::BTreeMap::from([(0, EmptyNode {}), (2, EmptyNode {})]).into();
     let entries =
@@ -107,24 +112,25 @@ async fn stored_bytes_match_format_version_1() {
     let read_metadata =
         |key| transaction.open_table(METADATA_TABLE).unwrap().get(key).unwrap().unwrap().value().to_vec();
     let read_entry = |index| transaction.open_table(ENTRY_TABLE).unwrap().get(index).unwrap().unwrap().value().to_vec();
-    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![1], vec![5, 2, 1], vec![0, 2]]);
+    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![2], vec![5, 2, 1], vec![0, 2]]);
     assert_eq!(read_metadata("cluster_identity"), [[7; 32].as_slice(), &[3]].concat());
-    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42]]);
+    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42, 2]]);
 
     let (mut machine, _) = open_machine(&directory).await;
     apply_entries(&mut machine, &entries).await;
     machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
     let bytes = fs::read(directory.path().join("snapshot")).unwrap();
     let (header, payload) = bytes.split_at(44);
-    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 5, 1, 9, 4, 1, 42]);
-    assert_eq!(header, [b"XCSNAPSH\x01\0\0\0".as_slice(), &hash_bytes(payload)].concat());
+    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 6, 1, 9, 4, 1, 42, 2]);
+    assert_eq!(header, [b"XCSNAPSH\x02\0\0\0".as_slice(), &hash_bytes(payload)].concat());
 }
 
 #[tokio::test]
 async fn damaged_or_newer_snapshot_is_refused() {
     let directory = tempdir().unwrap();
     let snapshot = open_machine(&directory).await.0.get_snapshot_builder().await.build_snapshot().await.unwrap();
-    for (offset, expected) in [(0, "not an xorcast snapshot"), (8, "format version is 2; expected 1"), (45, "checksum")]
+    for (offset, expected) in
+        [(0, "not an xorcast snapshot"), (8, "format version is 3; expected 1 to 2"), (45, "checksum")]
     {
         let mut bytes = encode_snapshot(&snapshot);
         bytes[offset] += 1;
@@ -145,10 +151,10 @@ fn database_in_use_or_of_another_cluster_or_version_is_refused() {
 
     let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [2].as_slice()).unwrap();
+    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [3].as_slice()).unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert_error(open_as(IDENTITY), "format version is 2; expected 1");
+    assert_error(open_as(IDENTITY), "format version is 3; expected 1 to 2");
 }
 
 #[cfg(target_os = "linux")]
@@ -187,7 +193,7 @@ async fn damaged_entry_is_never_read_as_another_command() {
     let (path, encoding) = (directory.path().join(DATABASE_FILE), xorcast_proto::wire::encode_message(&entry));
     let mut bytes = fs::read(&path).unwrap();
     let offset = bytes.windows(encoding.len()).position(|window| window == encoding).unwrap();
-    bytes[offset + encoding.len() - 1] = 43;
+    bytes[offset + encoding.len() - 2] = 43;
     fs::write(&path, &bytes).unwrap();
     assert_error(LogStore::open(directory.path(), IDENTITY), "corrupted");
     fs::write(&path, &bytes[..offset]).unwrap();

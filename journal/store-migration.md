@@ -1,0 +1,23 @@
+# Opening a Raft store of format version 1
+
+Segments, the integer origin ledger and several catalog rules change both `Command` and `VenueState`. A store of release
+0.1.0 holds a snapshot and a log suffix, and each replica's snapshot is at another index. The suffix can end with
+uncommitted entries, so it cannot be folded into a snapshot. All replicas must still reach one state.
+
+| Option | Result |
+| --- | --- |
+| Translate each command, and apply it by the current rules | Wrong. An `Admit` succeeded or failed by the floating-point origin pool, and an open request decides later `SetAllocation`s and purges. |
+| Also resolve each `Admit` with a frozen pool | Right only while `convert(old_apply(c))` equals `new_apply(translate(c))` for every command. Any new rule breaks that silently: a weight that survives a takedown exists on a replica that replays the takedown, and not on one whose snapshot is past the purge. A clip ID that is now invalid does the same. |
+| The first new leader commits its whole state | Right, but it is one entry of 50 MB or more, and the old entries still need a decoder. |
+| **Replay old entries by the old rules, and convert once** | Right by construction. It costs about 550 frozen lines, and later changes touch only `convert.rs`. |
+
+Each batch and snapshot carries its payload's format version. The state stays in version 1, in new snapshots too, until
+the first version 2 batch, which is the barrier that a replica commits before it serves. Old and new replicas do not
+connect, so no version 1 batch follows it. The only rewrite on disk adds the version to each entry, in the transaction
+that raises the database's version, so a crash leaves either format whole.
+
+The frozen rules were compared with the release's own code on 20,000 random commands (739 refused by the pool, 731 stale
+allocations), state against state after every 40: no difference. A run of 400 commands is the test fixture.
+
+A first version converted only at the first new batch. Origins read their policy from replicas that are not ready, and
+would have seen the snapshot's phase with a later log index. The conversion is now published after each replayed run.
