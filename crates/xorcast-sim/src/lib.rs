@@ -76,15 +76,22 @@ pub fn simulate_without_files(workload: &Workload, options: &SimulationOptions) 
     simulate(workload, options, tempfile::tempdir().map_err(SimulationError::TemporaryDirectory)?.path())
 }
 
-/// Simulates the workload of `options`, and returns its report if it has failed.
+/// Simulates the workload of `options` at the default scale.
+pub fn simulate_schedule(options: &GeneratorOptions) -> Result<Report, SimulationError> {
+    simulate_without_files(&generate_workload(options)?.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())
+}
+
 /// A schedule beyond the envelope may make requests late, and delay a publication until 10 s after a majority returns.
+pub fn has_schedule_failed(report: &Report, is_inside_envelope: bool) -> bool {
+    let is_permitted = |rule| !is_inside_envelope && matches!(rule, "late" | "publish_delayed_by_quorum_loss");
+    let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
+    violations.any(|violation| !is_permitted(violation.rule.as_str()))
+}
+
+/// Simulates the workload of `options`, and returns its report if it has failed.
 pub fn test_fault_schedule(
     options: &GeneratorOptions,
     is_inside_envelope: bool,
 ) -> Result<Option<Report>, SimulationError> {
-    let workload = generate_workload(options)?;
-    let report = simulate_without_files(&workload.apply_scale(DEFAULT_SCALE)?, &SimulationOptions::default())?;
-    let is_permitted = |rule| !is_inside_envelope && matches!(rule, "late" | "publish_delayed_by_quorum_loss");
-    let mut violations = report.verdicts.iter().flat_map(|verdict| &verdict.violations);
-    Ok(violations.any(|violation| !is_permitted(violation.rule.as_str())).then_some(report))
+    Ok(Some(simulate_schedule(options)?).filter(|report| has_schedule_failed(report, is_inside_envelope)))
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use xorcast_coding::SigningKey;
 use xorcast_control::Publication;
 use xorcast_origin_core::{ClipPieces, MemoryClip};
-use xorcast_proto::{ContentId, Geometry, Layout};
+use xorcast_proto::{ContentId, Geometry, Layout, Rendition};
 use xorcast_workload::{EventKind, Workload};
 
 pub(crate) struct Version {
@@ -38,7 +38,8 @@ impl Library {
             let clip = &workload.clips[index];
             let byte_count = clip.size_bytes.div_ceil(nominal_geometry.piece_bytes()) * payload_geometry.piece_bytes();
             version_counts[index] += 1;
-            let content = workload.generate_content(index, version_counts[index], byte_count as usize);
+            let content =
+                workload.generate_content(index, version_counts[index], Rendition::Original, byte_count as usize);
             let pieces =
                 MemoryClip::new(content, payload_geometry, None).expect("a scaled workload has valid clip sizes");
             let publication = Publication {

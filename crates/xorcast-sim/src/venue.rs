@@ -105,6 +105,7 @@ impl<'a> Venue<'a> {
                 size_bytes: context.workload.clips[version.clip].size_bytes,
                 hash: format_hash(&version.publication.manifest.payload.clip_hash),
                 published_at_s: version.publish_time_s.is_finite().then_some(now_s),
+                rendition: Default::default(),
             };
             assert_eq!(published[0].content.0 as usize, self.versions.len(), "content IDs index the library");
             self.versions.push((published[0].content, record));

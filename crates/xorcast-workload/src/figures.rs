@@ -9,6 +9,9 @@ use xorcast_proto::{CellId, SourceBytes};
 use crate::check::RequestSummary;
 use crate::{Outcome, Workload};
 
+/// The longest startup time that counts for `started_share`.
+const STARTUP_TARGET_S: f64 = 1.0;
+
 /// Shares of requests leave out the abandoned ones: those that the workload cancels or interrupts before the deadline.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Figures {
@@ -16,9 +19,12 @@ pub struct Figures {
     pub request_count: u64,
     pub abandoned_count: u64,
     pub served_count: u64,
+    pub played_count: u64,
     pub refused_count: u64,
     pub served_share: f64,
     pub coded_share: f64,
+    pub played_share: f64,
+    pub started_share: f64,
     pub refused_share: f64,
     pub served_byte_share: f64,
     pub origin_share: f64,
@@ -26,6 +32,9 @@ pub struct Figures {
     pub served_share_by_quartile: [f64; 4],
     pub worst_cell: Option<CellId>,
     pub worst_cell_served_share: f64,
+    pub startup_p50_s: f64,
+    pub startup_p99_s: f64,
+    pub startup_max_s: f64,
     pub latency_p50_s: f64,
     pub latency_p99_s: f64,
     pub latency_max_s: f64,
@@ -50,7 +59,7 @@ impl Figures {
         let cell_shares = by_cell.into_iter().map(|(cell, summaries)| (cell, compute_served_share(&summaries)));
         let worst_cell = cell_shares.min_by(|left, right| left.1.total_cmp(&right.1));
 
-        let served: Vec<_> = counted.iter().copied().filter(|summary| summary.is_served).collect();
+        let served: Vec<_> = counted.iter().copied().filter(|summary| summary.is_served()).collect();
         let served_bytes = served.iter().map(|summary| summary.record.get_source_bytes());
         let coded_count = served_bytes.filter(|bytes| bytes.xor > bytes.plain.saturating_add(bytes.origin)).count();
         let refused_count = counted.iter().filter(|summary| summary.record.outcome == Outcome::Refused).count();
@@ -66,15 +75,21 @@ impl Figures {
             sum_source(|bytes| bytes.xor),
             sum_source(|bytes| bytes.plain),
         ];
+        let mut startups: Vec<_> = counted.iter().filter_map(|summary| summary.startup_s).collect();
+        startups.sort_by(f64::total_cmp);
+        let started_count = startups.partition_point(|&startup_s| startup_s <= STARTUP_TARGET_S);
         let latencies = list_delays(summaries, Outcome::Completed, |summary| summary.record.finished_at_s);
         let refusal_delays = list_delays(summaries, Outcome::Refused, |summary| summary.record.decided_at_s);
         Self {
             request_count: counted.len() as u64,
             abandoned_count: (summaries.len() - counted.len()) as u64,
             served_count: served.len() as u64,
+            played_count: startups.len() as u64,
             refused_count: refused_count as u64,
             served_share: compute_served_share(&counted),
             coded_share: compute_share(coded_count as f64, counted.len() as f64),
+            played_share: compute_share(startups.len() as f64, counted.len() as f64),
+            started_share: compute_share(started_count as f64, counted.len() as f64),
             refused_share: compute_share(refused_count as f64, counted.len() as f64),
             served_byte_share: compute_share(sum_sizes(&served), sum_sizes(&counted)),
             origin_share: compute_share(origin as f64, totals.iter().map(|&total| total as f64).sum()),
@@ -83,6 +98,9 @@ impl Figures {
             }),
             worst_cell: worst_cell.map(|(cell, _)| cell),
             worst_cell_served_share: worst_cell.map_or(0.0, |(_, share)| share),
+            startup_p50_s: get_quantile(&startups, 0.5),
+            startup_p99_s: get_quantile(&startups, 0.99),
+            startup_max_s: get_quantile(&startups, 1.0),
             latency_p50_s: get_quantile(&latencies, 0.5),
             latency_p99_s: get_quantile(&latencies, 0.99),
             latency_max_s: get_quantile(&latencies, 1.0),
@@ -99,7 +117,7 @@ fn compute_share(part: f64, total: f64) -> f64 {
 }
 
 fn compute_served_share(summaries: &[&RequestSummary]) -> f64 {
-    compute_share(summaries.iter().filter(|summary| summary.is_served).count() as f64, summaries.len() as f64)
+    compute_share(summaries.iter().filter(|summary| summary.is_served()).count() as f64, summaries.len() as f64)
 }
 
 /// Returns the sorted delays from the request to `get_time_s`, for the requests with `outcome`.

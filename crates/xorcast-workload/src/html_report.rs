@@ -18,7 +18,7 @@ const MAX_WAIT_S: usize = 300;
 
 pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory: &Path) -> Result<(), WorkloadError> {
     let requests = read_records(directory)?;
-    let summaries = summarize_requests(workload, &read_records(directory)?, &requests);
+    let summaries = summarize_requests(workload, directory, &requests)?;
     let mut view = VenueView {
         title: "Run report".to_owned(),
         badges: vec![
@@ -77,8 +77,8 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
         ..RequestCounts::default()
     };
     let mut result = RequestCounts {
-        served_count: (summary.is_served && !summary.is_abandoned).into(),
-        late_count: (!(is_refused || summary.is_served || summary.is_abandoned)).into(),
+        served_count: (summary.is_served() && !summary.is_abandoned).into(),
+        late_count: (!(is_refused || summary.is_played() || summary.is_abandoned)).into(),
         source_bytes: [bytes.cache, bytes.xor, bytes.plain, bytes.origin],
         ..RequestCounts::default()
     };
@@ -136,12 +136,17 @@ fn describe_verdict(verdict: &Verdict) -> Row {
 
 fn describe_figures(figures: &Figures) -> Vec<Row> {
     let shares = [
+        ("Played, in either rendition", figures.played_share),
+        ("Started within 1 s", figures.started_share),
         ("Served by bytes", figures.served_byte_share),
         ("Served in the worst cell", figures.worst_cell_served_share),
         ("Served in the least popular quartile", figures.served_share_by_quartile[3]),
         ("Served mostly by XOR", figures.coded_share),
     ];
     let durations = [
+        ("Median startup time", figures.startup_p50_s),
+        ("99th percentile startup time", figures.startup_p99_s),
+        ("Longest startup time", figures.startup_max_s),
         ("Median wait", figures.latency_p50_s),
         ("99th percentile wait", figures.latency_p99_s),
         ("Slowest refusal", figures.slowest_refusal_s),

@@ -5,12 +5,15 @@ use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xorcast_csv::CsvReader;
-use xorcast_proto::{CellId, PhoneId, SourceBytes};
+use xorcast_proto::{CellId, PhoneId, Rendition, SourceBytes};
 
 use crate::phone_labels::deserialize_phone_id;
 use crate::{PhoneLabels, WorkloadError};
+
+/// The only column that a result file may omit.
+const OPTIONAL_COLUMN: &str = "rendition";
 
 /// A row of one result file.
 pub trait Record: DeserializeOwned {
@@ -58,6 +61,8 @@ define_records! {
         hash: String,
         /// When the publish call returned; `None` for a version published before placement.
         published_at_s: Option<f64>,
+        #[serde(default, deserialize_with = "deserialize_rendition")]
+        rendition: Rendition,
     }
 
     /// The result of one `request` event, recorded by the client. Rows are in the order of events.csv.
@@ -76,6 +81,16 @@ define_records! {
         origin_bytes: Option<u64>,
         xor_bytes: Option<u64>,
         plain_bytes: Option<u64>,
+        #[serde(default, deserialize_with = "deserialize_rendition")]
+        rendition: Rendition,
+    }
+
+    /// A longer verified prefix of a clip that the client could read. The file is optional, in any order.
+    PlaybackRecord in "playback.csv" {
+        /// Counts the rows of requests.csv from 0.
+        request_index: usize,
+        time_s: f64,
+        readable_bytes: u64,
     }
 
     /// Capped origin egress in one whole second. Rows with the same `second` add up.
@@ -144,6 +159,10 @@ pub enum Outcome {
     Unfinished,
 }
 
+fn deserialize_rendition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rendition, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
 impl RequestRecord {
     pub fn get_source_bytes(&self) -> SourceBytes {
         let [cache, origin, xor, plain] =
@@ -202,18 +221,22 @@ pub fn write_records<T: Record>(directory: &Path, labels: &PhoneLabels, records:
     writer.flush()
 }
 
+fn open_reader<T: Record>(directory: &Path) -> Result<CsvReader<File>, WorkloadError> {
+    let required_columns: Vec<_> = T::COLUMNS.iter().copied().filter(|&column| column != OPTIONAL_COLUMN).collect();
+    Ok(CsvReader::open(&directory.join(T::FILE_NAME), &required_columns)?)
+}
+
 /// Reads the whole file of `T` in `directory`.
 pub fn read_records<T: Record>(directory: &Path) -> Result<Vec<T>, WorkloadError> {
-    Ok(CsvReader::open(&directory.join(T::FILE_NAME), T::COLUMNS)?.map_rows(|row| row.deserialize())?)
+    Ok(open_reader::<T>(directory)?.map_rows(|row| row.deserialize())?)
 }
 
 /// Passes each row of an optional file to `visit`, in constant memory. Returns whether the file exists.
 pub fn visit_records<T: Record>(directory: &Path, mut visit: impl FnMut(T)) -> Result<bool, WorkloadError> {
-    let path = directory.join(T::FILE_NAME);
-    if !path.exists() {
+    if !directory.join(T::FILE_NAME).exists() {
         return Ok(false);
     }
-    let mut reader = CsvReader::open(&path, T::COLUMNS)?;
+    let mut reader = open_reader::<T>(directory)?;
     while let Some(row) = reader.read_row()? {
         visit(row.deserialize()?);
     }

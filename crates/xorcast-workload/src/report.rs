@@ -47,6 +47,13 @@ impl Report {
         self.verdicts.iter().all(|verdict| verdict.violations.is_empty())
     }
 
+    /// Returns one line with the count of each broken rule and the longest wait.
+    pub fn summarize_violations(&self) -> String {
+        let violations = self.verdicts.iter().flat_map(|verdict| &verdict.violations);
+        let counts: Vec<_> = violations.map(|violation| format!("{} x {}", violation.count, violation.rule)).collect();
+        format!("{}; longest wait {:.2} s", counts.join(", "), self.figures.latency_max_s)
+    }
+
     pub fn count_violations(&self, promise: Promise) -> u64 {
         let verdicts = self.verdicts.iter().filter(|verdict| verdict.promise == promise);
         verdicts.flat_map(|verdict| &verdict.violations).map(|violation| violation.count).sum()
@@ -87,7 +94,8 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let figures = &self.figures;
         let format_share = |share: f64| format!("{:.1}%", share * 100.0);
-        let Figures { served_count, request_count, latency_p50_s, latency_p99_s, latency_max_s, .. } = figures;
+        let format_quantiles = |p50_s, p99_s, max_s| format!("p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s");
+        let Figures { served_count, request_count, .. } = figures;
         let mut lines = vec![
             ("Scheme", format!("{} at scale {}", self.scheme, self.scale)),
             (
@@ -97,13 +105,16 @@ impl fmt::Display for Report {
             ("  by bytes", format_share(figures.served_byte_share)),
             ("  by popularity quartile", figures.served_share_by_quartile.map(format_share).join(", ")),
             ("  in the worst cell", format_share(figures.worst_cell_served_share)),
+            ("Played share", format_share(figures.played_share)),
+            ("  started within 1 s", format_share(figures.started_share)),
             ("Coded share", format_share(figures.coded_share)),
             ("Origin share", format_share(figures.origin_share)),
             (
                 "Refused share",
                 format!("{} (slowest in {:.2} s)", format_share(figures.refused_share), figures.slowest_refusal_s),
             ),
-            ("Wait", format!("p50 {latency_p50_s:.2} s, p99 {latency_p99_s:.2} s, max {latency_max_s:.2} s")),
+            ("Startup time", format_quantiles(figures.startup_p50_s, figures.startup_p99_s, figures.startup_max_s)),
+            ("Wait", format_quantiles(figures.latency_p50_s, figures.latency_p99_s, figures.latency_max_s)),
         ];
         lines.extend(
             figures

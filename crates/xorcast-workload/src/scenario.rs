@@ -4,21 +4,16 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use toml::Table;
+use xorcast_proto::{VenueParameters, to_bytes_per_second};
 
 use crate::error::{WorkloadError, check_range};
 
 /// Limit on every rate.
 pub(crate) const MAX_MBIT_S: f64 = 1e9;
 
-const DEFAULTS: &str = "
-forecast_request_share = 0.375
-forecast_burst_s = 90
-forecast_refusal_share = 0.3
-tolerated_sharer_loss = 0.67
-tolerated_moving_share = 0.1
-bus_turnaround_us = 0
-origin_count = 1
-";
+/// Limits on a decoding rate, in MB/s.
+pub(crate) const DECODE_MB_S_RANGE: (f64, f64) = (0.001, 1e9);
+pub(crate) const DEFAULT_CLIP_MBIT_S: f64 = 20.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,13 +38,51 @@ pub struct Scenario {
     /// Defaults to `cell_count / 20`.
     pub tolerated_cell_outages: Option<u32>,
     pub bus_turnaround_us: f64,
+    /// Playback rate of an original at full scale. `--scale` does not change it.
+    #[serde(skip_serializing_if = "is_default_clip_rate")]
+    pub clip_mbit_s: f64,
+    /// Size of every version's low rendition, relative to the original; 0 for none.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub low_rendition_ratio: f64,
+    /// Unfinished fills may continue from this long before time 0.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub warm_up_s: f64,
+    /// Decoding rate of the simulated phones that have none in phones.csv.
+    pub decode_mb_s: Option<f64>,
+}
+
+fn is_default_clip_rate(mbit_s: &f64) -> bool {
+    *mbit_s == DEFAULT_CLIP_MBIT_S
+}
+
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
+}
+
+/// Returns the values of the optional keys.
+fn build_defaults() -> Table {
+    let reference = VenueParameters::reference(1);
+    let numbers = [
+        ("forecast_request_share", reference.forecast_request_share),
+        ("forecast_burst_s", reference.forecast_burst_s),
+        ("forecast_refusal_share", reference.forecast_refusal_share),
+        ("tolerated_sharer_loss", reference.tolerated_sharer_loss),
+        ("tolerated_moving_share", reference.tolerated_moving_share),
+        ("bus_turnaround_us", reference.bus_turnaround_us),
+        ("clip_mbit_s", DEFAULT_CLIP_MBIT_S),
+        ("low_rendition_ratio", 0.0),
+        ("warm_up_s", 0.0),
+    ];
+    let mut table: Table = numbers.into_iter().map(|(key, value)| (key.to_owned(), value.into())).collect();
+    table.insert("origin_count".to_owned(), 1.into());
+    table
 }
 
 impl Scenario {
     /// Reads the file at `path`, then applies `overrides`, each of the form `KEY=VALUE`.
     pub(crate) fn load(path: &Path, overrides: &[String]) -> Result<Self, WorkloadError> {
         let text = std::fs::read_to_string(path).map_err(|error| WorkloadError::from_read(path, error))?;
-        let mut table: Table = DEFAULTS.parse().expect("DEFAULTS is valid TOML");
+        let mut table = build_defaults();
         let mut merge_keys = |text: &str| {
             table.extend(text.parse::<Table>()?.into_iter().map(|(key, value)| (key.to_lowercase(), value)));
             table.clone().try_into::<Self>()
@@ -63,6 +96,11 @@ impl Scenario {
         }
         scenario.validate()?;
         Ok(scenario)
+    }
+
+    /// Returns the playback time of an original that has `size_bytes` at full scale.
+    pub(crate) fn compute_duration_s(&self, size_bytes: u64) -> f64 {
+        size_bytes as f64 / to_bytes_per_second(1.0) / self.clip_mbit_s
     }
 
     pub(crate) fn validate(&self) -> Result<(), WorkloadError> {
@@ -83,6 +121,10 @@ impl Scenario {
             ("tolerated_moving_share", self.tolerated_moving_share, 0.0, 1.0),
             ("tolerated_cell_outages", self.tolerated_cell_outages.unwrap_or(0).into(), 0.0, self.cell_count.into()),
             ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
+            ("clip_mbit_s", self.clip_mbit_s, 0.001, MAX_MBIT_S),
+            ("low_rendition_ratio", self.low_rendition_ratio, 0.0, 1.0),
+            ("warm_up_s", self.warm_up_s, 0.0, 86_400.0),
+            ("decode_mb_s", self.decode_mb_s.unwrap_or(1.0), DECODE_MB_S_RANGE.0, DECODE_MB_S_RANGE.1),
         ]
         .into_iter()
         .try_for_each(|(name, value, minimum, maximum)| check_range(name, value, minimum, maximum))

@@ -4,11 +4,14 @@ use std::path::Path;
 
 use rustc_hash::FxHashMap;
 use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
-use xorcast_proto::{CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Scheme, VenueParameters};
+use xorcast_proto::{
+    CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Rendition, Scheme, VenueParameters,
+};
 
 use crate::error::{WorkloadError, check_range};
 use crate::event::{EVENT_COLUMNS, EventParser};
 use crate::process_state::ProcessState;
+use crate::scenario::DECODE_MB_S_RANGE;
 use crate::{Event, EventKind, ParsedPhoneId, PhoneLabels, Scenario};
 
 /// The default of `--scale`.
@@ -19,6 +22,7 @@ const MAX_SCALE: f64 = 5000.0;
 pub(crate) const MAX_TIME_S: f64 = 604_800.0;
 const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
 const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
+const DECODE_RATE_COLUMN: &str = "decode_mb_s";
 
 /// One match. Sizes, quotas and rates, in events too, have already been divided by `scale`.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,7 +41,10 @@ pub struct Workload {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Clip {
     pub id: String,
+    /// Size of the original rendition.
     pub size_bytes: u64,
+    /// Playback time of both renditions, at any scale.
+    pub duration_s: f64,
     pub forecast_weight: f64,
     /// `None` for a clip that is published before placement.
     pub published_at_s: Option<f64>,
@@ -54,6 +61,8 @@ pub struct Phone {
     /// Cell at time 0; `None` for an absent phone.
     pub cell: Option<CellId>,
     pub is_sharing: bool,
+    /// Replaces the scenario's `decode_mb_s`.
+    pub decode_mb_s: Option<f64>,
 }
 
 impl Workload {
@@ -65,7 +74,7 @@ impl Workload {
         let reader = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?;
         let mut clip_count = 0;
         let mut clips = reader.reject_totals("clip_id", "size_bytes").map_rows(|row| {
-            let clip = parse_clip(row)?;
+            let clip = parse_clip(row, &scenario)?;
             if !parser.clip_indexes.insert_id(&clip.id, clip_count) {
                 return Err(row.make_error(format!("clip_id {:?} appears twice", clip.id)));
             }
@@ -128,6 +137,8 @@ impl Workload {
         self.scenario.origin_mbit_s /= scale as f64;
         self.clips.iter_mut().for_each(|clip| clip.size_bytes = clip.size_bytes.div_ceil(scale));
         self.phones.iter_mut().for_each(|phone| phone.storage_bytes /= scale);
+        let decode_rates = self.phones.iter_mut().map(|phone| &mut phone.decode_mb_s);
+        decode_rates.chain([&mut self.scenario.decode_mb_s]).flatten().for_each(|mb_s| *mb_s /= scale as f64);
         for event in &mut self.events {
             if let EventKind::BusRate { mbit_s, .. } = &mut event.kind {
                 *mbit_s /= scale as f64;
@@ -154,11 +165,22 @@ impl Workload {
         let clips =
             self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
         write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
+        let optional_column_count = usize::from(self.phones.iter().any(|phone| phone.decode_mb_s.is_some()));
         let phones = self.phones.iter().map(|phone| {
             let label = self.phone_labels.get_label(phone.id);
-            (label, phone.ticket_cell, phone.storage_bytes, phone.fill_fraction, phone.cell, phone.is_sharing)
+            let Phone { ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, decode_mb_s, .. } = *phone;
+            (
+                label,
+                ticket_cell,
+                storage_bytes,
+                fill_fraction,
+                cell,
+                is_sharing,
+                vec![decode_mb_s; optional_column_count],
+            )
         });
-        write_table(&directory.join("phones.csv"), &PHONE_COLUMNS, phones)?;
+        let phone_columns = [&PHONE_COLUMNS, &[DECODE_RATE_COLUMN][..optional_column_count]].concat();
+        write_table(&directory.join("phones.csv"), &phone_columns, phones)?;
         write_table(
             &directory.join("events.csv"),
             &EVENT_COLUMNS,
@@ -193,10 +215,10 @@ impl Workload {
         }
     }
 
-    /// Returns the time of the first event or publication, or 0 if that is earlier. Uncapped placement ends by then.
+    /// Returns the earliest of 0, the warm-up's start, and the first event or publication. Uncapped placement ends by then.
     pub fn get_start_time_s(&self) -> f64 {
         let publish_times = self.clips.iter().filter_map(|clip| clip.published_at_s);
-        publish_times.chain(self.events.first().map(|event| event.time_s)).fold(0.0, f64::min)
+        publish_times.chain(self.events.first().map(|event| event.time_s)).fold(0.0 - self.scenario.warm_up_s, f64::min)
     }
 
     /// Returns the time, the phone index and the clip index of each `request` event, in the order of requests.csv.
@@ -207,9 +229,28 @@ impl Workload {
         })
     }
 
-    /// Returns `byte_count` pseudo-random bytes for `version` of the clip with index `clip`.
-    pub fn generate_content(&self, clip: usize, version: u32, byte_count: usize) -> Vec<u8> {
-        let serial = u64::from(version) * self.clips.len() as u64 + clip as u64;
+    /// Returns the renditions of every version, the original first.
+    pub fn list_renditions(&self) -> &'static [Rendition] {
+        if self.scenario.low_rendition_ratio > 0.0 {
+            &[Rendition::Original, Rendition::Low]
+        } else {
+            &[Rendition::Original]
+        }
+    }
+
+    /// Returns the size of `rendition` of the clip with index `clip`.
+    pub fn get_rendition_size(&self, clip: usize, rendition: Rendition) -> u64 {
+        let size_bytes = self.clips[clip].size_bytes;
+        match rendition {
+            Rendition::Original => size_bytes,
+            Rendition::Low => (size_bytes as f64 * self.scenario.low_rendition_ratio).ceil() as u64,
+        }
+    }
+
+    /// Returns `byte_count` pseudo-random bytes for `rendition` of `version` of the clip with index `clip`.
+    pub fn generate_content(&self, clip: usize, version: u32, rendition: Rendition, byte_count: usize) -> Vec<u8> {
+        let original_serial = u64::from(version) * self.clips.len() as u64 + clip as u64;
+        let serial = if rendition == Rendition::Low { !original_serial } else { original_serial };
         let mut content = vec![0; byte_count];
         fastrand::Rng::with_seed(fastrand::Rng::with_seed(self.scenario.seed).u64(..) ^ serial).fill(&mut content);
         // The serial keeps the hashes of very short clips distinct.
@@ -249,21 +290,20 @@ fn write_table(
     write_rows().map_err(|error| WorkloadError::from_write(path, error))
 }
 
-fn parse_clip(row: &Row) -> Result<Clip, CsvError> {
+fn parse_clip(row: &Row, scenario: &Scenario) -> Result<Clip, CsvError> {
     let id = row.get_untrimmed_text("clip_id").to_owned();
     if id.trim().is_empty() || id.contains(char::is_control) {
         return Err(row.make_error(format!("clip_id is {id:?}; expected non-empty text without control characters")));
     }
     check_range("the byte length of clip_id", id.len() as f64, 1.0, MAX_CLIP_ID_BYTES as f64)
         .map_err(|error| row.make_error(error))?;
-    let has_publish_time = !row.get_text("published_at_s").is_empty();
+    let size_bytes = row.parse_field("size_bytes")?;
     Ok(Clip {
         id,
-        size_bytes: row.parse_field("size_bytes")?,
+        size_bytes,
+        duration_s: scenario.compute_duration_s(size_bytes),
         forecast_weight: parse_in_range(row, "forecast_weight", 0.0, 1e30)?,
-        published_at_s: has_publish_time
-            .then(|| parse_in_range(row, "published_at_s", -MAX_TIME_S, MAX_TIME_S))
-            .transpose()?,
+        published_at_s: parse_optional(row, "published_at_s", (-MAX_TIME_S, MAX_TIME_S))?,
     })
 }
 
@@ -275,12 +315,18 @@ fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
         fill_fraction: parse_in_range(row, "fill_fraction", 0.0, 1.0)?,
         cell: parse_cell(row, "cell", scenario)?,
         is_sharing: row.parse_field("sharing")?,
+        decode_mb_s: parse_optional(row, DECODE_RATE_COLUMN, DECODE_MB_S_RANGE)?,
     })
 }
 
 pub(crate) fn parse_in_range(row: &Row, column: &str, minimum: f64, maximum: f64) -> Result<f64, CsvError> {
     let value = row.parse_field(column)?;
     check_range(column, value, minimum, maximum).map(|()| value).map_err(|error| row.make_error(error))
+}
+
+/// Parses a number in a range, or an empty field.
+fn parse_optional(row: &Row, column: &str, (minimum, maximum): (f64, f64)) -> Result<Option<f64>, CsvError> {
+    (!row.get_text(column).is_empty()).then(|| parse_in_range(row, column, minimum, maximum)).transpose()
 }
 
 /// Parses an integer below `count`.

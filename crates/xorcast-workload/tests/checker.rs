@@ -1,6 +1,6 @@
 //! Each promise's check fails on a deliberately broken record, and on nothing else.
 
-use xorcast_proto::{CellId, PhoneId, Scheme, SourceBytes};
+use xorcast_proto::{CellId, PhoneId, Rendition, Scheme, SourceBytes};
 use xorcast_workload::*;
 
 const SCENARIO: &str = "seed = 1\ndeadline_s = 20\ncell_count = 2\ncoordinator_count = 3\nbus_mbit_s = 0.008
@@ -13,8 +13,10 @@ const EVENTS: &str = "1,republish,,goal,,\n2,request,1,goal,,\n3,request,3,save,
 struct Records {
     /// Rows of events.csv in addition to [`EVENTS`].
     extra_events: &'static str,
+    overrides: Vec<String>,
     versions: Vec<VersionRecord>,
     requests: Vec<RequestRecord>,
+    playback: Vec<PlaybackRecord>,
     origin: Vec<OriginRecord>,
     frames: Vec<FrameRecord>,
     orders: Vec<OrderRecord>,
@@ -29,6 +31,7 @@ fn build_valid_records() -> Records {
         size_bytes,
         hash: format!("{clip_id}{version}"),
         published_at_s,
+        rendition: Rendition::Original,
     };
     let build_request = |phone_id, clip_id: &str, outcome, time_s| RequestRecord {
         phone_id: PhoneId(phone_id),
@@ -44,6 +47,7 @@ fn build_valid_records() -> Records {
     let (phone_id, cell) = (PhoneId(2), CellId(0));
     Records {
         extra_events: "",
+        overrides: Vec::new(),
         versions: vec![
             build_version("goal", 1, 1000, None),
             build_version("save", 1, 3000, None),
@@ -54,6 +58,7 @@ fn build_valid_records() -> Records {
             build_request(3, "save", Outcome::Refused, 3.5),
             build_request(2, "save", Outcome::Cancelled, 5.0),
         ],
+        playback: Vec::new(),
         origin: vec![OriginRecord { second: 3, sent_bytes: 5000 }],
         frames: vec![FrameRecord {
             time_s: 10.2,
@@ -84,12 +89,14 @@ fn check_records(records: &Records) -> Report {
     let labels = xorcast_workload::PhoneLabels::default();
     write_records(path, &labels, &records.versions).unwrap();
     write_records(path, &labels, &records.requests).unwrap();
+    write_records(path, &labels, &records.playback).unwrap();
     write_records(path, &labels, &records.origin).unwrap();
     write_records(path, &labels, &records.frames).unwrap();
     write_records(path, &labels, &records.orders).unwrap();
     write_records(path, &labels, &records.acks).unwrap();
     write_records(path, &labels, &records.states).unwrap();
-    let report = write_report(&Workload::load(path, &[], 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
+    let report =
+        write_report(&Workload::load(path, &records.overrides, 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
     assert_eq!(check_results(path, path, &[]).unwrap(), report);
     report
 }
@@ -118,6 +125,70 @@ fn valid_records_pass_with_the_defined_figures() {
     );
     assert_eq!([figures.latency_max_s, figures.slowest_refusal_s], [20.0, 0.5]);
     assert_eq!((figures.worst_cell, figures.max_phone_sent_bytes), (Some(CellId(1)), Some(1000)));
+}
+
+/// Gives the first request's clip a duration of 8 s, and records `progress` for it.
+fn set_progress(records: &mut Records, progress: &[(f64, u64)]) {
+    records.overrides.push("clip_mbit_s=0.001".to_owned());
+    let build_row = |&(time_s, readable_bytes)| PlaybackRecord { request_index: 0, time_s, readable_bytes };
+    records.playback = progress.iter().map(build_row).collect();
+}
+
+#[test]
+fn startup_time_waits_for_one_second_of_video_and_avoids_every_stall() {
+    for (progress, expected_s) in [
+        (&[][..], 20.0),
+        (&[(2.5, 125), (3.0, 1000)], 19.0),
+        (&[(2.5, 100), (20.0, 1000)], 20.0),
+        (&[(22.0, 1000), (2.5, 750)], 14.0),
+    ] {
+        let mut records = build_valid_records();
+        set_progress(&mut records, progress);
+        let report = check_records(&records);
+        assert!(report.has_passed(), "{report}");
+        assert_eq!(report.figures.startup_max_s, expected_s, "{progress:?}");
+        assert_eq!((report.figures.played_share, report.figures.started_share), (0.5, 0.0));
+    }
+    let mut records = build_valid_records();
+    records.requests[0].finished_at_s = Some(6.0);
+    set_progress(&mut records, &[(2.5, 500), (6.0, 1000)]);
+    let figures = check_records(&records).figures;
+    assert_eq!((figures.startup_p50_s, figures.started_share), (0.5, 0.5));
+}
+
+#[test]
+fn impossible_playback_record_is_reported() {
+    for progress in
+        [[(1.9, 1), (3.0, 1000)], [(3.0, 1), (22.1, 1000)], [(3.0, 1), (4.0, 999)], [(3.0, 1001), (4.0, 1000)]]
+    {
+        assert_violation(Promise::ConsistentRecords, "invalid_playback_record", |records| {
+            set_progress(records, &progress)
+        });
+    }
+}
+
+fn add_low_renditions(records: &mut Records) {
+    records.overrides.push("low_rendition_ratio=0.125".to_owned());
+    for original in records.versions.clone() {
+        let (size_bytes, hash) = (original.size_bytes / 8, format!("low-{}", original.hash));
+        records.versions.push(VersionRecord { size_bytes, hash, rendition: Rendition::Low, ..original });
+    }
+    records.requests[0].rendition = Rendition::Low;
+}
+
+#[test]
+fn low_rendition_is_played_but_not_served() {
+    let mut records = build_valid_records();
+    add_low_renditions(&mut records);
+    records.requests[0].hash = Some("low-goal2".to_owned());
+    records.requests[0].set_source_bytes(SourceBytes { xor: 125, ..SourceBytes::default() });
+    let report = check_records(&records);
+    assert!(report.has_passed(), "{report}");
+    assert_eq!([report.figures.played_share, report.figures.served_share, report.figures.coded_share], [0.5, 0.0, 0.0]);
+    assert_violation(Promise::Integrity, "wrong_hash", add_low_renditions);
+    assert_violation(Promise::ConsistentRecords, "version_count_mismatch", |records| {
+        records.overrides.push("low_rendition_ratio=0.125".to_owned());
+    });
 }
 
 #[test]

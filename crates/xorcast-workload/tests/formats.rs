@@ -30,6 +30,10 @@ fn every_event_survives_saving_and_loading() {
         malicious_share: 0.5,
         corrupt_share: 0.5,
         highlight_share: 0.1,
+        slow_decoder_share: 0.5,
+        low_rendition_ratio: 0.125,
+        warm_up_s: 60.0,
+        clip_mbit_s: 8.0,
         faults: FaultKind::value_variants().iter().map(|&kind| kind.into()).collect(),
         ..GeneratorOptions::from_preset(Preset::Mixed)
     };
@@ -145,6 +149,56 @@ fn mass_faults_raise_refusals_to_77_percent_and_keep_the_demand() {
         let refusal_share = states.values().filter(|&&state| state != (true, true)).count() as f64 / 4000.0;
         assert!((refusal_share - 0.77).abs() < 0.02, "{kind:?}: {refusal_share}");
         assert_eq!(workload.list_requests().count(), 1500);
+    }
+}
+
+#[test]
+fn scale_divides_decoding_rates_and_keeps_durations() {
+    let overrides = ["decode_mb_s=100".to_owned(), "warm_up_s=600".to_owned()];
+    let workload = load_with_line("clips.csv", "minute,150000000,1,\n", &overrides).unwrap();
+    assert_eq!((workload.clips.last().unwrap().duration_s, workload.scenario.decode_mb_s), (60.0, Some(2.0)));
+    assert_eq!(workload.get_start_time_s(), -600.0);
+}
+
+#[test]
+fn mass_move_takes_60_percent_to_three_cells_at_an_even_rate() {
+    let options = GeneratorOptions::from_preset(Preset::Reference);
+    let workload = generate_workload(&GeneratorOptions { faults: vec!["mass-move@5".parse().unwrap()], ..options });
+    let (mut destinations, mut counts_by_second) = (BTreeSet::new(), [0; 20]);
+    for event in workload.unwrap().events {
+        if let EventKind::Move { cell, .. } = event.kind {
+            destinations.insert(cell);
+            counts_by_second[(event.time_s - 5.0).min(19.0) as usize] += 1;
+        }
+    }
+    // One phone in 40 is already in its destination.
+    assert!(counts_by_second.iter().all(|count| (1140..=1201).contains(count)), "{counts_by_second:?}");
+    assert_eq!(destinations.len(), 3);
+}
+
+#[test]
+fn unforecast_preset_has_uneven_demand_and_highlights_at_the_lowest_weight() {
+    let workload = generate_workload(&GeneratorOptions::from_preset(Preset::Unforecast)).unwrap();
+    let lowest_weight = workload.clips.iter().map(|clip| clip.forecast_weight).fold(1.0, f64::min);
+    let highlights = workload.clips.iter().filter(|clip| clip.published_at_s.is_some());
+    assert_eq!(highlights.map(|clip| clip.forecast_weight).collect::<Vec<_>>(), [lowest_weight; 6]);
+    let mut request_counts = [0; 40];
+    workload
+        .list_requests()
+        .for_each(|(_, phone, _)| request_counts[workload.phones[phone].ticket_cell.0 as usize] += 1);
+    request_counts.sort_unstable();
+    assert!(request_counts[39] > 2 * request_counts[0], "{request_counts:?}");
+}
+
+#[test]
+fn random_presets_draw_mass_moves_and_request_only_published_clips() {
+    for preset in [Preset::Random, Preset::RandomCombinations, Preset::RandomMixed, Preset::RandomCrowds] {
+        let options: Vec<_> = (1..=40).map(|seed| GeneratorOptions::from_seeded_preset(preset, seed)).collect();
+        assert!(options.iter().flat_map(|options| &options.faults).any(|fault| fault.kind == FaultKind::MassMove));
+        for workload in options.iter().map(|options| generate_workload(options).unwrap()) {
+            let is_published = |(time_s, _, clip): (f64, _, usize)| workload.clips[clip].published_at_s <= Some(time_s);
+            assert!(workload.list_requests().all(is_published), "{preset:?}, seed {}", workload.scenario.seed);
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use xorcast_api::Publication;
 use xorcast_coding::{format_hash, hash_bytes};
+use xorcast_proto::Rendition;
 use xorcast_workload::{EventKind, VersionRecord, Workload};
 
 use super::clock::MatchClock;
@@ -89,11 +90,18 @@ impl Editor {
         let workload = self.workload.clone();
         let xorcast_workload::Clip { id: clip_id, size_bytes, forecast_weight, .. } = workload.clips[clip].clone();
         let (hash, content) = tokio::task::spawn_blocking(move || {
-            let content = workload.generate_content(clip, version, size_bytes as usize);
+            let content = workload.generate_content(clip, version, Rendition::Original, size_bytes as usize);
             (format_hash(&hash_bytes(&content)), content.into())
         })
         .await?;
-        let record = VersionRecord { clip_id: clip_id.clone(), version, size_bytes, hash, published_at_s: None };
+        let record = VersionRecord {
+            clip_id: clip_id.clone(),
+            version,
+            size_bytes,
+            hash,
+            published_at_s: None,
+            rendition: Rendition::Original,
+        };
         Ok((self.operator.upload_clip(ClipContent { clip_id, content, forecast_weight }).await?, record))
     }
 }

@@ -96,7 +96,7 @@ pub struct Fan {
 
 impl Fan {
     pub fn new(context: Arc<FanContext>, phone_index: usize, observations: SharedObservations) -> Self {
-        let xorcast_workload::Phone { id, ticket_cell, storage_bytes, fill_fraction, cell, is_sharing } =
+        let xorcast_workload::Phone { id, ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, .. } =
             context.workload.phones[phone_index];
         let options = PhoneOptions { id, ticket_cell, quota_bytes: storage_bytes, is_sharing, fill_fraction };
         let is_present = cell.is_some();

@@ -1,6 +1,7 @@
 //! The promise checker. It reads only the workload and the result files, never the state of the system under test.
 
 mod placement;
+mod playback;
 mod requests;
 mod traffic;
 mod versions;
@@ -94,17 +95,17 @@ impl Findings {
 /// Classifies the requests, and discards the findings.
 pub(crate) fn summarize_requests<'a>(
     workload: &Workload,
-    versions: &[crate::VersionRecord],
+    directory: &Path,
     records: &'a [crate::RequestRecord],
-) -> Vec<RequestSummary<'a>> {
-    requests::check_requests(workload, versions, records, &mut Findings::new())
+) -> Result<Vec<RequestSummary<'a>>, WorkloadError> {
+    requests::check_requests(workload, directory, records, &mut Findings::new())
 }
 
 /// Checks the records in `directory` and computes the figures.
 pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Figures, Vec<Verdict>), WorkloadError> {
     let mut findings = Findings::new();
-    let (versions, requests) = (read_records(directory)?, read_records(directory)?);
-    let summaries = requests::check_requests(workload, &versions, &requests, &mut findings);
+    let requests = read_records(directory)?;
+    let summaries = requests::check_requests(workload, directory, &requests, &mut findings)?;
     let mut figures = Figures::compute(workload, &summaries);
     traffic::check_traffic(workload, directory, &mut figures, &mut findings)?;
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;

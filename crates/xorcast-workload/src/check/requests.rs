@@ -1,13 +1,16 @@
 //! Promises 1, 2 and 5: compares the clients' records with the publisher's records and the workload.
 
+use std::path::Path;
+
 use rustc_hash::FxHashMap;
-use xorcast_proto::CellId;
+use xorcast_proto::{CellId, Rendition};
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
+use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
 use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
-use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload};
+use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload, WorkloadError, read_records};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
 
@@ -24,16 +27,28 @@ pub(crate) struct RequestSummary<'a> {
     is_paused: bool,
     /// The time of the first cancel or crash that can end the request.
     abandoned_at_s: Option<f64>,
-    pub is_served: bool,
+    /// Present exactly if the request was played.
+    pub startup_s: Option<f64>,
+}
+
+impl RequestSummary<'_> {
+    pub fn is_played(&self) -> bool {
+        self.startup_s.is_some()
+    }
+
+    pub fn is_served(&self) -> bool {
+        self.is_played() && self.record.rendition == Rendition::Original
+    }
 }
 
 pub(super) fn check_requests<'a>(
     workload: &Workload,
-    versions: &[VersionRecord],
+    directory: &Path,
     records: &'a [RequestRecord],
     findings: &mut Findings,
-) -> Vec<RequestSummary<'a>> {
-    let versions = check_versions(workload, versions, findings);
+) -> Result<Vec<RequestSummary<'a>>, WorkloadError> {
+    let (version_records, progress) = (read_records(directory)?, read_progress(directory)?);
+    let versions = check_versions(workload, &version_records, findings);
     let request_count = workload.list_requests().count();
     findings.require(records.len() == request_count, NoSilentDrop, "request_count_mismatch", || {
         format!("requests.csv has {} rows; events.csv has {request_count} requests", records.len())
@@ -52,7 +67,7 @@ pub(super) fn check_requests<'a>(
             _ => {}
         }
     }
-    let summarize = |((start_s, phone, clip), record): ((f64, usize, usize), &'a RequestRecord)| {
+    let summarize = |(index, ((start_s, phone, clip), record)): (usize, ((f64, usize, usize), &'a RequestRecord))| {
         let is_before_deadline = |time_s: &f64| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s));
         let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
         let abandoned_at_s = times.copied().filter(|&time_s| time_s >= start_s).reduce(f64::min);
@@ -60,28 +75,32 @@ pub(super) fn check_requests<'a>(
         let is_paused = pause_times.get(&phone).is_some_and(|times| times.iter().any(is_before_deadline));
         let cell = cells[phone].get_value(start_s);
         let mut summary =
-            RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, is_served: false };
-        summary.is_served = check_request(workload, phone, &summary, &versions[clip], findings);
+            RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, startup_s: None };
+        let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
+        let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
+        summary.startup_s = check_request(workload, phone, &summary, versions, progress, findings);
         summary
     };
-    workload.list_requests().zip(records).map(summarize).collect()
+    Ok(workload.list_requests().zip(records).enumerate().map(summarize).collect())
 }
 
-/// Returns whether the request was served: the right bytes of a current version, by the deadline.
+/// Returns the startup time if the request was played: the right bytes of a current version, by the deadline.
 fn check_request(
     workload: &Workload,
     phone: usize,
     summary: &RequestSummary,
     versions: &[&VersionRecord],
+    progress: &[(f64, u64)],
     findings: &mut Findings,
-) -> bool {
+) -> Option<f64> {
     let RequestSummary { record, start_s, cell, .. } = *summary;
     let (phone_id, clip) = (workload.phones[phone].id, &workload.clips[summary.clip]);
+    let size_bytes = workload.get_rendition_size(summary.clip, record.rendition);
     let finish_s = record.finished_at_s.unwrap_or(f64::NEG_INFINITY);
     let is_on_time = finish_s <= start_s + workload.scenario.deadline_s;
-    let mut is_served = record.outcome == Outcome::Completed && is_on_time;
+    let mut is_played = record.outcome == Outcome::Completed && is_on_time;
     let mut require = |is_satisfied, promise, rule| {
-        is_served &= is_satisfied;
+        is_played &= is_satisfied;
         findings.require(is_satisfied, promise, rule, || {
             let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
             let (clip_id, outcome) = (&clip.id, record.outcome);
@@ -106,7 +125,9 @@ fn check_request(
             let bytes = record.get_source_bytes();
             let byte_count =
                 [bytes.cache, bytes.origin, bytes.xor, bytes.plain].into_iter().fold(0, u64::saturating_add);
-            require(byte_count >= clip.size_bytes, ConsistentRecords, "missing_bytes");
+            require(byte_count >= size_bytes, ConsistentRecords, "missing_bytes");
+            let has_valid_progress = is_progress_valid(progress, start_s, finish_s, size_bytes);
+            require(has_valid_progress, ConsistentRecords, "invalid_playback_record");
             require(is_on_time || summary.is_paused, Deadline, "late");
         }
         Outcome::Refused => {
@@ -119,5 +140,5 @@ fn check_request(
         }
         Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
     }
-    is_served
+    is_played.then(|| compute_playback_start_s(progress, finish_s, size_bytes, clip.duration_s) - start_s)
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use xorcast_proto::Rendition;
 
 use super::Findings;
 use super::Promise::ConsistentRecords;
@@ -10,12 +11,12 @@ use crate::{EventKind, ReplicaTarget, VersionRecord, Workload};
 
 const MAX_PUBLISH_DELAY_S: f64 = 10.0;
 
-/// Returns each clip's versions in ascending order.
+/// Returns the versions of each clip index and rendition, in ascending order.
 pub(super) fn check_versions<'a>(
     workload: &Workload,
     records: &'a [VersionRecord],
     findings: &mut Findings,
-) -> Vec<Vec<&'a VersionRecord>> {
+) -> FxHashMap<(usize, Rendition), Vec<&'a VersionRecord>> {
     let mut expected_times: Vec<_> =
         workload.clips.iter().map(|clip| vec![clip.published_at_s.unwrap_or(f64::NEG_INFINITY)]).collect();
     for event in &workload.events {
@@ -24,20 +25,27 @@ pub(super) fn check_versions<'a>(
         }
     }
     let describe = |record: &VersionRecord| format!("version {} of {:?}", record.version, record.clip_id);
-    let mut by_clip: FxHashMap<&str, Vec<_>> = FxHashMap::default();
+    let mut by_clip: FxHashMap<_, Vec<_>> = FxHashMap::default();
     let mut hashes = FxHashSet::default();
     for record in records {
-        by_clip.entry(&record.clip_id).or_default().push(record);
+        by_clip.entry((record.clip_id.as_str(), record.rendition)).or_default().push(record);
         findings.require(hashes.insert(&record.hash), ConsistentRecords, "duplicate_hash", || describe(record));
     }
     let quorum_losses = list_quorum_losses(workload);
-    let check_clip = |(clip, times): (&crate::Clip, Vec<f64>)| {
-        let mut versions = by_clip.remove(clip.id.as_str()).unwrap_or_default();
+    let check_rendition = |(index, rendition): (usize, Rendition)| {
+        let (clip, size_bytes) = (&workload.clips[index], workload.get_rendition_size(index, rendition));
+        let times = if size_bytes > 0 { &expected_times[index][..] } else { &[] };
+        let mut versions = by_clip.remove(&(clip.id.as_str(), rendition)).unwrap_or_default();
         versions.sort_by_key(|record| record.version);
         findings.require(versions.len() == times.len(), ConsistentRecords, "version_count_mismatch", || {
-            format!("{:?} has {} versions; expected {}", clip.id, versions.len(), times.len())
+            format!(
+                "{:?} has {} versions in the rendition {rendition:?}; expected {}",
+                clip.id,
+                versions.len(),
+                times.len()
+            )
         });
-        for (record, time_s) in versions.iter().zip(times) {
+        for (record, &time_s) in versions.iter().zip(times) {
             let published_s = get_publish_time_s(record);
             let is_within = |limit_s| (time_s..=limit_s).contains(&published_s);
             let rule = match is_within(compute_publish_limit_s(time_s, &quorum_losses)) {
@@ -47,12 +55,12 @@ pub(super) fn check_versions<'a>(
             findings.require(is_within(time_s + MAX_PUBLISH_DELAY_S), ConsistentRecords, rule, || {
                 format!("{} was due at {time_s} s and published at {published_s:.3} s", describe(record))
             });
-            findings
-                .require(record.size_bytes == clip.size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
+            findings.require(record.size_bytes == size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
         }
-        versions
+        ((index, rendition), versions)
     };
-    workload.clips.iter().zip(expected_times).map(check_clip).collect()
+    let keys = (0..workload.clips.len()).flat_map(|index| [(index, Rendition::Original), (index, Rendition::Low)]);
+    keys.map(check_rendition).collect()
 }
 
 pub(super) fn get_publish_time_s(record: &VersionRecord) -> f64 {

@@ -15,6 +15,7 @@ use crate::PartitionDirection::{Both, Inbound, Outbound};
 use crate::ReplicaTarget::{Follower, Index, Leader};
 
 const DEFAULT_DURATION_S: f64 = 25.0;
+const DEFAULT_MASS_MOVE_S: f64 = 20.0;
 const ROLLING_RESTART_INTERVAL_S: f64 = 9.0;
 const ROLLING_RESTART_DOWNTIME_S: f64 = 3.0;
 
@@ -51,6 +52,8 @@ pub enum FaultKind {
     MassOptOut,
     /// The tolerated share of the sharers crashes within 1 s.
     MassCrash,
+    /// Phones move to a few cells, at an even rate over the duration, and stay there.
+    MassMove,
     /// About half of the phones with an open request are suspended.
     PhonePause,
     /// The tolerated number of cells lose their radio.
@@ -71,7 +74,7 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    /// The default envelope covers one of these at a time, together with one of [`Self::PEER_FAULTS`].
+    /// The default envelope covers one of these at a time, together with one of [`Self::PEER_FAULTS`] or a mass move.
     pub const SERVER_FAULTS: &[Self] = &[
         Self::LeaderCrash,
         Self::LeaderPause,
@@ -118,7 +121,11 @@ impl Fault {
 
 impl From<FaultKind> for Fault {
     fn from(kind: FaultKind) -> Self {
-        Self { kind, start_s: None, duration_s: DEFAULT_DURATION_S }
+        Self {
+            kind,
+            start_s: None,
+            duration_s: if kind == FaultKind::MassMove { DEFAULT_MASS_MOVE_S } else { DEFAULT_DURATION_S },
+        }
     }
 }
 
@@ -135,7 +142,8 @@ impl FromStr for Fault {
             _ => Err(format!("the time {text:?} is not a number from 0 to 86400")),
         };
         let (start, duration) = times.split_once('+').unwrap_or((times, ""));
-        Ok(Self { kind, start_s: parse_time(start)?, duration_s: parse_time(duration)?.unwrap_or(DEFAULT_DURATION_S) })
+        let duration_s = parse_time(duration)?.unwrap_or(Self::from(kind).duration_s);
+        Ok(Self { kind, start_s: parse_time(start)?, duration_s })
     }
 }
 
@@ -176,8 +184,8 @@ impl Generator<'_> {
                 }
                 return;
             }
-            // A later stage adds these, in `add_phone_pauses`.
-            FaultKind::PhonePause => return,
+            // The stages `add_moves` and `add_phone_pauses` add these.
+            FaultKind::MassMove | FaultKind::PhonePause => return,
             FaultKind::SenderCrash => return self.crash_sharers(0.1, period, 10.0, 0.0),
             FaultKind::MassCrash => {
                 return self.crash_sharers(scenario.tolerated_sharer_loss, period, 1.0, scenario.deadline_s);
@@ -207,15 +215,15 @@ impl Generator<'_> {
 
     /// A phone makes no request in the `idle_s` before its crash. Other phones make those, so the load stays the same.
     fn crash_sharers(&mut self, share: f64, period: Range<f64>, spread_s: f64, idle_s: f64) {
-        for index in 0..self.fans.len() {
+        for index in 0..self.attendees.len() {
             let downtime = self.delay_period(&period, spread_s);
-            let fan = &mut self.fans[index];
+            let attendee = &mut self.attendees[index];
             let has_overlap =
-                fan.downtimes.iter().any(|other| other.start <= downtime.end && downtime.start <= other.end);
-            if self.rng.f64() < share && fan.is_sharing_at(downtime.start) && !has_overlap {
-                let phone = fan.phone;
-                fan.idle_periods.push(downtime.start - idle_s..downtime.start);
-                fan.downtimes.push(downtime.clone());
+                attendee.downtimes.iter().any(|other| other.start <= downtime.end && downtime.start <= other.end);
+            if self.rng.f64() < share && attendee.is_sharing_at(downtime.start) && !has_overlap {
+                let phone = attendee.phone;
+                attendee.idle_periods.push(downtime.start - idle_s..downtime.start);
+                attendee.downtimes.push(downtime.clone());
                 self.add_event(downtime.start, PhoneCrash { phone });
                 self.add_event(downtime.end, PhoneRestart { phone });
             }
@@ -223,10 +231,10 @@ impl Generator<'_> {
     }
 
     fn force_opt_outs(&mut self, share: f64, cells: &[CellId], period: Range<f64>) {
-        for index in 0..self.fans.len() {
+        for index in 0..self.attendees.len() {
             let period = self.delay_period(&period, 1.0);
-            if self.rng.f64() < share && cells.contains(&self.fans[index].cell.get_value(period.start)) {
-                self.fans[index].forced_opt_outs.push(period);
+            if self.rng.f64() < share && cells.contains(&self.attendees[index].cell.get_value(period.start)) {
+                self.attendees[index].forced_opt_outs.push(period);
             }
         }
     }

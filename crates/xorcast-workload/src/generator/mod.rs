@@ -4,8 +4,10 @@
 //! Clip IDs and their order are independent of the true popularity, and phone IDs of the seat.
 
 mod faults;
+mod moves;
 mod options;
 mod pauses;
+mod random_presets;
 
 use std::ops::Range;
 
@@ -13,29 +15,31 @@ use fastrand::Rng;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
 pub use faults::{Fault, FaultKind};
-pub use options::{ArrivalShape, GeneratorOptions, Preset};
+pub use options::{ArrivalShape, GeneratorOptions, HighlightWeight, Preset};
 
 use crate::timeline::Timeline;
 use crate::{Clip, Event, EventKind, Phone, Scenario, Workload, WorkloadError};
 
 const HIGHLIGHT_COUNT: u32 = 6;
-/// Mean interval at which a fan redraws the choice to share.
+/// Time from a clip's publication to the first request of its flash crowd.
+const FLASH_CROWD_DELAY_S: f64 = 1.0;
+/// Mean interval at which an attendee redraws the choice to share.
 const CONSENT_REDRAW_S: f64 = 60.0;
 /// A phone gets no other event for this long after its restart.
 const STARTUP_S: f64 = 2.0;
 
 /// The behavior of a phone that is in the venue.
-struct Fan {
+struct Attendee {
     phone: usize,
     cell: Timeline<CellId>,
-    /// The fan's own choice, which `forced_opt_outs` overrides.
+    /// The attendee's own choice, which `forced_opt_outs` overrides.
     is_sharing: Timeline<bool>,
     forced_opt_outs: Vec<Range<f64>>,
     downtimes: Vec<Range<f64>>,
     idle_periods: Vec<Range<f64>>,
 }
 
-impl Fan {
+impl Attendee {
     fn is_sharing_at(&self, time_s: f64) -> bool {
         self.is_sharing.get_value(time_s) && !self.forced_opt_outs.iter().any(|period| period.contains(&time_s))
     }
@@ -55,7 +59,7 @@ struct Generator<'a> {
     workload: Workload,
     /// Running sum of the clips' true request shares.
     cumulative_shares: Vec<f64>,
-    fans: Vec<Fan>,
+    attendees: Vec<Attendee>,
 }
 
 /// Returns a workload at full scale.
@@ -74,7 +78,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
     };
     let mut seeds = Rng::with_seed(options.seed);
     let mut generator =
-        Generator { options, rng: seeds.fork(), workload, cumulative_shares: Vec::new(), fans: Vec::new() };
+        Generator { options, rng: seeds.fork(), workload, cumulative_shares: Vec::new(), attendees: Vec::new() };
     for run_stage in [
         Generator::add_clips,
         Generator::add_phones,
@@ -85,6 +89,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_requests,
         Generator::add_republications,
         Generator::add_phone_pauses,
+        Generator::add_slow_decoders,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);
@@ -110,13 +115,13 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
     }
     Scenario {
         seed: options.seed,
-        deadline_s: reference.deadline_s,
+        deadline_s: options.deadline_s,
         cell_count: options.cell_count,
-        coordinator_count: 3,
+        coordinator_count: options.coordinator_count,
         origin_count: if options.faults.iter().any(|fault| fault.kind == FaultKind::OriginCrash) { 2 } else { 1 },
         bus_mbit_s: options.bus_mbit_s,
-        bus_loss: reference.bus_loss,
-        bus_loss_burst_frames: 8.0,
+        bus_loss: options.bus_loss,
+        bus_loss_burst_frames: options.bus_loss_burst_frames,
         origin_mbit_s: options.origin_mbit_s.unwrap_or(origin_mbit_s),
         control_rtt_ms: options.control_rtt_ms,
         forecast_request_share: reference.forecast_request_share,
@@ -125,7 +130,11 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         tolerated_sharer_loss: reference.tolerated_sharer_loss,
         tolerated_moving_share: reference.tolerated_moving_share,
         tolerated_cell_outages: Some(outage_count),
-        bus_turnaround_us: reference.bus_turnaround_us,
+        bus_turnaround_us: options.bus_turnaround_us,
+        clip_mbit_s: options.clip_mbit_s,
+        low_rendition_ratio: options.low_rendition_ratio,
+        warm_up_s: options.warm_up_s,
+        decode_mb_s: None,
     }
 }
 
@@ -159,27 +168,38 @@ impl Generator<'_> {
         (sigma * radius * (std::f64::consts::TAU * self.rng.f64()).cos()).exp()
     }
 
-    fn draw_clip(&mut self) -> usize {
-        let quantile = self.rng.f64();
-        self.cumulative_shares.partition_point(|&share| share <= quantile).min(self.cumulative_shares.len() - 1)
+    /// Draws by popularity among the clips that are published by `time_s`.
+    fn draw_clip(&mut self, time_s: f64) -> usize {
+        let total_share = self.cumulative_shares.last().copied().unwrap_or_default().max(1.0);
+        loop {
+            let quantile = self.rng.f64() * total_share;
+            let clip =
+                self.cumulative_shares.partition_point(|&share| share <= quantile).min(self.workload.clips.len() - 1);
+            if self.workload.clips[clip].published_at_s.is_none_or(|published_s| published_s <= time_s) {
+                return clip;
+            }
+        }
     }
 
     fn add_clips(&mut self) {
         let options = self.options;
         let weights = (1..=options.clip_count).map(|rank| f64::from(rank).powf(-options.zipf_exponent));
         let share_per_weight = (1.0 - options.highlight_share - options.unplaced_share) / weights.clone().sum::<f64>();
-        let mut clips: Vec<_> = weights.map(|weight| (weight * share_per_weight, None)).collect();
+        let mut clips: Vec<_> = weights.map(|weight| (weight * share_per_weight, None, false)).collect();
         if options.highlight_share > 0.0 {
             for _ in 0..HIGHLIGHT_COUNT {
                 let time_s = self.draw_uniform(-options.first_half_s, -0.02 * options.first_half_s);
-                clips.push((options.highlight_share / f64::from(HIGHLIGHT_COUNT), Some(time_s)));
+                clips.push((options.highlight_share / f64::from(HIGHLIGHT_COUNT), Some(time_s), true));
             }
         }
         if options.unplaced_share > 0.0 {
-            clips.push((options.unplaced_share, Some(-1.0)));
+            clips.push((options.unplaced_share, Some(-1.0), false));
+        }
+        for _ in 0..options.new_clip_count {
+            clips.push((share_per_weight, Some(self.draw_uniform(0.0, options.burst_s / 2.0)), false));
         }
         self.rng.shuffle(&mut clips);
-        for (index, (share, published_at_s)) in clips.into_iter().enumerate() {
+        for (index, &(share, published_at_s, _)) in clips.iter().enumerate() {
             self.cumulative_shares.push(self.cumulative_shares.last().unwrap_or(&0.0) + share);
             let size_mb = options.min_clip_mb * (options.max_clip_mb / options.min_clip_mb).powf(self.rng.f64());
             let forecast_weight = share * self.draw_lognormal(options.forecast_error);
@@ -187,15 +207,28 @@ impl Generator<'_> {
             self.workload.clips.push(Clip {
                 id: format!("clip-{index:03}"),
                 size_bytes,
+                duration_s: self.workload.scenario.compute_duration_s(size_bytes),
                 forecast_weight,
                 published_at_s,
             });
+        }
+        let lowest_weight = self.workload.clips.iter().map(|clip| clip.forecast_weight).fold(f64::INFINITY, f64::min);
+        for (clip, (share, _, is_highlight)) in self.workload.clips.iter_mut().zip(clips) {
+            match options.highlight_weight {
+                HighlightWeight::Exact if is_highlight => clip.forecast_weight = share,
+                HighlightWeight::Lowest if is_highlight => clip.forecast_weight = lowest_weight,
+                _ => {}
+            }
         }
     }
 
     fn add_phones(&mut self) {
         let options = self.options;
-        let weights: Vec<_> = (0..options.cell_count).map(|_| self.draw_lognormal(options.cell_size_sigma)).collect();
+        let draw_weight = |cell| match options.cell_sizes.is_empty() {
+            true => self.draw_lognormal(options.cell_size_sigma),
+            false => options.cell_sizes.get(cell).copied().unwrap_or(0).into(),
+        };
+        let weights: Vec<_> = (0..options.cell_count as usize).map(draw_weight).collect();
         let phones_per_weight = options.count_phones() / weights.iter().sum::<f64>();
         let (mut seats, mut seat_count) = (Vec::new(), 0.0);
         for (cell, weight) in (0..).map(CellId).zip(weights) {
@@ -215,11 +248,12 @@ impl Generator<'_> {
                 fill_fraction: if self.draw_bool(options.partial_fill_share) { partial_fraction } else { 1.0 },
                 cell: (!self.draw_bool(options.absent_share)).then_some(ticket_cell),
                 is_sharing: !self.draw_bool(refusal_share),
+                decode_mb_s: None,
             };
             self.workload.phones.push(phone);
             let is_sharing = self.draw_consent(phone.is_sharing, refusal_share);
             if let Some(cell) = phone.cell.map(Timeline::new) {
-                self.fans.push(Fan {
+                self.attendees.push(Attendee {
                     phone: index,
                     cell,
                     is_sharing,
@@ -243,17 +277,6 @@ impl Generator<'_> {
         }
     }
 
-    fn add_moves(&mut self) {
-        for index in 0..self.fans.len() {
-            let time_s = self.draw_uniform(0.0, self.options.burst_s);
-            let cell = CellId(self.rng.u32(..self.options.cell_count.div_ceil(8)) * 8);
-            if self.draw_bool(self.options.moving_share) && cell != self.fans[index].cell.get_value(time_s) {
-                self.fans[index].cell.push(time_s, cell);
-                self.add_event(time_s, EventKind::Move { phone: self.fans[index].phone, cell });
-            }
-        }
-    }
-
     fn add_faults(&mut self) {
         self.options.faults.iter().for_each(|&fault| self.add_fault(fault));
     }
@@ -261,15 +284,15 @@ impl Generator<'_> {
     /// Defects start in the first third of the burst, so some precede a phone's request and others interrupt it.
     fn add_phone_defects(&mut self) {
         let options = self.options;
-        for index in 0..self.fans.len() {
-            let phone = self.fans[index].phone;
+        for index in 0..self.attendees.len() {
+            let phone = self.attendees[index].phone;
             for (probability, kind) in [
                 (options.lossy_share, EventKind::PhoneLoss { phone, loss: self.draw_uniform(0.2, 0.4) }),
                 (options.malicious_share, EventKind::PhoneMalicious { phone }),
                 (options.corrupt_share, EventKind::PhoneCorrupt { phone, share: self.draw_uniform(0.1, 1.0) }),
             ] {
                 let time_s = self.draw_uniform(0.0, options.burst_s / 3.0);
-                if self.draw_bool(probability) && self.fans[index].is_running_at(time_s) {
+                if self.draw_bool(probability) && self.attendees[index].is_running_at(time_s) {
                     self.add_event(time_s, kind);
                 }
             }
@@ -277,15 +300,15 @@ impl Generator<'_> {
     }
 
     fn add_consent_changes(&mut self) {
-        for fan in &self.fans {
-            let forced_times = fan.forced_opt_outs.iter().flat_map(|period| [period.start, period.end]);
-            let restart_times = fan.downtimes.iter().map(|downtime| downtime.end + STARTUP_S);
+        for attendee in &self.attendees {
+            let forced_times = attendee.forced_opt_outs.iter().flat_map(|period| [period.start, period.end]);
+            let restart_times = attendee.downtimes.iter().map(|downtime| downtime.end + STARTUP_S);
             let mut times: Vec<_> =
-                fan.is_sharing.list_change_times().chain(forced_times).chain(restart_times).collect();
+                attendee.is_sharing.list_change_times().chain(forced_times).chain(restart_times).collect();
             times.sort_by(f64::total_cmp);
-            let (phone, mut is_sharing) = (fan.phone, self.workload.phones[fan.phone].is_sharing);
+            let (phone, mut is_sharing) = (attendee.phone, self.workload.phones[attendee.phone].is_sharing);
             for time_s in times {
-                if fan.is_running_at(time_s) && fan.is_sharing_at(time_s) != is_sharing {
+                if attendee.is_running_at(time_s) && attendee.is_sharing_at(time_s) != is_sharing {
                     is_sharing = !is_sharing;
                     let kind = if is_sharing { EventKind::OptIn { phone } } else { EventKind::OptOut { phone } };
                     self.workload.events.push(Event { time_s: round_time(time_s), kind });
@@ -308,25 +331,65 @@ impl Generator<'_> {
         };
         let mut times: Vec<_> = (0..request_count.round() as usize).map(draw_time).collect();
         times.sort_by(f64::total_cmp);
-        let mut fans = std::mem::take(&mut self.fans);
-        self.rng.shuffle(&mut fans);
-        let (mut candidates, mut requester) = (fans.iter().cycle(), None);
+        let mut attendees = std::mem::take(&mut self.attendees);
+        self.rng.shuffle(&mut attendees);
+        if options.cell_demand_sigma > 0.0 {
+            self.select_requesters(&mut attendees, times.len());
+        }
+        let (mut candidates, mut requester) = (attendees.iter().cycle(), None);
         for time_s in times {
             let previous = requester.filter(|_| self.draw_bool(options.repeat_share));
-            requester =
-                previous.into_iter().chain(candidates.by_ref().take(fans.len())).find(|fan| fan.can_request_at(time_s));
-            let Some(&Fan { phone, .. }) = requester else { continue };
-            let (clip, cancel_s) = (self.draw_clip(), time_s + self.draw_uniform(0.01, 10.0));
+            requester = previous
+                .into_iter()
+                .chain(candidates.by_ref().take(attendees.len()))
+                .find(|attendee| attendee.can_request_at(time_s));
+            let Some(&Attendee { phone, .. }) = requester else { continue };
+            let (clip, cancel_s) = (self.draw_clip(time_s), time_s + self.draw_uniform(0.01, 10.0));
             self.add_event(time_s, EventKind::Request { phone, clip });
             if self.draw_bool(options.cancel_share) {
                 self.add_event(cancel_s, EventKind::Cancel { phone, clip });
             }
         }
+        self.add_flash_crowd(&attendees);
+    }
+
+    /// Moves `count` attendees to the front, drawn in proportion to their ticket cells' demand, in random order.
+    fn select_requesters(&mut self, attendees: &mut [Attendee], count: usize) {
+        let options = self.options;
+        let demands: Vec<_> = (0..options.cell_count).map(|_| self.draw_lognormal(options.cell_demand_sigma)).collect();
+        // Sorting by exponential variates draws without replacement. The bits of a non-negative float sort like it.
+        attendees.sort_by_cached_key(|attendee| {
+            let demand = demands[self.workload.phones[attendee.phone].ticket_cell.0 as usize];
+            ((1.0 - self.rng.f64()).ln().abs() / demand).to_bits()
+        });
+        let count = count.min(attendees.len());
+        self.rng.shuffle(&mut attendees[..count]);
+    }
+
+    fn add_flash_crowd(&mut self, attendees: &[Attendee]) {
+        let publish_times = self.workload.clips.iter().map(|clip| clip.published_at_s.unwrap_or(f64::NEG_INFINITY));
+        let last_clip = publish_times.enumerate().max_by(|left, right| left.1.total_cmp(&right.1));
+        let (clip, published_s) = last_clip.expect("the options require a clip");
+        let start_s = (published_s + FLASH_CROWD_DELAY_S).max(0.0);
+        for attendee in attendees {
+            let time_s = self.draw_uniform(start_s, start_s + self.options.flash_crowd_s);
+            if self.draw_bool(self.options.flash_crowd_share) && attendee.can_request_at(time_s) {
+                self.add_event(time_s, EventKind::Request { phone: attendee.phone, clip });
+            }
+        }
+    }
+
+    fn add_slow_decoders(&mut self) {
+        for index in 0..self.workload.phones.len() {
+            let is_slow = self.draw_bool(self.options.slow_decoder_share);
+            self.workload.phones[index].decode_mb_s = is_slow.then_some(self.options.slow_decode_mb_s);
+        }
     }
 
     fn add_republications(&mut self) {
         for _ in 0..self.options.republish_count {
-            let (time_s, clip) = (self.draw_uniform(0.0, self.options.burst_s), self.draw_clip());
+            let time_s = self.draw_uniform(0.0, self.options.burst_s);
+            let clip = self.draw_clip(time_s);
             self.add_event(time_s, EventKind::Republish { clip });
         }
     }

@@ -1,14 +1,11 @@
 //! The generator's parameters and presets. Sizes and rates are at full scale.
 
-use fastrand::Rng;
-
-use super::{Fault, FaultKind};
+use super::Fault;
 use crate::error::{WorkloadError, check_range};
+use crate::scenario::{DECODE_MB_S_RANGE, DEFAULT_CLIP_MBIT_S};
 
 const MAX_PHONE_COUNT: f64 = 1e6;
 const MAX_EVENT_COUNT: f64 = 1e7;
-/// An earlier pause would find almost no accepted request.
-const MIN_PAUSE_START_S: f64 = 5.0;
 
 #[derive(Clone, Debug, PartialEq, clap::Args)]
 pub struct GeneratorOptions {
@@ -24,9 +21,30 @@ pub struct GeneratorOptions {
     /// Sigma of the lognormal distribution of cell sizes
     #[arg(long, help_heading = "Venue")]
     pub cell_size_sigma: f64,
+    /// Phones of each cell, instead of --cell-size; further cells are empty
+    #[arg(long, value_delimiter = ',', value_name = "N,N,...", help_heading = "Venue")]
+    pub cell_sizes: Vec<u32>,
+    /// Time from a request to its deadline
+    #[arg(long, help_heading = "Venue")]
+    pub deadline_s: f64,
+    /// Number of coordinator replicas
+    #[arg(long = "coordinators", help_heading = "Venue")]
+    pub coordinator_count: u8,
     /// Rate of each cell's bus
     #[arg(long, help_heading = "Venue")]
     pub bus_mbit_s: f64,
+    /// Mean frame loss of each receiver
+    #[arg(long, help_heading = "Venue")]
+    pub bus_loss: f64,
+    /// Mean length of a loss burst
+    #[arg(long, help_heading = "Venue")]
+    pub bus_loss_burst_frames: f64,
+    /// Airtime lost at each change of sender
+    #[arg(long, help_heading = "Venue")]
+    pub bus_turnaround_us: f64,
+    /// Unfinished fills may continue from this long before time 0
+    #[arg(long, help_heading = "Venue")]
+    pub warm_up_s: f64,
     /// Origin cap [default: the reference venue's share of the forecast demand, 5%]
     #[arg(long, help_heading = "Venue")]
     pub origin_mbit_s: Option<f64>,
@@ -42,6 +60,12 @@ pub struct GeneratorOptions {
     /// Upper limit of the log-uniform clip size
     #[arg(long, help_heading = "Clips")]
     pub max_clip_mb: f64,
+    /// Playback rate of an original
+    #[arg(long, help_heading = "Clips")]
+    pub clip_mbit_s: f64,
+    /// Size of every version's low rendition, relative to the original; 0 for none
+    #[arg(long, help_heading = "Clips")]
+    pub low_rendition_ratio: f64,
     /// Zipf exponent of the true popularity
     #[arg(long = "zipf", alias = "popularity", help_heading = "Clips")]
     pub zipf_exponent: f64,
@@ -51,18 +75,33 @@ pub struct GeneratorOptions {
     /// Share of requests for six highlights that are published during the first half
     #[arg(long, help_heading = "Clips")]
     pub highlight_share: f64,
+    /// The forecast weight with which a highlight is published
+    #[arg(long, help_heading = "Clips")]
+    pub highlight_weight: HighlightWeight,
     /// Length of the first half, which ends at time 0
     #[arg(long, help_heading = "Clips")]
     pub first_half_s: f64,
     /// Share of requests for one clip that is published 1 s before time 0
     #[arg(long, help_heading = "Clips")]
     pub unplaced_share: f64,
+    /// Number of clips that are published in the first half of the burst, each as popular as the top clip
+    #[arg(long = "new-clips", help_heading = "Clips")]
+    pub new_clip_count: u32,
     /// Number of times that a clip, drawn by popularity, is republished during the burst
     #[arg(long, help_heading = "Clips")]
     pub republish_count: u32,
     /// Request count as a multiple of the forecast, which is 0.375 per phone
     #[arg(long, help_heading = "Requests")]
     pub demand: f64,
+    /// Sigma of the lognormal distribution of the ticket cells' demand per phone
+    #[arg(long, help_heading = "Requests")]
+    pub cell_demand_sigma: f64,
+    /// Share of phones that also request the last published clip, from 1 s after its publication
+    #[arg(long, help_heading = "Requests")]
+    pub flash_crowd_share: f64,
+    /// Time over which the requests of --flash-crowd-share arrive
+    #[arg(long, help_heading = "Requests")]
+    pub flash_crowd_s: f64,
     /// Length of the burst of requests
     #[arg(long, help_heading = "Requests")]
     pub burst_s: f64,
@@ -93,9 +132,18 @@ pub struct GeneratorOptions {
     /// Share of phones with 10% to 50% of the quota
     #[arg(long, help_heading = "Phones")]
     pub small_cache_share: f64,
-    /// Share of phones that move to a concourse cell (one cell in eight) during the burst
+    /// Share of phones that move to a concourse cell during the burst
     #[arg(long, help_heading = "Phones")]
     pub moving_share: f64,
+    /// One in this many cells is a concourse cell
+    #[arg(long, help_heading = "Phones")]
+    pub concourse_interval: u32,
+    /// Share of phones that decode at --slow-decode-mb-s
+    #[arg(long, help_heading = "Phones")]
+    pub slow_decoder_share: f64,
+    /// Decoding rate of the slow phones
+    #[arg(long, help_heading = "Phones")]
+    pub slow_decode_mb_s: f64,
     /// Share of phones with a frame loss of 20% to 40%
     #[arg(long, help_heading = "Phones")]
     pub lossy_share: f64,
@@ -105,7 +153,13 @@ pub struct GeneratorOptions {
     /// Share of phones with 10% to 100% of their stored pieces damaged
     #[arg(long, help_heading = "Faults")]
     pub corrupt_share: f64,
-    /// Inject a fault, by default at 40% of the burst for 25 s; repeatable
+    /// Share of phones that the mass-move fault moves
+    #[arg(long, help_heading = "Faults")]
+    pub mass_move_share: f64,
+    /// Number of cells to which the mass-move fault moves phones
+    #[arg(long = "mass-move-cells", help_heading = "Faults")]
+    pub mass_move_cell_count: u32,
+    /// Inject a fault, by default at 40% of the burst for 25 s (mass-move: 20 s); repeatable
     #[arg(long = "fault", value_name = "KIND[@START_S[+DURATION_S]]", help_heading = "Faults")]
     pub faults: Vec<Fault>,
 }
@@ -120,6 +174,15 @@ pub enum ArrivalShape {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum HighlightWeight {
+    /// The true weight with --forecast-error, like any other clip's
+    Estimated,
+    Exact,
+    /// The lowest weight of the catalog
+    Lowest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Preset {
     /// 40,000 phones in 40 cells, 600 clips of about 150 MB, 15,000 requests in 90 s
     Reference,
@@ -127,6 +190,8 @@ pub enum Preset {
     Demo,
     /// Reference with front-loaded arrivals, 15% highlights, 10% absent, 30% partial fills and 20% moving
     Realistic,
+    /// Realistic with a forecast error of 0.7, clips of 40 to 400 MB, uneven demand and highlights at the lowest weight
+    Unforecast,
     /// Reference with uneven cells, clips of 15 to 600 MB, small caches and refusals that differ by cell
     Uneven,
     /// Reference with moving crowds, several requests per phone, cancels, lossy receivers and republished clips
@@ -145,27 +210,49 @@ pub enum Preset {
     RandomExcessive,
     /// Like random, with a phone pause of 1 to 25 s instead of the fault of sharers or cells
     RandomPauses,
+    /// Like random, with an unplaced clip, 8 republications and malicious phones
+    RandomUnplaced,
+    /// 1 to 4 cells of 0 to 200 phones, with extreme rates, losses, round trips, deadlines and clip sizes
+    RandomCombinations,
+    /// 1 to 3 cells of 0 to 200 phones, with new clips, moves, cancels, and lossy and malicious phones
+    RandomMixed,
+    /// Like random-mixed, with 10% to 90% of the phones requesting one new clip within 0.2 to 15 s
+    RandomCrowds,
 }
 
 impl GeneratorOptions {
-    const REFERENCE: Self = Self {
+    pub(super) const REFERENCE: Self = Self {
         seed: 1,
         cell_count: 40,
         cell_size: 1000,
         cell_size_sigma: 0.0,
+        cell_sizes: Vec::new(),
+        deadline_s: 20.0,
+        coordinator_count: 3,
         bus_mbit_s: 1600.0,
+        bus_loss: 0.05,
+        bus_loss_burst_frames: 8.0,
+        bus_turnaround_us: 0.0,
+        warm_up_s: 0.0,
         origin_mbit_s: None,
         control_rtt_ms: 40.0,
         clip_count: 600,
         min_clip_mb: 135.0,
         max_clip_mb: 166.0,
+        clip_mbit_s: DEFAULT_CLIP_MBIT_S,
+        low_rendition_ratio: 0.0,
         zipf_exponent: 0.8,
         forecast_error: 0.0,
         highlight_share: 0.0,
+        highlight_weight: HighlightWeight::Estimated,
         first_half_s: 2700.0,
         unplaced_share: 0.0,
+        new_clip_count: 0,
         republish_count: 0,
         demand: 1.0,
+        cell_demand_sigma: 0.0,
+        flash_crowd_share: 0.0,
+        flash_crowd_s: 3.0,
         burst_s: 90.0,
         arrival_shape: ArrivalShape::Uniform,
         repeat_share: 0.0,
@@ -177,9 +264,14 @@ impl GeneratorOptions {
         partial_fill_share: 0.0,
         small_cache_share: 0.0,
         moving_share: 0.0,
+        concourse_interval: 8,
+        slow_decoder_share: 0.0,
+        slow_decode_mb_s: 100.0,
         lossy_share: 0.0,
         malicious_share: 0.0,
         corrupt_share: 0.0,
+        mass_move_share: 0.6,
+        mass_move_cell_count: 3,
         faults: Vec::new(),
     };
 
@@ -213,6 +305,14 @@ impl GeneratorOptions {
                 moving_share: 0.2,
                 ..self
             },
+            Preset::Unforecast => Self {
+                forecast_error: 0.7,
+                min_clip_mb: 40.0,
+                max_clip_mb: 400.0,
+                cell_demand_sigma: 0.3,
+                highlight_weight: HighlightWeight::Lowest,
+                ..self.apply_preset(Preset::Realistic)
+            },
             Preset::Uneven => Self {
                 cell_size_sigma: 0.5,
                 min_clip_mb: 15.0,
@@ -237,71 +337,20 @@ impl GeneratorOptions {
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
             Preset::Random | Preset::RandomExcessive => Self::draw_fault_schedule(self.seed, preset == Preset::Random),
-            Preset::RandomPauses => {
-                let mut options = self.apply_preset(Preset::Random);
-                for fault in options.faults.iter_mut().filter(|fault| FaultKind::PEER_FAULTS.contains(&fault.kind)) {
-                    fault.kind = FaultKind::PhonePause;
-                    fault.start_s = fault.start_s.map(|start_s| start_s + MIN_PAUSE_START_S);
-                }
-                options
+            Preset::RandomPauses => Self::draw_pause_schedule(self.seed),
+            Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed),
+            Preset::RandomCombinations => Self::draw_combination(self.seed),
+            Preset::RandomMixed | Preset::RandomCrowds => {
+                Self::draw_mixed_venue(self.seed, preset == Preset::RandomCrowds)
             }
         }
-    }
-
-    /// Returns a small overloaded venue with a traffic mix and a fault schedule drawn from `seed`.
-    pub fn draw_fault_schedule(seed: u64, is_inside_envelope: bool) -> Self {
-        let mut rng = Rng::with_seed(!seed);
-        let mut draw_share = |limit: f64| if rng.u8(..3) == 0 { rng.f64() * limit } else { 0.0 };
-        let mut options = Self {
-            seed,
-            cell_size: 150,
-            cell_size_sigma: draw_share(0.5),
-            clip_count: 60,
-            min_clip_mb: 20.0 - draw_share(17.0),
-            max_clip_mb: 20.0 + draw_share(60.0),
-            storage_mb: 120.0,
-            burst_s: 30.0,
-            bus_mbit_s: 100.0,
-            demand: 1.0 + draw_share(2.0),
-            forecast_error: draw_share(1.5),
-            unplaced_share: draw_share(0.4),
-            republish_count: draw_share(4.0) as u32,
-            repeat_share: draw_share(0.3),
-            cancel_share: draw_share(0.2),
-            absent_share: draw_share(0.1),
-            partial_fill_share: draw_share(0.3),
-            small_cache_share: draw_share(0.3),
-            moving_share: draw_share(0.2),
-            lossy_share: draw_share(0.03),
-            malicious_share: draw_share(0.02),
-            corrupt_share: draw_share(0.05),
-            cell_count: rng.u32(1..=4),
-            arrival_shape: [ArrivalShape::Uniform, ArrivalShape::FrontLoaded, ArrivalShape::Peaked][rng.usize(..3)],
-            ..Self::REFERENCE
-        };
-        let mut add_fault = |rng: &mut Rng, kinds: &[FaultKind], start_s: f64, max_duration_s: u32| {
-            let (kind, duration_s) = (kinds[rng.usize(..kinds.len())], rng.u32(1..=max_duration_s).into());
-            options.faults.push(Fault { kind, start_s: Some(start_s), duration_s });
-            start_s + duration_s
-        };
-        // The envelope has one server fault at a time, at most three in a request's lifetime, and one peer fault.
-        let mut start_s = rng.f64() * 20.0;
-        for _ in 0..rng.u8(..4) {
-            start_s = (add_fault(&mut rng, FaultKind::SERVER_FAULTS, start_s, 10) + 4.0).max(start_s + 9.0);
-        }
-        let start_s = rng.f64() * 30.0;
-        add_fault(&mut rng, FaultKind::PEER_FAULTS, start_s, 25);
-        if !is_inside_envelope {
-            for kinds in [FaultKind::EXCESSIVE_FAULTS, FaultKind::SERVER_FAULTS, FaultKind::PEER_FAULTS] {
-                let start_s = rng.f64() * 30.0;
-                add_fault(&mut rng, kinds, start_s, 25);
-            }
-        }
-        options
     }
 
     pub(super) fn count_phones(&self) -> f64 {
-        f64::from(self.cell_count) * f64::from(self.cell_size)
+        match self.cell_sizes.is_empty() {
+            true => f64::from(self.cell_count) * f64::from(self.cell_size),
+            false => self.cell_sizes.iter().take(self.cell_count as usize).copied().map(f64::from).sum(),
+        }
     }
 
     pub(super) fn validate(&self) -> Result<(), WorkloadError> {
@@ -309,7 +358,7 @@ impl GeneratorOptions {
         [
             ("--seed", self.seed as f64, 0.0, 9e18),
             ("--cells", self.cell_count.into(), 1.0, 4096.0),
-            ("--cells times --cell-size", self.count_phones(), 1.0, MAX_PHONE_COUNT),
+            ("the phone count of --cells with --cell-size or --cell-sizes", self.count_phones(), 1.0, MAX_PHONE_COUNT),
             ("--cell-size-sigma", self.cell_size_sigma, 0.0, 3.0),
             ("--clips", self.clip_count.into(), 1.0, 1e5),
             ("--min-clip-mb", self.min_clip_mb, 1e-6, 1e5),
@@ -320,6 +369,10 @@ impl GeneratorOptions {
             ("--first-half-s", self.first_half_s, 1.0, 86_400.0),
             ("--unplaced-share", self.unplaced_share, 0.0, 1.0 - self.highlight_share),
             ("--republish-count", self.republish_count.into(), 0.0, 1e4),
+            ("--new-clips", self.new_clip_count.into(), 0.0, 1e4),
+            ("--cell-demand-sigma", self.cell_demand_sigma, 0.0, 3.0),
+            ("--flash-crowd-share", self.flash_crowd_share, 0.0, 1.0),
+            ("--flash-crowd-s", self.flash_crowd_s, 0.0, 86_400.0),
             ("--demand", self.demand, 0.0, 100.0),
             ("--burst-s", self.burst_s, 0.001, 86_400.0),
             ("--repeat-share", self.repeat_share, 0.0, 1.0),
@@ -331,6 +384,11 @@ impl GeneratorOptions {
             ("--partial-fill-share", self.partial_fill_share, 0.0, 1.0),
             ("--small-cache-share", self.small_cache_share, 0.0, 1.0),
             ("--moving-share", self.moving_share, 0.0, 1.0),
+            ("--concourse-interval", self.concourse_interval.into(), 1.0, 4096.0),
+            ("--slow-decoder-share", self.slow_decoder_share, 0.0, 1.0),
+            ("--slow-decode-mb-s", self.slow_decode_mb_s, DECODE_MB_S_RANGE.0, DECODE_MB_S_RANGE.1),
+            ("--mass-move-share", self.mass_move_share, 0.0, 1.0),
+            ("--mass-move-cells", self.mass_move_cell_count.into(), 1.0, 4096.0),
             ("--lossy-share", self.lossy_share, 0.0, 1.0),
             ("--malicious-share", self.malicious_share, 0.0, 1.0),
             ("--corrupt-share", self.corrupt_share, 0.0, 1.0),

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{ArgMatches, FromArgMatches, ValueEnum};
 use rayon::prelude::*;
-use xorcast_sim::test_fault_schedule;
-use xorcast_workload::{FaultKind, GeneratorOptions, Preset, generate_workload};
+use xorcast_sim::{has_schedule_failed, simulate_schedule};
+use xorcast_workload::{FaultKind, Figures, GeneratorOptions, Preset, generate_workload};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +33,12 @@ enum Command {
         /// The number of schedules. Their seeds are consecutive, from --seed or 1.
         #[arg(long, default_value_t = 1000)]
         count: u32,
+        /// The preset that each seed draws from.
+        #[arg(long, default_value = "random", conflicts_with_all = ["beyond_envelope", "phone_pauses"])]
+        preset: Preset,
+        /// Print one line for each failed schedule, instead of its report.
+        #[arg(long)]
+        brief: bool,
         /// Add faults beyond the envelope, and accept late requests and publications that wait for a majority.
         #[arg(long)]
         beyond_envelope: bool,
@@ -87,36 +93,49 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             Ok(())
         }
-        Command::Stress { count, beyond_envelope, phone_pauses, overrides } => {
+        Command::Stress { count, preset, brief, beyond_envelope, phone_pauses, overrides } => {
             let preset = match (beyond_envelope, phone_pauses) {
                 (true, _) => Preset::RandomExcessive,
                 (_, true) => Preset::RandomPauses,
-                _ => Preset::Random,
+                _ => preset,
             };
-            run_schedules(count, preset, &overrides.0)
+            run_schedules(count, preset, brief, &overrides.0)
         }
     }
 }
 
-fn run_schedules(count: u32, preset: Preset, overrides: &ArgMatches) -> anyhow::Result<()> {
+fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &ArgMatches) -> anyhow::Result<()> {
     let preset_value = preset.to_possible_value().expect("every preset has a name");
     let (preset_name, is_inside_envelope) = (preset_value.get_name(), preset != Preset::RandomExcessive);
     let progress = indicatif::ProgressBar::new(count.into());
     let run_schedule = |seed| {
         let mut options = GeneratorOptions::from_seeded_preset(preset, seed);
         options.update_from_arg_matches(overrides)?;
-        let failure = test_fault_schedule(&GeneratorOptions { seed, ..options }, is_inside_envelope)
+        let report = simulate_schedule(&GeneratorOptions { seed, ..options })
             .with_context(|| format!("--preset {preset_name} --seed {seed}"))?;
-        if let Some(report) = &failure {
-            progress.suspend(|| println!("FAILED: --preset {preset_name} --seed {seed}\n{report}\n"));
+        let has_failed = has_schedule_failed(&report, is_inside_envelope);
+        if has_failed {
+            let details =
+                if is_brief { format!(": {}", report.summarize_violations()) } else { format!("\n{report}\n") };
+            progress.suspend(|| println!("FAILED: --preset {preset_name} --seed {seed}{details}"));
         }
         progress.inc(1);
-        anyhow::Ok(u32::from(failure.is_some()))
+        anyhow::Ok((has_failed, report.figures))
     };
     // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
     let seeds = (*overrides.get_one("seed").unwrap_or(&1)..=u64::MAX).take(count as usize).par_bridge();
-    let failure_count = seeds.map(run_schedule).sum::<anyhow::Result<u32>>()?;
+    let results = seeds.map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
     progress.finish_and_clear();
+    let compute_mean = |get_share: fn(&Figures) -> f64| {
+        100.0 * results.iter().map(|(_, figures)| get_share(figures)).sum::<f64>() / f64::from(count.max(1))
+    };
+    println!(
+        "Mean shares: {:.2}% served, {:.2}% played, {:.2}% started within 1 s",
+        compute_mean(|figures| figures.served_share),
+        compute_mean(|figures| figures.played_share),
+        compute_mean(|figures| figures.started_share)
+    );
+    let failure_count = results.iter().filter(|(has_failed, _)| *has_failed).count();
     anyhow::ensure!(failure_count == 0, "{failure_count} of {count} schedules failed");
     println!("All {count} schedules passed");
     Ok(())
