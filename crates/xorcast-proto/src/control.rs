@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest,
-    PerSegment, PhoneId, PieceIndex, PieceSet, RequestSerial, Role, RoundTag, Signed, Terms,
+    PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial, Role, RoundTag, Signed, Terms,
 };
 
 /// A phone has at most this many open requests; further ones are refused.
@@ -64,6 +64,9 @@ pub enum PhoneMessage {
     PlannerUnresponsive { cell: CellId, epoch: Option<Epoch> },
     /// To a replica that used an epoch lower than `epoch`.
     Superseded { cell: CellId, epoch: Epoch },
+    /// To any one replica, repeated at another until `RequestsRecorded` answers. It holds the oldest unrecorded
+    /// reports, and `sequence` is the number of the last one.
+    ReportRequests { sequence: u64, reports: Vec<RequestReport> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +120,10 @@ pub enum CoordinatorMessage {
     },
     /// Answers a `Resume` that would make other requests late. The acceptance replaces one with an earlier deadline.
     Rescheduled(Box<Signed<Acceptance>>),
+    /// A majority has recorded the request reports up to `sequence`.
+    RequestsRecorded {
+        sequence: u64,
+    },
 }
 
 /// The cached pieces of one clip version that the phone has just read and verified.
@@ -168,7 +175,7 @@ pub struct Accepted {
     pub admitted_deficit: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum RefusalReason {
     #[error("the clip is not in the catalog")]
     UnknownClip,

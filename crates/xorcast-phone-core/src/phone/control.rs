@@ -145,6 +145,7 @@ impl Phone {
                 return self.start_granted_fetch(now, replica, *grant, pieces, outputs);
             }
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
+            CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::Announce { cell, epoch } => {
                 if !self.adopt_epoch(now, replica, cell, epoch, outputs) {
@@ -219,6 +220,16 @@ impl Phone {
         }
         if !self.update_sharing(now, outputs) {
             self.broadcast_status(outputs);
+        }
+    }
+
+    /// The first attempt goes to the planner, and the next ones to the other connected replicas in turn.
+    pub(super) fn send_request_reports(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        let Some((message, attempt_index)) = self.reporter.poll_message(now) else { return };
+        let replicas = &self.link.connected_replicas;
+        let first_index = replicas.iter().position(|&replica| Some(replica) == self.link.get_planner()).unwrap_or(0);
+        if let Some(index) = (first_index + attempt_index).checked_rem(replicas.len()) {
+            outputs.push(Output::SendToReplica { replica: replicas[index], message });
         }
     }
 

@@ -5,6 +5,7 @@ mod downloads;
 mod fetches;
 mod pieces;
 mod receive;
+mod reports;
 mod requests;
 mod sharing;
 
@@ -19,6 +20,7 @@ use self::control::PlannerLink;
 use self::fetches::Fetch;
 use self::pieces::RetainedPieces;
 use self::receive::SideInformation;
+use self::reports::RequestReporter;
 use self::requests::{AcceptedRequest, UndecidedRequest};
 use self::sharing::Sharing;
 use crate::download::Download;
@@ -31,6 +33,7 @@ pub struct Phone {
     radio_cell: Option<CellId>,
     link: PlannerLink,
     sharing: Sharing,
+    reporter: RequestReporter,
     undecided_requests: Vec<UndecidedRequest>,
     /// Each of these has a download of its clip version, and each download has at least one of these.
     accepted_requests: Vec<AcceptedRequest>,
@@ -52,6 +55,7 @@ impl Phone {
             radio_cell: None,
             link: PlannerLink::default(),
             sharing: Sharing::default(),
+            reporter: RequestReporter::default(),
             undecided_requests: Vec::new(),
             accepted_requests: Vec::new(),
             downloads: Vec::new(),
@@ -75,7 +79,12 @@ impl Phone {
         let decisions = self.undecided_requests.iter().map(UndecidedRequest::get_timeout);
         let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
         let fetches = self.fetches.iter().map(Fetch::get_timeout);
-        let others = [self.sharing.get_timeout(), self.link.get_timeout(), self.retained.get_timeout()];
+        let others = [
+            self.sharing.get_timeout(),
+            self.link.get_timeout(),
+            self.retained.get_timeout(),
+            self.reporter.get_timeout(),
+        ];
         decisions.chain(reports).chain(fetches).chain(others.into_iter().flatten()).min()
     }
 
@@ -89,6 +98,7 @@ impl Phone {
         self.handle_request_timers(now, outputs);
         self.retained.remove_expired_stores(now);
         self.advance_downloads(now, outputs);
+        self.send_request_reports(now, outputs);
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -114,11 +114,12 @@ impl Phone {
         allows_low_rendition: bool,
         outputs: &mut Vec<Output>,
     ) {
+        self.reporter.open_request(now, serial, &clip_id, self.get_cell(), self.config.deadline);
         if clip_id.len() > MAX_CLIP_ID_BYTES {
-            return self.refuse_locally(serial, RefusalReason::UnknownClip, outputs);
+            return self.refuse_locally(now, serial, RefusalReason::UnknownClip, outputs);
         }
         if self.count_open_requests() >= MAX_OPEN_REQUESTS_PER_PHONE {
-            return self.refuse_locally(serial, RefusalReason::TooManyRequests, outputs);
+            return self.refuse_locally(now, serial, RefusalReason::TooManyRequests, outputs);
         }
         let request = UndecidedRequest {
             serial,
@@ -139,6 +140,7 @@ impl Phone {
         self.accepted_requests.retain(|request| request.serial != serial);
         let was_open = self.count_open_requests() < open_count;
         if was_open {
+            self.reporter.record_cancellation(now, serial);
             self.remove_unrequested_downloads(now, outputs);
             self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
         }
@@ -177,15 +179,26 @@ impl Phone {
         self.link.expect_reply(now);
     }
 
-    fn refuse_locally(&mut self, serial: RequestSerial, reason: RefusalReason, outputs: &mut Vec<Output>) {
+    fn emit_event(&mut self, now: Timestamp, serial: RequestSerial, event: RequestEvent, outputs: &mut Vec<Output>) {
+        self.reporter.record_event(now, serial, &event);
+        outputs.push(Output::Request { serial, event });
+    }
+
+    fn refuse_locally(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        reason: RefusalReason,
+        outputs: &mut Vec<Output>,
+    ) {
         let retry_after = LOCAL_RETRY_DELAY + self.draw_jitter(LOCAL_RETRY_DELAY);
-        outputs.push(Output::Request { serial, event: RequestEvent::Refused { reason, retry_after } });
+        self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
     }
 
     pub(super) fn refuse_expired_requests(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         while let Some(index) = self.undecided_requests.iter().position(|request| request.get_timeout() <= now) {
             let serial = self.undecided_requests[index].serial;
-            self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
+            self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
             self.cancel_request(now, serial, outputs);
         }
         // A refusal is no longer possible, so a cache that is slow to read counts as intact.
@@ -228,7 +241,7 @@ impl Phone {
         if self.find_download(content).is_some_and(|index| {
             xorcast_coding::hash_encoding(&self.downloads[index].manifest.payload) != encoding_hash
         }) {
-            self.refuse_locally(serial, RefusalReason::Unavailable, outputs);
+            self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
             return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
         }
         let (deadline, size_bytes) =
@@ -286,8 +299,7 @@ impl Phone {
                     manifest: download.manifest.clone(),
                     buffer: download.clip.clone(),
                 };
-                outputs
-                    .push(Output::Request { serial: unconfirmed.request.serial, event: RequestEvent::Accepted(clip) });
+                self.emit_event(now, unconfirmed.request.serial, RequestEvent::Accepted(clip), outputs);
                 continue;
             }
             let intact_pieces = Some(Box::new(IntactPieces { content, pieces: download.store.list_cached_pieces() }));
@@ -336,7 +348,7 @@ impl Phone {
             return;
         }
         if self.take_undecided_request(serial).is_some() {
-            outputs.push(Output::Request { serial, event: RequestEvent::Refused { reason, retry_after } });
+            self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
         } else if let Some(index) = self.find_accepted_request(serial) {
             self.send_resume(now, index, outputs);
         }
@@ -462,7 +474,7 @@ impl Phone {
                 RequestEvent::Completed(clip) => CloseOutcome::Completed(clip.source_bytes),
                 _ => CloseOutcome::Cancelled,
             };
-            outputs.push(Output::Request { serial: request.serial, event });
+            self.emit_event(now, request.serial, event, outputs);
             self.link.send_close(now, request.serial, outcome, outputs);
         }
     }

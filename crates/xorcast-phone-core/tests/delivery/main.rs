@@ -5,6 +5,7 @@ mod fetches;
 mod fixture;
 mod receive;
 mod repair;
+mod reports;
 mod requests;
 mod sharing;
 mod stress;

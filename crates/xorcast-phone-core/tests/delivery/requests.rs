@@ -76,6 +76,7 @@ fn cancellation_releases_fetches_subscriptions_and_timers() {
     assert!(fixture.has_sent_cancellation(0, 1));
     assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 0 }));
     assert_eq!(fixture.log.radio_commands.last(), Some(&RadioCommand::Subscribe(Vec::new())));
+    fixture.send_message(0, CoordinatorMessage::RequestsRecorded { sequence: 2 });
     assert_eq!((fixture.log.fetches.len(), fixture.phone.next_timeout()), (0, None));
 }
 
@@ -173,6 +174,7 @@ fn slow_cache_delays_the_decision_only_until_its_timeout() {
 fn suspended_phone_leaves_the_origin_alone_until_its_new_deadline() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
     fixture.start_download(1, &clip);
+    fixture.send_message(0, CoordinatorMessage::RequestsRecorded { sequence: 1 });
     fixture.now = fixture.now + DEADLINE - MICROSECOND;
     fixture.apply_input(|phone, now, outputs| phone.handle_timeout(now, outputs));
     assert!(matches!(fixture.log.messages.last(), Some((0, PhoneMessage::Resume { was_suspended: true, .. }))));

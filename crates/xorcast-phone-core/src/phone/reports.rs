@@ -1,0 +1,166 @@
+//! Reports the stages of each request to the coordinator, for its statistics and its estimate of the demand.
+//!
+//! Reports are repeated until a majority has recorded them, and the coordinator discards duplicates. They are lost if
+//! the process ends first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_proto::{
+    CellId, Completion, MAX_CLIP_ID_BYTES, MAX_REQUEST_REPORTS, Manifest, PhoneMessage, Rendition, RequestReport,
+    RequestSerial, RequestStage, Signed, Timestamp,
+};
+
+use crate::RequestEvent;
+
+/// Playback cannot begin with less video than this.
+const INITIAL_BUFFER: Duration = Duration::from_secs(1);
+/// The interval doubles with each unanswered message, [`MAX_DOUBLING_COUNT`] times.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1500);
+const MAX_DOUBLING_COUNT: usize = 2;
+/// Further reports are dropped until the coordinator answers.
+const MAX_UNRECORDED_REPORTS: usize = 1024;
+
+struct OpenRequest {
+    serial: RequestSerial,
+    clip_id: String,
+    cell: CellId,
+    requested_at: Timestamp,
+    acceptance: Option<(Rendition, Arc<Signed<Manifest>>)>,
+    /// `None` once the request is late.
+    deadline: Option<Timestamp>,
+    /// The playback time up to which the clip is readable.
+    buffered_time: Duration,
+    /// The earliest start of playback at which the readable part does not stall.
+    startup: Duration,
+}
+
+impl OpenRequest {
+    fn get_timeout(&self) -> Option<Timestamp> {
+        self.deadline.filter(|_| self.acceptance.is_some()).map(|deadline| deadline + Duration::from_micros(1))
+    }
+
+    fn create_report(&self, stage: RequestStage) -> RequestReport {
+        RequestReport { serial: self.serial, clip_id: self.clip_id.clone(), cell: self.cell, stage }
+    }
+
+    /// Records that the first `stream_bytes` of the clip have become readable.
+    fn extend_buffer(&mut self, now: Timestamp, stream_bytes: u64) {
+        let playable_time = if self.buffered_time >= INITIAL_BUFFER { self.buffered_time } else { Duration::ZERO };
+        self.startup = self.startup.max((now - self.requested_at).saturating_sub(playable_time));
+        let Some((_, manifest)) = &self.acceptance else { return };
+        let mut segments = manifest.payload.list_segments().into_iter().enumerate();
+        let missing = segments.find(|(index, _)| manifest.payload.get_segment_range(*index).end > stream_bytes);
+        self.buffered_time = missing.map_or(Duration::MAX, |(_, segment)| segment.start_time);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RequestReporter {
+    requests: Vec<OpenRequest>,
+    unrecorded: VecDeque<RequestReport>,
+    /// Counts the reports that have left `unrecorded`.
+    recorded_count: u64,
+    send_at: Option<Timestamp>,
+    unanswered_count: usize,
+}
+
+impl RequestReporter {
+    pub fn open_request(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        clip_id: &str,
+        cell: CellId,
+        limit: Duration,
+    ) {
+        self.requests.push(OpenRequest {
+            serial,
+            clip_id: if clip_id.len() <= MAX_CLIP_ID_BYTES { clip_id.to_owned() } else { String::new() },
+            cell,
+            requested_at: now,
+            acceptance: None,
+            deadline: Some(now + limit),
+            buffered_time: Duration::ZERO,
+            startup: Duration::ZERO,
+        });
+    }
+
+    pub fn record_event(&mut self, now: Timestamp, serial: RequestSerial, event: &RequestEvent) {
+        self.report_late_requests(now);
+        let Some(request) = self.requests.iter_mut().find(|request| request.serial == serial) else { return };
+        match event {
+            RequestEvent::Accepted(accepted) => {
+                request.acceptance = Some((accepted.rendition, accepted.manifest.clone()));
+                let report = request.create_report(RequestStage::Accepted(accepted.rendition));
+                self.enqueue_report(now, report);
+            }
+            RequestEvent::Readable { stream_bytes } => request.extend_buffer(now, *stream_bytes),
+            RequestEvent::Refused { reason, .. } => self.close_request(now, serial, RequestStage::Refused(*reason)),
+            RequestEvent::Failed(_) => self.close_request(now, serial, RequestStage::Late),
+            RequestEvent::Completed(completed) => {
+                request.extend_buffer(now, u64::MAX);
+                let completion = Completion {
+                    rendition: request.acceptance.as_ref().map(|(rendition, _)| *rendition).unwrap_or_default(),
+                    wait: now - request.requested_at,
+                    startup: request.deadline.map(|_| request.startup),
+                    source_bytes: completed.source_bytes,
+                };
+                self.close_request(now, serial, RequestStage::Completed(completion));
+            }
+        }
+    }
+
+    pub fn record_cancellation(&mut self, now: Timestamp, serial: RequestSerial) {
+        self.report_late_requests(now);
+        self.close_request(now, serial, RequestStage::Cancelled);
+    }
+
+    /// A request that is already late reports nothing further but its completion.
+    fn close_request(&mut self, now: Timestamp, serial: RequestSerial, stage: RequestStage) {
+        let request = self.requests.extract_if(.., |request| request.serial == serial).next();
+        if let Some(request) = request
+            && (request.deadline.is_some() || matches!(stage, RequestStage::Completed(_)))
+        {
+            self.enqueue_report(now, request.create_report(stage));
+        }
+    }
+
+    fn report_late_requests(&mut self, now: Timestamp) {
+        let is_overdue = |request: &&mut OpenRequest| request.get_timeout().is_some_and(|timeout| timeout <= now);
+        while let Some(request) = self.requests.iter_mut().find(is_overdue) {
+            request.deadline = None;
+            let report = request.create_report(RequestStage::Late);
+            self.enqueue_report(now, report);
+        }
+    }
+
+    fn enqueue_report(&mut self, now: Timestamp, report: RequestReport) {
+        if self.unrecorded.len() < MAX_UNRECORDED_REPORTS {
+            self.unrecorded.push_back(report);
+            self.send_at.get_or_insert(now);
+        }
+    }
+
+    pub fn handle_recorded(&mut self, now: Timestamp, sequence: u64) {
+        let Some(count) = sequence.checked_sub(self.recorded_count).filter(|&count| count > 0) else { return };
+        self.recorded_count += self.unrecorded.drain(..self.unrecorded.len().min(count as usize)).len() as u64;
+        (self.send_at, self.unanswered_count) = ((!self.unrecorded.is_empty()).then_some(now), 0);
+    }
+
+    pub fn get_timeout(&self) -> Option<Timestamp> {
+        self.requests.iter().filter_map(OpenRequest::get_timeout).chain(self.send_at).min()
+    }
+
+    /// Returns the message that is due, and how many earlier ones are unanswered.
+    pub fn poll_message(&mut self, now: Timestamp) -> Option<(PhoneMessage, usize)> {
+        self.report_late_requests(now);
+        self.send_at.filter(|&send_at| send_at <= now)?;
+        self.send_at = Some(now + RETRY_INTERVAL * (1 << self.unanswered_count.min(MAX_DOUBLING_COUNT)));
+        self.unanswered_count += 1;
+        let reports: Vec<_> = self.unrecorded.iter().take(MAX_REQUEST_REPORTS).cloned().collect();
+        let sequence = self.recorded_count + reports.len() as u64;
+        Some((PhoneMessage::ReportRequests { sequence, reports }, self.unanswered_count - 1))
+    }
+}

@@ -1,0 +1,67 @@
+use std::time::Duration;
+
+use xorcast_proto::timing::DECISION_TIMEOUT;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+/// Lists the replica, the sequence and the stages of each `ReportRequests` since the last call.
+fn take_reports(fixture: &mut Fixture) -> Vec<(u8, u64, Vec<RequestStage>)> {
+    fixture.advance_time(Duration::ZERO);
+    let select_reports = |(replica, message)| match message {
+        PhoneMessage::ReportRequests { sequence, reports } => {
+            Some((replica, sequence, reports.iter().map(|report| report.stage).collect()))
+        }
+        _ => None,
+    };
+    fixture.log.messages.drain(..).filter_map(select_reports).collect()
+}
+
+/// Returns the stages of the latest message, and acknowledges them.
+fn record_reports(fixture: &mut Fixture) -> Vec<RequestStage> {
+    let Some((replica, sequence, stages)) = take_reports(fixture).pop() else { return Vec::new() };
+    fixture.send_message(replica, CoordinatorMessage::RequestsRecorded { sequence });
+    stages
+}
+
+#[test]
+fn local_refusal_is_repeated_at_other_replicas_until_it_is_recorded() {
+    let mut fixture = Fixture::new();
+    fixture.request_clip(1);
+    fixture.advance_time(DECISION_TIMEOUT + Duration::from_secs(5));
+    let stages = vec![RequestStage::Refused(RefusalReason::Unavailable)];
+    assert_eq!(take_reports(&mut fixture), [0, 1, 2].map(|replica| (replica, 1, stages.clone())));
+    fixture.send_message(1, CoordinatorMessage::RequestsRecorded { sequence: 1 });
+    fixture.advance_time(DEADLINE);
+    assert_eq!(take_reports(&mut fixture), []);
+}
+
+#[test]
+fn open_request_is_late_at_its_original_deadline_although_it_was_rescheduled() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    assert_eq!(record_reports(&mut fixture), [RequestStage::Accepted(Rendition::Original)]);
+    let mut acceptance = Box::new(clip.build_accepted(1).acceptance);
+    acceptance.payload.deadline += DEADLINE;
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(acceptance));
+    fixture.advance_time(DEADLINE);
+    assert_eq!(record_reports(&mut fixture), []);
+    fixture.advance_time(MICROSECOND);
+    assert_eq!(record_reports(&mut fixture), [RequestStage::Late]);
+    fixture.deliver_pieces(PEER, &clip, 0..4);
+    let stages = record_reports(&mut fixture);
+    assert!(matches!(stages[..], [RequestStage::Completed(Completion { wait, startup: None, .. })] if wait > DEADLINE));
+}
+
+#[test]
+fn clip_of_one_segment_starts_at_its_completion() {
+    let (mut fixture, clip, wait) = (Fixture::new(), Clip::new(1, 4), Duration::from_millis(700));
+    (1..=2).for_each(|serial| fixture.start_download(serial, &clip));
+    record_reports(&mut fixture);
+    fixture.advance_time(wait);
+    fixture.cancel_request(2);
+    fixture.deliver_pieces(PEER, &clip, 0..4);
+    let source_bytes = SourceBytes { plain: clip.build_accepted(1).manifest.payload.size_bytes, ..Default::default() };
+    let completion = Completion { rendition: Rendition::Original, wait, startup: Some(wait), source_bytes };
+    assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled, RequestStage::Completed(completion)]);
+}

@@ -1,0 +1,187 @@
+//! What phones report about their requests, and the totals of those reports.
+//!
+//! Only the phone sees a request's whole life: the time of the fan's call, a refusal for lack of a planner, and a
+//! completion from the origin while no replica answers. All statistics of requests therefore come from these reports.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, RefusalReason, Rendition, RequestSerial, SourceBytes};
+
+/// Limit on the reports of one message.
+pub const MAX_REQUEST_REPORTS: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestReport {
+    pub serial: RequestSerial,
+    pub clip_id: String,
+    /// The phone's cell at the time of the request.
+    pub cell: CellId,
+    pub stage: RequestStage,
+}
+
+/// A request reaches each stage at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestStage {
+    Refused(RefusalReason),
+    Accepted(Rendition),
+    /// The fan's deadline has passed, or the download has failed. A completion can follow.
+    Late,
+    /// The app has ended the request before it was late.
+    Cancelled,
+    Completed(Completion),
+}
+
+/// Times count from the fan's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Completion {
+    pub rendition: Rendition,
+    pub wait: Duration,
+    /// The earliest time at which playback could begin and never stall. `None` if the request was late.
+    pub startup: Option<Duration>,
+    pub source_bytes: SourceBytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestCounts {
+    pub accepted_count: u64,
+    pub refusal_counts: BTreeMap<RefusalReason, u64>,
+    /// Completed by the deadline in the original rendition.
+    pub served_count: u64,
+    /// Completed by the deadline in the low rendition.
+    pub low_count: u64,
+    /// Failed, or incomplete at the deadline, whether or not they are still open.
+    pub late_count: u64,
+    pub cancelled_count: u64,
+    /// Of the completed requests.
+    pub source_bytes: SourceBytes,
+    /// Of the completed requests.
+    pub waits: DurationHistogram,
+    /// Of the played requests.
+    pub startups: DurationHistogram,
+}
+
+impl RequestCounts {
+    pub fn count_refused(&self) -> u64 {
+        self.refusal_counts.values().sum()
+    }
+
+    /// Counts the requests that completed by the deadline in either rendition.
+    pub fn count_played(&self) -> u64 {
+        self.served_count + self.low_count
+    }
+
+    /// Returns the denominator of the served and the played share.
+    pub fn count_settled(&self) -> u64 {
+        self.count_played() + self.late_count + self.count_refused()
+    }
+
+    pub fn record_stage(&mut self, stage: RequestStage) {
+        match stage {
+            RequestStage::Refused(reason) => *self.refusal_counts.entry(reason).or_default() += 1,
+            RequestStage::Accepted(_) => self.accepted_count += 1,
+            RequestStage::Late => self.late_count += 1,
+            RequestStage::Cancelled => self.cancelled_count += 1,
+            RequestStage::Completed(Completion { rendition, wait, startup, source_bytes }) => {
+                self.add_source_bytes(source_bytes);
+                self.waits.record_duration(wait);
+                let Some(startup) = startup else { return };
+                self.startups.record_duration(startup);
+                match rendition {
+                    Rendition::Original => self.served_count += 1,
+                    Rendition::Low => self.low_count += 1,
+                }
+            }
+        }
+    }
+
+    pub fn add_counts(&mut self, other: &Self) {
+        self.accepted_count += other.accepted_count;
+        add_map(&mut self.refusal_counts, &other.refusal_counts);
+        self.served_count += other.served_count;
+        self.low_count += other.low_count;
+        self.late_count += other.late_count;
+        self.cancelled_count += other.cancelled_count;
+        self.add_source_bytes(other.source_bytes);
+        self.waits.add_histogram(&other.waits);
+        self.startups.add_histogram(&other.startups);
+    }
+
+    fn add_source_bytes(&mut self, added: SourceBytes) {
+        let SourceBytes { cache, origin, xor, plain } = &mut self.source_bytes;
+        for (total, byte_count) in
+            [(cache, added.cache), (origin, added.origin), (xor, added.xor), (plain, added.plain)]
+        {
+            *total = total.saturating_add(byte_count);
+        }
+    }
+}
+
+/// Counts durations, each rounded up to two significant digits of milliseconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DurationHistogram {
+    counts_by_limit_ms: BTreeMap<u32, u64>,
+    sum_us: u64,
+}
+
+impl DurationHistogram {
+    /// A longer duration counts as this.
+    const MAX_DURATION: Duration = Duration::from_secs(1000);
+
+    pub fn record_duration(&mut self, duration: Duration) {
+        let duration_us = duration.min(Self::MAX_DURATION).as_micros() as u32;
+        let duration_ms = duration_us.div_ceil(1000);
+        let step_ms = 10_u32.pow(duration_ms.max(10).ilog10() - 1);
+        *self.counts_by_limit_ms.entry(duration_ms.next_multiple_of(step_ms)).or_default() += 1;
+        self.sum_us += u64::from(duration_us);
+    }
+
+    /// Lists each upper limit that has a count, in ascending order.
+    pub fn list_buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
+        self.counts_by_limit_ms.iter().map(|(&limit_ms, &count)| (Duration::from_millis(limit_ms.into()), count))
+    }
+
+    pub fn count_durations(&self) -> u64 {
+        self.counts_by_limit_ms.values().sum()
+    }
+
+    pub fn get_sum(&self) -> Duration {
+        Duration::from_micros(self.sum_us)
+    }
+
+    /// Returns the duration at index `quantile * (count - 1)`, rounded down, of the sorted durations.
+    pub fn get_quantile(&self, quantile: f64) -> Option<Duration> {
+        let (index, mut count) = ((quantile * self.count_durations().saturating_sub(1) as f64) as u64, 0);
+        self.list_buckets().find_map(|(limit, bucket_count)| {
+            count += bucket_count;
+            (count > index).then_some(limit)
+        })
+    }
+
+    fn add_histogram(&mut self, other: &Self) {
+        add_map(&mut self.counts_by_limit_ms, &other.counts_by_limit_ms);
+        self.sum_us += other.sum_us;
+    }
+}
+
+fn add_map<K: Copy + Ord>(totals: &mut BTreeMap<K, u64>, counts: &BTreeMap<K, u64>) {
+    counts.iter().for_each(|(&key, count)| *totals.entry(key).or_default() += count);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_rounded_up_to_two_significant_digits() {
+        let mut histogram = DurationHistogram::default();
+        assert_eq!(histogram.get_quantile(0.5), None);
+        for duration_us in [0, 7_001, 431_000, 1_000_000, 19_000_001, u64::MAX] {
+            histogram.record_duration(Duration::from_micros(duration_us));
+        }
+        let quantiles = [0.0, 0.2, 0.5, 0.7, 0.99, 1.0].map(|quantile| histogram.get_quantile(quantile).unwrap());
+        assert_eq!(quantiles, [0, 8, 440, 1000, 20_000, 1_000_000].map(Duration::from_millis));
+    }
+}
