@@ -18,4 +18,4 @@ pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_reque
 pub use lease::{CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, LeaseRequest, LeaseVoter, Voter};
 pub use origin::{Origin, OriginConfig, OriginOutput};
 pub use queue::{ConnectionId, MAX_FETCHES_PER_CONNECTION, MAX_QUEUED_FETCHES};
-pub use source::{ClipPieces, MemoryClip, MemorySource, PieceSource};
+pub use source::{ClipPieces, DamagedPiece, MemoryClip, MemorySource, PieceSource};

@@ -11,14 +11,13 @@ use xorcast_proto::{FetchRejection, Geometry, Hash, Manifest, PieceIndex, Playba
 pub trait ClipPieces {
     fn get_manifest(&self) -> &Manifest;
 
-    /// Returns the bytes of a piece for which [`PieceSource::poll_clip`] has returned this clip.
-    fn get_piece(&self, piece: PieceIndex) -> &[u8];
-
-    /// Checks a piece after it has been read. After a failure, the source must stop returning this copy of the clip.
-    fn is_piece_intact(&self, _piece: PieceIndex) -> bool {
-        true
-    }
+    /// Appends the bytes of a piece for which [`PieceSource::poll_clip`] has returned this clip.
+    /// After an error, `output` is unspecified, and the source must stop returning this copy of the clip.
+    fn append_piece(&self, piece: PieceIndex, output: &mut Vec<u8>) -> Result<(), DamagedPiece>;
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DamagedPiece;
 
 pub trait PieceSource {
     type Clip: ClipPieces;
@@ -43,6 +42,13 @@ impl MemoryClip {
     pub fn new(clip: Vec<u8>, geometry: Geometry, playback: Option<Playback>) -> Result<Self, ManifestError> {
         Ok(Self { manifest: build_manifest(&clip, geometry, playback)?, clip, code: OnceLock::new() })
     }
+
+    #[inline]
+    pub fn get_piece(&self, piece: PieceIndex) -> &[u8] {
+        let encode = || Coder::default().encode_pieces(&self.manifest, &self.clip, 0..self.manifest.code_piece_count);
+        let piece_bytes = self.manifest.geometry.piece_bytes() as usize;
+        &self.code.get_or_init(encode)[usize::from(piece) * piece_bytes..][..piece_bytes]
+    }
 }
 
 impl ClipPieces for MemoryClip {
@@ -50,11 +56,9 @@ impl ClipPieces for MemoryClip {
         &self.manifest
     }
 
-    #[inline]
-    fn get_piece(&self, piece: PieceIndex) -> &[u8] {
-        let encode = || Coder::default().encode_pieces(&self.manifest, &self.clip, 0..self.manifest.code_piece_count);
-        let piece_bytes = self.manifest.geometry.piece_bytes() as usize;
-        &self.code.get_or_init(encode)[usize::from(piece) * piece_bytes..][..piece_bytes]
+    fn append_piece(&self, piece: PieceIndex, output: &mut Vec<u8>) -> Result<(), DamagedPiece> {
+        output.extend_from_slice(self.get_piece(piece));
+        Ok(())
     }
 }
 

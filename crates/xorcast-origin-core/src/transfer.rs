@@ -9,7 +9,7 @@ use xorcast_proto::{
 };
 
 use crate::authorization::Permission;
-use crate::{ClipPieces, ConnectionId, OriginOutput};
+use crate::{ClipPieces, ConnectionId, DamagedPiece, OriginOutput};
 
 /// A message's length prefix (4), variant (1), fetch ID (up to 10), offset (up to 3) and data length (up to 3).
 const MESSAGE_HEADER_BYTES: u64 = 21;
@@ -149,27 +149,31 @@ impl<C: ClipPieces> Transfer<C> {
             None => Some(OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes }),
             Some(selection) => {
                 let offsets = first_unit..first_unit + unit_count as usize;
-                let response = selection.build_response(id, offsets.clone());
-                let is_intact = selection.pieces[offsets].iter().all(|&piece| selection.clip.is_piece_intact(piece));
-                is_intact.then_some(OriginOutput::Send { connection, response, charged_bytes })
+                let response = selection.build_response(id, offsets).ok()?;
+                Some(OriginOutput::Send { connection, response, charged_bytes })
             }
         }
     }
 }
 
 impl<C: ClipPieces> Selection<C> {
-    fn build_response(&self, id: FetchId, piece_offsets: Range<usize>) -> OriginResponse {
-        let symbol_bytes = self.clip.get_manifest().geometry.symbol_bytes as usize;
-        let byte_range = usize::from(self.stripes.start) * symbol_bytes..usize::from(self.stripes.end) * symbol_bytes;
-        let offset = piece_offsets.start as u32;
-        let slices = self.pieces[piece_offsets].iter().map(|&piece| &self.clip.get_piece(piece)[byte_range.clone()]);
-        if let Some(key) = &self.hash_key {
-            let symbols = slices.flat_map(|slice| slice.chunks(symbol_bytes));
-            let hashes = symbols.map(|symbol| hash_symbol(key, symbol)).collect();
-            return OriginResponse::SymbolHashes { id, offset, hashes };
+    fn build_response(&self, id: FetchId, piece_offsets: Range<usize>) -> Result<OriginResponse, DamagedPiece> {
+        let (geometry, offset) = (self.clip.get_manifest().geometry, piece_offsets.start as u32);
+        let (symbol_bytes, piece_bytes) = (geometry.symbol_bytes as usize, geometry.piece_bytes() as usize);
+        let selected_bytes = self.stripes.len() * symbol_bytes;
+        let mut data = Vec::with_capacity(piece_offsets.len() * selected_bytes + piece_bytes - selected_bytes);
+        for &piece in &self.pieces[piece_offsets] {
+            let start = data.len();
+            self.clip.append_piece(piece, &mut data)?;
+            data.truncate(start + usize::from(self.stripes.end) * symbol_bytes);
+            data.drain(start..start + usize::from(self.stripes.start) * symbol_bytes);
         }
-        let mut data = Vec::with_capacity(slices.len() * byte_range.len());
-        slices.for_each(|slice| data.extend_from_slice(slice));
-        OriginResponse::Symbols { id, offset, data: data.into() }
+        Ok(match &self.hash_key {
+            Some(key) => {
+                let hashes = data.chunks(symbol_bytes).map(|symbol| hash_symbol(key, symbol)).collect();
+                OriginResponse::SymbolHashes { id, offset, hashes }
+            }
+            None => OriginResponse::Symbols { id, offset, data: data.into() },
+        })
     }
 }

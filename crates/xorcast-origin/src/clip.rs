@@ -1,211 +1,133 @@
-//! One clip's pieces.
-//!
-//! A clip file holds the manifest's length (4 bytes, little-endian), its wire encoding, and the source pieces. Recovery
-//! pieces are encoded on demand, in segments of a quarter of the source piece count, because placement uses between
-//! none and 16 such segments of a clip.
+//! An open clip. Its segments are verified and encoded independently, so the first does not wait for the others.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
-use rayon::prelude::*;
-use xorcast_coding::{
-    Coder, DIGEST_GROUP_LENGTH, PieceInput, digest_pieces, get_stripe_range, hash_bytes, validate_manifest,
-};
-use xorcast_origin_core::ClipPieces;
-use xorcast_proto::{Hash, Manifest, PieceIndex, StripeIndex, wire};
+use tokio::sync::Notify;
+use xorcast_coding::hash_encoding;
+use xorcast_origin_core::{ClipPieces, DamagedPiece};
+use xorcast_proto::{Hash, MAX_SEGMENTS, Manifest, PerSegment, PieceIndex, PieceMap};
 
+use crate::clip_file::ClipFile;
+use crate::codeword::{Codeword, Purpose};
 use crate::lock_mutex;
-use crate::store::{Store, StoreError};
-
-/// Each parallel job allocates its own work buffers.
-const MIN_STRIPES_PER_JOB: usize = 5;
-/// Waking other threads costs more than it saves on less data.
-const MIN_HASHED_BYTES_PER_JOB: usize = 4 << 20;
+use crate::region::Region;
+use crate::store::{Damage, Store, StoreError};
 
 pub struct StoredClip {
-    manifest: Manifest,
-    source: Segment,
-    recovery: Vec<OnceLock<Segment>>,
+    pub file: ClipFile,
+    encoding_hash: Hash,
+    map: PieceMap,
+    codewords: Vec<Codeword>,
+    /// Held while a segment loads.
+    pub load_locks: [tokio::sync::Mutex<()>; MAX_SEGMENTS],
+    /// A sparse file with space for each segment's code.
+    recovery_file: Mutex<Option<Region>>,
     is_damaged: AtomicBool,
+    damage_signal: Arc<Notify>,
 }
 
-/// Consecutive pieces with their digests.
-struct Segment {
-    first_piece: usize,
-    data: Bytes,
-    digests: Vec<[u8; 32]>,
-    /// CRC-32 of each piece. The data is mapped, so it can change on disk after its verification.
-    checksums: Vec<u32>,
-}
-
-impl Segment {
-    fn new(manifest: &Manifest, first_piece: usize, data: Bytes) -> Self {
-        let piece_bytes = manifest.geometry.piece_bytes() as usize;
-        let inputs: Vec<_> = (first_piece..)
-            .zip(data.chunks(piece_bytes))
-            .map(|(piece, bytes)| PieceInput { encoding_hash: &manifest.clip_hash, piece: piece as PieceIndex, bytes })
-            .collect();
-        let groups = inputs.par_chunks(DIGEST_GROUP_LENGTH);
-        let (digests, checksums) = groups
-            .with_min_len(MIN_HASHED_BYTES_PER_JOB / (DIGEST_GROUP_LENGTH * piece_bytes))
-            .flat_map_iter(|group| digest_pieces(group).into_iter().zip(group))
-            .map(|(digest, input)| (digest, crc32fast::hash(input.bytes)))
-            .unzip();
-        Self { first_piece, data, digests, checksums }
-    }
-}
-
-/// Returns the content of the file for `clip`.
-pub fn build_clip_file(manifest: &Manifest, clip: &[u8]) -> Vec<u8> {
-    let header = wire::encode_message(manifest);
-    let pieces = Coder::default().encode_pieces(manifest, clip, 0..manifest.source_piece_count);
-    [&(header.len() as u32).to_le_bytes(), &header[..], &pieces].concat()
-}
-
-fn parse_clip_file(file: &Bytes) -> Option<(Manifest, Bytes)> {
-    let (header_bytes, remainder) = file.split_first_chunk()?;
-    let (header, pieces) = remainder.split_at_checked(u32::from_le_bytes(*header_bytes) as usize)?;
-    // A manifest of format version 1 ends before `playback`, whose absence is a zero byte.
-    let manifest: Manifest =
-        wire::decode_message(header).or_else(|_| wire::decode_message(&[header, &[0]].concat())).ok()?;
-    validate_manifest(&manifest).ok()?;
-    let is_complete = pieces.len() as u64 == u64::from(manifest.source_piece_count) * manifest.geometry.piece_bytes();
-    is_complete.then(|| (manifest, file.slice_ref(pieces)))
+/// Blocks of one segment, in ascending order.
+pub struct BlockList {
+    pub segment: usize,
+    blocks: Vec<usize>,
 }
 
 impl StoredClip {
-    /// Parses a clip file and verifies it against `clip_hash`.
-    pub fn open(clip_hash: &Hash, file: &Bytes) -> Result<Self, StoreError> {
-        let parsed = parse_clip_file(file).filter(|(manifest, _)| manifest.clip_hash == *clip_hash);
-        let (manifest, pieces) = parsed.ok_or(StoreError::Damaged(*clip_hash))?;
-        let mut clip = Self {
-            source: Segment::new(&manifest, 0, pieces),
-            recovery: Vec::new(),
+    /// `damage_signal` is notified when the clip turns out to be damaged.
+    pub fn new(file: ClipFile, damage_signal: Arc<Notify>) -> Self {
+        let (encoding_hash, map) = (hash_encoding(&file.manifest), file.manifest.build_piece_map());
+        let piece_counts = map.divide_prefix(file.manifest.code_piece_count).into_iter().enumerate();
+        Self {
+            codewords: piece_counts
+                .map(|(segment, piece_count)| Codeword::new(encoding_hash, file.locate_segment(segment), piece_count))
+                .collect(),
+            file,
+            encoding_hash,
+            map,
+            load_locks: Default::default(),
+            recovery_file: Mutex::default(),
             is_damaged: false.into(),
-            manifest,
-        };
-        let recovery_count = (clip.manifest.code_piece_count - clip.manifest.source_piece_count) as usize;
-        clip.recovery.resize_with(recovery_count.div_ceil(clip.count_segment_pieces()), OnceLock::new);
-        clip.visit_stripes(|_, _, _| {})?;
-        Ok(clip)
-    }
-
-    /// Returns the clip's own bytes, verified.
-    pub fn read_content(&self) -> Result<Bytes, StoreError> {
-        let content = Mutex::new(vec![0; self.manifest.size_bytes as usize]);
-        self.visit_stripes(|_, stripe, bytes| {
-            lock_mutex(&content)[get_stripe_range(&self.manifest, stripe)].copy_from_slice(bytes)
-        })?;
-        Ok(std::mem::take(&mut *lock_mutex(&content)).into())
-    }
-
-    /// Verifies each stripe with its padding, and passes its bytes to `visit`. Stripes run in parallel.
-    fn visit_stripes(&self, visit: impl Fn(&mut Coder, StripeIndex, &[u8]) + Sync) -> Result<(), StoreError> {
-        let (manifest, geometry) = (&self.manifest, self.manifest.geometry);
-        let symbol_bytes = geometry.symbol_bytes as usize;
-        let stripes = (0..geometry.stripe_count).into_par_iter().with_min_len(MIN_STRIPES_PER_JOB);
-        stripes.try_for_each_init(<(Coder, Vec<u8>)>::default, |(coder, buffer), stripe| {
-            buffer.clear();
-            buffer.reserve(manifest.source_piece_count as usize * symbol_bytes);
-            for piece in self.source.data.chunks(geometry.piece_bytes() as usize) {
-                buffer.extend_from_slice(&piece[usize::from(stripe) * symbol_bytes..][..symbol_bytes]);
-            }
-            let (bytes, padding) = buffer.split_at(get_stripe_range(manifest, stripe).len());
-            if hash_bytes(bytes) != manifest.stripe_hashes[usize::from(stripe)] || padding.iter().any(|&byte| byte != 0)
-            {
-                return Err(StoreError::Damaged(manifest.clip_hash));
-            }
-            visit(coder, stripe, bytes);
-            Ok(())
-        })
+            damage_signal,
+        }
     }
 
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    fn count_segment_pieces(&self) -> usize {
-        (self.manifest.source_piece_count as usize).div_ceil(4).max(16)
-    }
-
-    fn get_segment_index(&self, piece: PieceIndex) -> Option<usize> {
-        Some(usize::from(piece).checked_sub(self.manifest.source_piece_count as usize)? / self.count_segment_pieces())
-    }
-
-    fn get_segment(&self, piece: PieceIndex) -> &Segment {
-        let get_recovery = |index: usize| self.recovery[index].get().expect("the piece has been encoded");
-        self.get_segment_index(piece).map_or(&self.source, get_recovery)
-    }
-
-    pub fn get_piece_digest(&self, piece: PieceIndex) -> [u8; 32] {
-        let segment = self.get_segment(piece);
-        segment.digests[usize::from(piece) - segment.first_piece]
-    }
-
-    /// Returns the first run of consecutive segments that `pieces` need and that are not encoded yet.
-    pub fn find_missing_segments(&self, pieces: &[PieceIndex]) -> Option<Range<usize>> {
-        let mut is_missing = vec![false; self.recovery.len()];
-        for index in pieces.iter().filter_map(|&piece| self.get_segment_index(piece)) {
-            if let Some(segment) = self.recovery.get(index) {
-                is_missing[index] = segment.get().is_none();
-            }
+    /// Withdraws this copy from service.
+    pub fn report_damage(&self, cause: Damage) -> StoreError {
+        let error = StoreError::Damaged(self.encoding_hash, cause);
+        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+            tracing::error!(%error, "cannot read a clip");
+            self.damage_signal.notify_one();
         }
-        let start = is_missing.iter().position(|&is_missing| is_missing)?;
-        Some(start..start + is_missing[start..].iter().take_while(|&&is_missing| is_missing).count())
+        error
     }
 
-    /// Makes those of `pieces` that are within the code readable.
-    pub fn encode_pieces(&self, pieces: &[PieceIndex], store: &Store) -> Result<(), StoreError> {
-        let manifest = &self.manifest;
-        let get_first_piece = |segment: usize| {
-            (manifest.source_piece_count + (segment * self.count_segment_pieces()) as u32)
-                .min(manifest.code_piece_count)
+    /// Returns the blocks that are not loaded for those of `pieces` that are within the code, in segment order.
+    pub fn find_missing_blocks(&self, pieces: &[PieceIndex], purpose: Purpose) -> PerSegment<BlockList> {
+        let mut masks = [0u32; MAX_SEGMENTS];
+        for &piece in pieces.iter().filter(|&&piece| u32::from(piece) < self.file.manifest.code_piece_count) {
+            let (segment, local_piece) = self.map.locate_piece(piece);
+            masks[segment] |= 1 << self.codewords[segment].locate_piece(local_piece).0;
+        }
+        let list_blocks = |(segment, codeword): (usize, &Codeword)| {
+            let blocks = (0..u32::BITS as usize).filter(|block| masks[segment] & (1 << block) != 0);
+            BlockList { segment, blocks: blocks.filter(|&block| !codeword.is_block_loaded(block, purpose)).collect() }
         };
-        while let Some(segments) = self.find_missing_segments(pieces) {
-            let data = self.encode_range(get_first_piece(segments.start)..get_first_piece(segments.end))?;
-            let data = store.cache_data(data)?;
-            let segment_bytes = self.count_segment_pieces() * manifest.geometry.piece_bytes() as usize;
-            for (index, bytes) in segments.zip(data.chunks(segment_bytes)) {
-                let segment = Segment::new(manifest, get_first_piece(index) as usize, data.slice_ref(bytes));
-                self.recovery[index].get_or_init(|| segment);
-            }
+        self.codewords.iter().enumerate().map(list_blocks).filter(|list| !list.blocks.is_empty()).collect()
+    }
+
+    pub fn get_segment_bytes(&self, segment: usize) -> u64 {
+        self.codewords[segment].manifest.size_bytes
+    }
+
+    pub fn load_blocks(&self, list: &BlockList, purpose: Purpose, store: &Store) -> Result<(), StoreError> {
+        let (codeword, segment) = (&self.codewords[list.segment], list.segment);
+        match codeword.load_blocks(&list.blocks, |pieces| self.allocate_pieces(segment, pieces, store)) {
+            Err(StoreError::Damaged(_, cause)) => return Err(self.report_damage(cause)),
+            result => result?,
+        }
+        for &block in list.blocks.iter().filter(|_| purpose == Purpose::Fill) {
+            let get_piece = |local_piece| self.map.get_piece(segment, local_piece);
+            codeword.compute_digests(block, get_piece).map_err(|cause| self.report_damage(cause))?;
         }
         Ok(())
     }
 
-    fn encode_range(&self, pieces: Range<u32>) -> Result<Vec<u8>, StoreError> {
-        let piece_bytes = self.manifest.geometry.piece_bytes() as usize;
-        let mut data = vec![0; pieces.len() * piece_bytes];
-        let outputs: Vec<_> = data.chunks_mut(piece_bytes).map(Mutex::new).collect();
-        self.visit_stripes(|coder, stripe, bytes| {
-            coder.encode_stripe(&self.manifest, bytes, pieces.clone(), |piece, symbol| {
-                let mut output = lock_mutex(&outputs[usize::from(piece) - pieces.start as usize]);
-                output[usize::from(stripe) * symbol.len()..][..symbol.len()].copy_from_slice(symbol);
-            });
-        })?;
-        Ok(data)
+    /// Reads and verifies all source pieces.
+    pub fn verify_source(&self, store: &Store) -> Result<(), StoreError> {
+        let mut lists = (0..self.codewords.len()).map(|segment| BlockList { segment, blocks: vec![0] });
+        lists.try_for_each(|list| self.load_blocks(&list, Purpose::Fetch, store))
+    }
+
+    fn allocate_pieces(&self, segment: usize, pieces: Range<u32>, store: &Store) -> Result<Region, StoreError> {
+        let Manifest { geometry, code_piece_count, .. } = self.file.manifest;
+        let earlier_count: u32 = self.map.divide_prefix(code_piece_count)[..segment].iter().sum();
+        let get_offset = |piece: u32| u64::from(earlier_count + piece) * geometry.piece_bytes();
+        store.allocate_scratch(&mut lock_mutex(&self.recovery_file), get_offset(pieces.start)..get_offset(pieces.end))
+    }
+
+    pub fn get_piece_digest(&self, piece: PieceIndex) -> [u8; 32] {
+        let (segment, local_piece) = self.map.locate_piece(piece);
+        self.codewords[segment].get_piece_digest(local_piece)
     }
 }
 
 impl ClipPieces for StoredClip {
     fn get_manifest(&self) -> &Manifest {
-        &self.manifest
+        &self.file.manifest
     }
 
-    fn is_piece_intact(&self, piece: PieceIndex) -> bool {
-        let segment = self.get_segment(piece);
-        let is_intact =
-            crc32fast::hash(self.get_piece(piece)) == segment.checksums[usize::from(piece) - segment.first_piece];
-        if !is_intact && !self.is_damaged.swap(true, Ordering::Relaxed) {
-            tracing::error!(piece, error = %StoreError::Damaged(self.manifest.clip_hash), "a piece fails its checksum");
-        }
-        is_intact
-    }
-
-    fn get_piece(&self, piece: PieceIndex) -> &[u8] {
-        let (segment, piece_bytes) = (self.get_segment(piece), self.manifest.geometry.piece_bytes() as usize);
-        &segment.data[(usize::from(piece) - segment.first_piece) * piece_bytes..][..piece_bytes]
+    fn append_piece(&self, piece: PieceIndex, output: &mut Vec<u8>) -> Result<(), DamagedPiece> {
+        let ((segment, local_piece), start) = (self.map.locate_piece(piece), output.len());
+        output.resize(start + self.file.manifest.geometry.piece_bytes() as usize, 0);
+        self.codewords[segment].read_piece(local_piece, &mut output[start..]).map_err(|cause| {
+            self.report_damage(cause);
+            DamagedPiece
+        })
     }
 }

@@ -21,29 +21,26 @@ use xorcast_origin_core::{ClipPieces, OriginOutput, VerifiedFill, verify_fill};
 use xorcast_proto::{FetchRejection, Hash, OriginResponse, PieceIndex};
 
 use crate::clip::StoredClip;
-use crate::http::{HttpError, parse_clip_hash};
+use crate::codeword::Purpose;
+use crate::http::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
 use crate::server::Context;
 
 /// Upper bound on a response's status line and headers.
 const HTTP_HEADER_BYTES: usize = 200;
-/// A free fill is copied out of the store in chunks of this size, so a slow phone holds little memory.
+/// A free fill is copied out of the store in chunks of about this size, so a slow phone holds little memory.
 const FREE_CHUNK_BYTES: usize = 64 << 10;
-const PREFETCH_PIECES: usize = 32;
-/// Beyond this offset in a piece, the processor's own prefetcher has taken over.
-const PREFETCH_BYTES: usize = 2048;
-const CACHE_LINE_BYTES: usize = 64;
 
 pub async fn get_pieces(
     State(context): State<Arc<Context>>,
-    Path((clip_hashes, piece_lists)): Path<(String, String)>,
+    Path((encoding_hashes, piece_lists)): Path<(String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let capped_fill = authorize_fill(&context, &headers)?;
-    let parts = parse_parts(&clip_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
+    let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
     let (mut clips, mut pieces) = (Vec::new(), Vec::new());
-    for (clip_hash, clip_pieces) in &parts {
-        let clip = context.library.load_pieces(*clip_hash, clip_pieces).await?;
+    for (encoding_hash, clip_pieces) in &parts {
+        let clip = context.library.load_pieces(*encoding_hash, clip_pieces, Purpose::Fill).await?;
         if clip_pieces.iter().any(|&piece| u32::from(piece) >= clip.get_manifest().code_piece_count) {
             return Err(FetchRejection::InvalidQuery.into());
         }
@@ -53,9 +50,10 @@ pub async fn get_pieces(
     let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
     // The statement names the first clip, and each digest covers the hash of its own clip.
     let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
-    let mut reader = BodyReader { signature, clips, pieces, checked_count: 0, offset: 0 };
-    // Damage in the first group becomes a status code. Later damage aborts the body.
-    reader.check_next_group()?;
+    let mut reader =
+        BodyReader { clips, pieces: pieces.into_iter(), buffer: signature.as_flattened().to_vec(), offset: 0 };
+    // Damage in the first chunk becomes a status code. Later damage aborts the body.
+    reader.fill_buffer(FREE_CHUNK_BYTES)?;
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
@@ -67,44 +65,38 @@ pub async fn get_pieces(
     let body = match capped_fill {
         Some(fill) => pace_body(&context, fill, reader).await?,
         None => Body::from_stream(stream::iter(std::iter::from_fn(move || {
-            (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES))
+            (reader.count_remaining() > 0).then(|| reader.read_chunk(FREE_CHUNK_BYTES, usize::MAX))
         }))),
     };
     Ok((headers, body).into_response())
 }
 
-/// Reads one byte of each leading cache line, so that the cache and TLB misses of scattered `pieces` overlap.
-fn prefetch_pieces(pieces: &[&[u8]]) {
-    for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
-        std::hint::black_box(pieces.iter().map_while(|piece| piece.get(offset)).fold(0, |parity, byte| parity ^ byte));
-    }
-}
-
 /// Returns at least one clip, each with at least one piece.
 fn parse_parts(
-    clip_hashes: &str,
+    encoding_hashes: &str,
     piece_lists: &str,
     max_pieces: usize,
 ) -> Result<Vec<(Hash, Vec<PieceIndex>)>, HttpError> {
-    let (clip_hashes, piece_lists) = (clip_hashes.split(FILL_PART_SEPARATOR), piece_lists.split(FILL_PART_SEPARATOR));
-    let (hash_count, list_count) = (clip_hashes.clone().count(), piece_lists.clone().count());
+    let (encoding_hashes, piece_lists) =
+        (encoding_hashes.split(FILL_PART_SEPARATOR), piece_lists.split(FILL_PART_SEPARATOR));
+    let (hash_count, list_count) = (encoding_hashes.clone().count(), piece_lists.clone().count());
     if hash_count != list_count || hash_count > MAX_FILL_PARTS {
         let message = format!(
-            "the path has {hash_count} clip hashes and {list_count} piece lists; \
+            "the path has {hash_count} hashes and {list_count} piece lists; \
              expected equal counts of at most {MAX_FILL_PARTS}"
         );
         return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
     }
     let (mut parts, mut remaining_count) = (Vec::new(), max_pieces);
-    for (clip_hash, piece_list) in clip_hashes.zip(piece_lists) {
-        let clip_hash = parse_clip_hash(clip_hash)?;
+    for (encoding_hash, piece_list) in encoding_hashes.zip(piece_lists) {
+        let encoding_hash = parse_path_hash(encoding_hash)?;
         let Some(pieces) = parse_piece_list(piece_list).filter(|pieces| (1..=remaining_count).contains(&pieces.len()))
         else {
             let message = format!("expected non-empty base64url piece lists of at most {max_pieces} indexes in total");
             return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
         };
         remaining_count -= pieces.len();
-        parts.push((clip_hash, pieces));
+        parts.push((encoding_hash, pieces));
     }
     Ok(parts)
 }
@@ -155,7 +147,8 @@ impl PacedReader {
             Some(OriginOutput::SendFill { byte_count, charged_bytes, .. }) => {
                 self.connection.report_flush(charged_bytes).await;
                 self.permitted_bytes += byte_count as usize;
-                self.reader.read_chunk(self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset)
+                let chunk_bytes = self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset;
+                self.reader.read_chunk(chunk_bytes, chunk_bytes)
             }
             Some(OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. }) => Err(reason),
             _ => Err(FetchRejection::Unavailable),
@@ -164,12 +157,11 @@ impl PacedReader {
 }
 
 struct BodyReader {
-    signature: [[u8; 32]; 2],
     clips: Vec<Arc<StoredClip>>,
-    /// Each piece with its index in `clips`.
-    pieces: Vec<(usize, PieceIndex)>,
-    /// This many leading `pieces` have passed their checksum.
-    checked_count: usize,
+    /// Each unread piece with its index in `clips`.
+    pieces: std::vec::IntoIter<(usize, PieceIndex)>,
+    /// The body's bytes from `offset` up to the unread pieces.
+    buffer: Vec<u8>,
     offset: usize,
 }
 
@@ -179,41 +171,23 @@ impl BodyReader {
     }
 
     fn count_remaining(&self) -> usize {
-        FILL_SIGNATURE_BYTES + self.pieces.len() * self.piece_bytes() - self.offset
+        self.buffer.len() + self.pieces.len() * self.piece_bytes()
     }
 
-    fn get_piece(&self, (clip_index, piece): (usize, PieceIndex)) -> &[u8] {
-        self.clips[clip_index].get_piece(piece)
-    }
-
-    /// A group is checked just before it is copied, so that it is read from memory only once.
-    fn check_next_group(&mut self) -> Result<(), FetchRejection> {
-        let group = &self.pieces[self.checked_count..self.pieces.len().min(self.checked_count + PREFETCH_PIECES)];
-        prefetch_pieces(&Vec::from_iter(group.iter().map(|&piece| self.get_piece(piece))));
-        if !group.iter().all(|&(clip_index, piece)| self.clips[clip_index].is_piece_intact(piece)) {
-            return Err(FetchRejection::Unavailable);
+    fn fill_buffer(&mut self, min_bytes: usize) -> Result<(), FetchRejection> {
+        let piece_count = min_bytes.saturating_sub(self.buffer.len()).div_ceil(self.piece_bytes());
+        self.buffer.reserve_exact(piece_count.min(self.pieces.len()) * self.piece_bytes());
+        for (clip_index, piece) in self.pieces.by_ref().take(piece_count) {
+            self.clips[clip_index].append_piece(piece, &mut self.buffer).map_err(|_| FetchRejection::Unavailable)?;
         }
-        self.checked_count += group.len();
         Ok(())
     }
 
-    fn read_chunk(&mut self, max_bytes: usize) -> Result<Bytes, FetchRejection> {
-        let (chunk_bytes, piece_bytes) = (max_bytes.min(self.count_remaining()), self.piece_bytes());
-        let mut chunk = Vec::with_capacity(chunk_bytes);
-        while chunk.len() < chunk_bytes {
-            let available = match self.offset.checked_sub(FILL_SIGNATURE_BYTES) {
-                Some(offset) => {
-                    if offset / piece_bytes >= self.checked_count {
-                        self.check_next_group()?;
-                    }
-                    &self.get_piece(self.pieces[offset / piece_bytes])[offset % piece_bytes..]
-                }
-                None => &self.signature.as_flattened()[self.offset..],
-            };
-            let byte_count = available.len().min(chunk_bytes - chunk.len());
-            chunk.extend_from_slice(&available[..byte_count]);
-            self.offset += byte_count;
-        }
-        Ok(chunk.into())
+    /// Returns at least `min_bytes` unless the body ends, and at most `max_bytes`.
+    fn read_chunk(&mut self, min_bytes: usize, max_bytes: usize) -> Result<Bytes, FetchRejection> {
+        self.fill_buffer(min_bytes)?;
+        let remainder = self.buffer.split_off(max_bytes.min(self.buffer.len()));
+        self.offset += self.buffer.len();
+        Ok(std::mem::replace(&mut self.buffer, remainder).into())
     }
 }

@@ -16,6 +16,7 @@ use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
 use xorcast_proto::{FetchRejection, Hash};
 
+use crate::ingest::ReceiveError;
 use crate::pacer::{Command, LEASE_PATH};
 use crate::server::Context;
 use crate::store::StoreError;
@@ -25,8 +26,8 @@ const MAX_JSON_BYTES: usize = 1024;
 
 pub fn build_router(context: Arc<Context>) -> Router {
     Router::new()
-        .route("/v1/clips/{clip_hash}", get(upload::get_clip).put(upload::put_clip))
-        .route("/v1/clips/{clip_hash}/pieces/{piece_list}", get(fill::get_pieces))
+        .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
+        .route("/v1/clips/{hash}/pieces/{piece_list}", get(fill::get_pieces))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(LEASE_PATH, post(answer_lease_request))
         .route("/healthz", get(|| async { "ok\n" }))
@@ -57,9 +58,9 @@ async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) ->
     Ok((content_type, context.metrics.encode_text()).into_response())
 }
 
-pub fn parse_clip_hash(segment: &str) -> Result<Hash, HttpError> {
+pub fn parse_path_hash(segment: &str) -> Result<Hash, HttpError> {
     parse_hash(segment)
-        .ok_or_else(|| HttpError::new(StatusCode::BAD_REQUEST, "the clip hash is not 64 hexadecimal digits"))
+        .ok_or_else(|| HttpError::new(StatusCode::BAD_REQUEST, "the hash in the path is not 64 hexadecimal digits"))
 }
 
 pub struct HttpError {
@@ -100,10 +101,22 @@ impl From<StoreError> for HttpError {
     fn from(error: StoreError) -> Self {
         let status = match &error {
             StoreError::Missing(_) => StatusCode::NOT_FOUND,
-            StoreError::Io { cause, .. } if cause.kind() == ErrorKind::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
+            StoreError::Io { cause, .. } | StoreError::Scratch(cause) if cause.kind() == ErrorKind::StorageFull => {
+                StatusCode::INSUFFICIENT_STORAGE
+            }
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self::new(status, error)
+    }
+}
+
+impl From<ReceiveError> for HttpError {
+    fn from(error: ReceiveError) -> Self {
+        match error {
+            ReceiveError::Timeout => Self::new(StatusCode::REQUEST_TIMEOUT, error),
+            ReceiveError::Transport(_) => Self::new(StatusCode::BAD_REQUEST, error),
+            ReceiveError::Store(error) => error.into(),
+        }
     }
 }
 

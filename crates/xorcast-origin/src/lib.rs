@@ -4,20 +4,26 @@
 
 mod access;
 mod clip;
+mod clip_file;
+mod codeword;
 mod egress_log;
 mod fetch;
 mod fill;
 mod http;
+mod ingest;
 mod library;
+mod library_source;
 mod maintenance;
 mod metrics;
 mod pacer;
+mod region;
 mod server;
 mod store;
+mod stripes;
 mod upload;
 
 pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};
-pub use store::StoreError;
+pub use store::{Damage, StoreError};
 
 use std::sync::{Mutex, MutexGuard};
 

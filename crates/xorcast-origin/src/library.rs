@@ -1,199 +1,261 @@
 //! The open clips. A clip that is missing or damaged here is copied from another origin when it is needed.
 
-use std::sync::{Arc, Mutex, OnceLock};
-use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
-use bytes::Bytes;
-use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
-use xorcast_coding::{build_manifest, format_hash};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::{Notify, Semaphore};
+use xorcast_coding::{format_hash, hash_encoding};
 use xorcast_net::Address;
-use xorcast_origin_client::protocol::{format_clip_path, send_request};
-use xorcast_origin_core::PieceSource;
-use xorcast_proto::{FetchRejection, Geometry, Hash, PieceIndex};
+use xorcast_origin_client::protocol::{format_clip_path, parse_playback_header, send_request};
+use xorcast_proto::{Geometry, Hash, MAX_SEGMENTS, Manifest, PieceIndex};
 
-use crate::clip::{StoredClip, build_clip_file};
+use crate::clip::StoredClip;
+use crate::clip_file::{ClipFile, count_file_bytes, draft_manifest};
+use crate::codeword::Purpose;
+use crate::ingest::receive_content;
+use crate::region::Region;
 use crate::store::{Store, StoreError};
 use crate::{lock_mutex, run_blocking};
 
-/// Beyond this, the least recently used clip is closed. A clip has at most 17 memory mappings, and Linux allows 65,530.
+/// Beyond this, the least recently used clip is closed. A clip has two open files.
 pub const MAX_OPEN_CLIPS: usize = 3000;
-/// Each load holds up to five times its clip's size in memory.
-const MAX_CONCURRENT_LOADS: usize = 4;
-/// Fetches of a clip are rejected for this long after it has failed to load.
-const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
+/// Passes over less data than this, such as first segments, have their own permits, so they do not wait for long ones.
+const MAX_SHORT_PASS_BYTES: u64 = 12 << 20;
+const MAX_SHORT_PASSES: usize = 8;
+const MAX_LONG_PASSES: usize = 4;
 
 pub struct Library {
     pub store: Store,
+    /// Notified when a clip turns out to be damaged or missing, and when it is intact again.
+    pub change_signal: Arc<Notify>,
     geometry: Geometry,
     http_client: reqwest::Client,
     peers: Vec<Address>,
     slots: Mutex<FxHashMap<Hash, (Instant, Arc<Slot>)>>,
-    load_permits: Arc<Semaphore>,
+    /// Clips whose file was found damaged and has not been verified or replaced since.
+    damaged: Mutex<FxHashSet<Hash>>,
+    short_pass_permits: Arc<Semaphore>,
+    long_pass_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
 struct Slot {
-    clip: OnceLock<Arc<StoredClip>>,
-    load_lock: tokio::sync::Mutex<()>,
+    clip: Mutex<Option<Arc<StoredClip>>>,
+    open_lock: tokio::sync::Mutex<()>,
 }
 
 impl Slot {
-    fn get_loaded(&self, pieces: &[PieceIndex]) -> Option<Arc<StoredClip>> {
-        self.clip.get().filter(|clip| clip.find_missing_segments(pieces).is_none()).cloned()
+    fn get_intact_clip(&self) -> Option<Arc<StoredClip>> {
+        lock_mutex(&self.clip).clone().filter(|clip| !clip.is_damaged())
+    }
+
+    fn has_damaged_clip(&self) -> bool {
+        lock_mutex(&self.clip).as_ref().is_some_and(|clip| clip.is_damaged())
     }
 }
 
 impl Library {
     pub fn new(store: Store, geometry: Geometry, http_client: reqwest::Client, peers: Vec<Address>) -> Self {
-        let load_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOADS));
-        Self { store, geometry, http_client, peers, slots: Mutex::default(), load_permits }
+        Self {
+            store,
+            change_signal: Arc::default(),
+            geometry,
+            http_client,
+            peers,
+            slots: Mutex::default(),
+            damaged: Mutex::default(),
+            short_pass_permits: Arc::new(Semaphore::new(MAX_SHORT_PASSES)),
+            long_pass_permits: Arc::new(Semaphore::new(MAX_LONG_PASSES)),
+        }
     }
 
-    fn get_slot(&self, clip_hash: &Hash) -> Arc<Slot> {
+    fn get_slot(&self, encoding_hash: &Hash) -> Arc<Slot> {
         let (mut slots, now) = (lock_mutex(&self.slots), Instant::now());
         if slots.len() > MAX_OPEN_CLIPS
             && let Some((&oldest_hash, _)) = slots.iter().min_by_key(|(_, (used_at, _))| *used_at)
         {
             slots.remove(&oldest_hash);
         }
-        let (used_at, slot) = slots.entry(*clip_hash).or_insert_with(|| (now, Arc::default()));
+        let (used_at, slot) = slots.entry(*encoding_hash).or_insert_with(|| (now, Arc::default()));
         *used_at = now;
-        if slot.clip.get().is_some_and(|clip| clip.is_damaged()) {
-            *slot = Arc::default();
-        }
         slot.clone()
     }
 
-    /// Transfers in progress keep their data.
-    pub fn close_clip(&self, clip_hash: &Hash) {
-        lock_mutex(&self.slots).remove(clip_hash);
+    pub fn get_open_clip(&self, encoding_hash: &Hash) -> Option<Arc<StoredClip>> {
+        self.get_slot(encoding_hash).get_intact_clip()
+    }
+
+    /// Forgets a clip whose file has been deleted or replaced. Transfers in progress keep their data.
+    pub fn close_clip(&self, encoding_hash: &Hash) {
+        lock_mutex(&self.slots).remove(encoding_hash);
+        lock_mutex(&self.damaged).remove(encoding_hash);
     }
 
     /// Returns the clip once those of `pieces` that are within its code are readable.
     pub async fn load_pieces(
         self: &Arc<Self>,
-        clip_hash: Hash,
+        encoding_hash: Hash,
         pieces: &[PieceIndex],
+        purpose: Purpose,
     ) -> Result<Arc<StoredClip>, StoreError> {
-        let slot = self.get_slot(&clip_hash);
-        if let Some(clip) = slot.get_loaded(pieces) {
+        self.load_segments(encoding_hash, 0..MAX_SEGMENTS, pieces, purpose).await
+    }
+
+    /// Like [`Self::load_pieces`], for the pieces of `segments` only.
+    pub async fn load_segments(
+        self: &Arc<Self>,
+        encoding_hash: Hash,
+        segments: Range<usize>,
+        pieces: &[PieceIndex],
+        purpose: Purpose,
+    ) -> Result<Arc<StoredClip>, StoreError> {
+        let mut is_retry = false;
+        loop {
+            let clip = self.get_clip(encoding_hash).await?;
+            match self.load_blocks(&clip, segments.clone(), pieces, purpose).await {
+                Err(StoreError::Damaged(..)) if !is_retry => is_retry = true,
+                result => return result.map(|()| clip),
+            }
+        }
+    }
+
+    async fn load_blocks(
+        self: &Arc<Self>,
+        clip: &Arc<StoredClip>,
+        segments: Range<usize>,
+        pieces: &[PieceIndex],
+        purpose: Purpose,
+    ) -> Result<(), StoreError> {
+        for list in clip.find_missing_blocks(pieces, purpose) {
+            if segments.contains(&list.segment) {
+                let (_guard, clip) = (clip.load_locks[list.segment].lock().await, clip.clone());
+                let byte_count = clip.get_segment_bytes(list.segment);
+                self.run_pass(byte_count, move |store| clip.load_blocks(&list, purpose, store)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `pass`, which reads `byte_count` bytes, when its buffers fit in memory.
+    async fn run_pass<T: Send + 'static>(
+        self: &Arc<Self>,
+        byte_count: u64,
+        pass: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
+        let permits =
+            if byte_count < MAX_SHORT_PASS_BYTES { &self.short_pass_permits } else { &self.long_pass_permits };
+        let (permit, library) = (permits.clone().acquire_owned().await, self.clone());
+        // The pass continues when its caller is cancelled, so it owns the permit.
+        run_blocking(move || (pass(&library.store), permit)).await.0
+    }
+
+    /// Returns the open clip. If necessary, opens its file or copies it from another origin.
+    pub async fn get_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<Arc<StoredClip>, StoreError> {
+        let slot = self.get_slot(&encoding_hash);
+        if let Some(clip) = slot.get_intact_clip() {
             return Ok(clip);
         }
-        let _guard = slot.load_lock.lock().await;
-        if let Some(clip) = slot.get_loaded(pieces) {
+        let _guard = slot.open_lock.lock().await;
+        if let Some(clip) = slot.get_intact_clip() {
             return Ok(clip);
         }
-        let load = async {
-            let clip = match slot.clip.get() {
-                Some(clip) => clip.clone(),
-                None => {
-                    let clip = self.open_clip(clip_hash).await?;
-                    slot.clip.get_or_init(|| Arc::new(clip)).clone()
-                }
-            };
-            let pieces = pieces.to_vec();
-            self.run_load(move |store| clip.encode_pieces(&pieces, store).map(|()| clip)).await
+        // The damage can have been in the recovery pieces, so the file gets another chance.
+        let is_suspect = slot.has_damaged_clip() || lock_mutex(&self.damaged).contains(&encoding_hash);
+        let clip = match self.open_file(encoding_hash, is_suspect).await {
+            Ok(clip) => clip,
+            Err(local_error) => self.copy_clip(encoding_hash).await.ok_or(local_error)?,
         };
-        load.await.inspect_err(|_| self.close_clip(&clip_hash))
-    }
-
-    /// Returns the verified bytes of a clip on this origin's disk.
-    pub async fn read_content(self: &Arc<Self>, clip_hash: Hash) -> Result<Bytes, StoreError> {
-        self.run_load(move |store| StoredClip::open(&clip_hash, &store.map_clip(&clip_hash)?)?.read_content()).await
-    }
-
-    async fn run_load<T: Send + 'static>(self: &Arc<Self>, load: impl FnOnce(&Store) -> T + Send + 'static) -> T {
-        let (permit, library) = (self.load_permits.clone().acquire_owned().await, self.clone());
-        // The load continues when its caller is cancelled, so it owns the permit.
-        run_blocking(move || (load(&library.store), permit)).await.0
-    }
-
-    async fn open_clip(self: &Arc<Self>, clip_hash: Hash) -> Result<StoredClip, StoreError> {
-        let local_error =
-            match self.run_load(move |store| StoredClip::open(&clip_hash, &store.map_clip(&clip_hash)?)).await {
-                Ok(clip) => return Ok(clip),
-                Err(error) => error,
-            };
-        if !matches!(local_error, StoreError::Missing(_)) {
-            tracing::error!(error = %local_error, "cannot open a clip");
+        if lock_mutex(&self.damaged).remove(&encoding_hash) {
+            self.change_signal.notify_one();
         }
-        let file = self.download_clip_file(clip_hash).await.ok_or(local_error)?;
-        self.run_load(move |store| {
-            let stored_file = store.write_clip(&clip_hash, &file).and_then(|()| store.map_clip(&clip_hash));
-            StoredClip::open(&clip_hash, &stored_file.or_else(|_| store.cache_data(file))?)
-        })
-        .await
+        Ok(lock_mutex(&slot.clip).insert(clip).clone())
     }
 
-    /// Returns the clip file built from the first other origin that sends the right bytes.
-    pub async fn download_clip_file(&self, clip_hash: Hash) -> Option<Vec<u8>> {
+    /// Returns this origin's own copy, even if it is not verified yet.
+    pub async fn get_local_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<Arc<StoredClip>, StoreError> {
+        match self.get_open_clip(&encoding_hash) {
+            Some(clip) => Ok(clip),
+            None => self.open_file(encoding_hash, false).await,
+        }
+    }
+
+    async fn open_file(
+        self: &Arc<Self>,
+        encoding_hash: Hash,
+        verifies_pieces: bool,
+    ) -> Result<Arc<StoredClip>, StoreError> {
+        let library = self.clone();
+        let open = async {
+            let file = run_blocking(move || library.store.open_clip(&encoding_hash)).await?;
+            let (size_bytes, clip) = (file.manifest.size_bytes, self.create_clip(file));
+            if verifies_pieces {
+                return self.run_pass(size_bytes, move |store| clip.verify_source(store).map(|()| clip)).await;
+            }
+            Ok(clip)
+        };
+        open.await.inspect_err(|error| {
+            if !matches!(error, StoreError::Missing(_)) && lock_mutex(&self.damaged).insert(encoding_hash) {
+                tracing::error!(%error, "cannot open a clip");
+                self.change_signal.notify_one();
+            }
+        })
+    }
+
+    fn create_clip(&self, file: ClipFile) -> Arc<StoredClip> {
+        Arc::new(StoredClip::new(file, self.change_signal.clone()))
+    }
+
+    /// Returns storage for a published file that is about to arrive.
+    pub async fn allocate_content(self: &Arc<Self>, size_bytes: u64) -> Result<Region, StoreError> {
+        let library = self.clone();
+        run_blocking(move || library.store.allocate_scratch(&mut None, 0..size_bytes)).await
+    }
+
+    /// Stores the published file in `content` durably, and returns `draft` with its stripe hashes.
+    pub async fn store_clip(self: &Arc<Self>, draft: Manifest, content: Region) -> Result<ClipFile, StoreError> {
+        self.run_pass(draft.size_bytes, move |store| store.write_clip(draft, &content)).await
+    }
+
+    /// Returns the clip from the first other origin that sends the right bytes.
+    async fn copy_clip(self: &Arc<Self>, encoding_hash: Hash) -> Option<Arc<StoredClip>> {
         for address in &self.peers {
-            let download = async {
-                let response =
-                    send_request(self.http_client.get(address.format_url(&format_clip_path(&clip_hash)))).await?;
-                let (content, geometry) = (response.bytes().await.map_err(|error| error.to_string())?, self.geometry);
-                run_blocking(move || match build_manifest(&content, geometry, None) {
-                    Ok(manifest) if manifest.clip_hash == clip_hash => Ok(build_clip_file(&manifest, &content)),
-                    _ => Err("the content does not match the clip hash".to_owned()),
-                })
-                .await
-            };
-            match download.await {
-                Ok(file) => return Some(file),
+            match self.download_clip(address, &encoding_hash).await {
+                Ok(file) => {
+                    tracing::info!(encoding_hash = format_hash(&encoding_hash), %address, "copied a clip");
+                    self.change_signal.notify_one();
+                    return Some(self.create_clip(file));
+                }
                 Err(error) => {
-                    tracing::debug!(clip_hash = format_hash(&clip_hash), %address, error, "cannot copy a clip")
+                    tracing::debug!(encoding_hash = format_hash(&encoding_hash), %address, %error, "cannot copy a clip")
                 }
             }
         }
         None
     }
-}
 
-enum LoadState {
-    Running,
-    Failed { at: Instant, reason: FetchRejection },
-}
-
-/// The state machine's view of the library. Loads run as tasks, at most one for each clip.
-pub struct LibrarySource {
-    library: Arc<Library>,
-    loads: Arc<Mutex<FxHashMap<Hash, LoadState>>>,
-}
-
-impl LibrarySource {
-    pub fn new(library: Arc<Library>) -> Self {
-        Self { library, loads: Arc::default() }
-    }
-}
-
-impl PieceSource for LibrarySource {
-    type Clip = StoredClip;
-
-    fn poll_clip(&mut self, &clip_hash: &Hash, pieces: &[PieceIndex]) -> Poll<Result<Arc<StoredClip>, FetchRejection>> {
-        if let Some(clip) = self.library.get_slot(&clip_hash).get_loaded(pieces) {
-            return Poll::Ready(Ok(clip));
+    async fn download_clip(
+        self: &Arc<Self>,
+        address: &Address,
+        encoding_hash: &Hash,
+    ) -> Result<ClipFile, Box<dyn std::error::Error + Send + Sync>> {
+        let response = send_request(self.http_client.get(address.format_url(&format_clip_path(encoding_hash)))).await?;
+        let size_bytes = response.content_length().ok_or("the response has no Content-Length")?;
+        let mut draft = draft_manifest(self.geometry, size_bytes, parse_playback_header(response.headers())?)?;
+        let content = self.allocate_content(size_bytes).await?;
+        draft.clip_hash = receive_content(response.bytes_stream(), content.clone()).await?;
+        if hash_encoding(&draft) != *encoding_hash {
+            return Err("the content does not match the encoding hash".into());
         }
-        let mut loads = lock_mutex(&self.loads);
-        match loads.get(&clip_hash) {
-            Some(LoadState::Running) => return Poll::Pending,
-            Some(LoadState::Failed { at, reason }) if at.elapsed() < FAILURE_LIFETIME => {
-                return Poll::Ready(Err(*reason));
-            }
-            _ => {}
+        match self.store_clip(draft.clone(), content.clone()).await {
+            Ok(file) => return Ok(file),
+            Err(error) => tracing::error!(%error, "cannot store a copied clip"),
         }
-        loads.retain(|_, state| !matches!(state, LoadState::Failed { at, .. } if at.elapsed() >= FAILURE_LIFETIME));
-        loads.insert(clip_hash, LoadState::Running);
-        let (library, loads, pieces) = (self.library.clone(), self.loads.clone(), pieces.to_vec());
-        tokio::spawn(async move {
-            let reason = match library.load_pieces(clip_hash, &pieces).await {
-                Ok(_) => return lock_mutex(&loads).remove(&clip_hash),
-                Err(StoreError::Missing(_)) => FetchRejection::UnknownClip,
-                Err(_) => FetchRejection::Unavailable,
-            };
-            lock_mutex(&loads).insert(clip_hash, LoadState::Failed { at: Instant::now(), reason })
-        });
-        Poll::Pending
+        let write_scratch = move |store: &Store| {
+            let output = store.allocate_scratch(&mut None, 0..count_file_bytes(&draft))?;
+            ClipFile::write(draft, &content, &output).map_err(StoreError::Scratch)
+        };
+        Ok(self.run_pass(size_bytes, write_scratch).await?)
     }
 }

@@ -10,6 +10,7 @@ use xorcast_api::{ApiClient, Clip};
 use xorcast_coding::format_hash;
 use xorcast_proto::{Hash, PieceIndex, count_primary_pieces};
 
+use crate::codeword::Purpose;
 use crate::library::{Library, MAX_OPEN_CLIPS};
 use crate::server::Context;
 use crate::store::StoreError;
@@ -33,18 +34,18 @@ impl GarbageCollector {
     }
 
     /// Restarts the clip's retention time. Call before writing the clip.
-    pub fn record_upload(&self, clip_hash: &Hash) {
-        lock_mutex(&self.unreferenced_since).remove(clip_hash);
+    pub fn record_upload(&self, encoding_hash: &Hash) {
+        lock_mutex(&self.unreferenced_since).remove(encoding_hash);
     }
 
     fn remove_expired_clips(&self, library: &Library, unreferenced: &FxHashSet<Hash>) -> Result<(), StoreError> {
         let mut unreferenced_since = lock_mutex(&self.unreferenced_since);
-        unreferenced_since.retain(|clip_hash, _| unreferenced.contains(clip_hash));
-        for clip_hash in unreferenced {
-            if unreferenced_since.entry(*clip_hash).or_insert_with(Instant::now).elapsed() >= self.retention {
-                library.store.remove_clip(clip_hash)?;
-                library.close_clip(clip_hash);
-                tracing::info!(clip_hash = format_hash(clip_hash), "deleted a clip that is not in the catalog");
+        unreferenced_since.retain(|encoding_hash, _| unreferenced.contains(encoding_hash));
+        for encoding_hash in unreferenced {
+            if unreferenced_since.entry(*encoding_hash).or_insert_with(Instant::now).elapsed() >= self.retention {
+                library.store.remove_clip(encoding_hash)?;
+                library.close_clip(encoding_hash);
+                tracing::info!(encoding_hash = format_hash(encoding_hash), "deleted a clip that is not in the catalog");
             }
         }
         Ok(())
@@ -86,7 +87,7 @@ async fn pre_encode_clips(context: &Context, mut clips: Vec<Clip>, deadline: Ins
         }
         let piece_count = geometry.count_source_pieces(clip.size_bytes).map_or(0, count_primary_pieces);
         let pieces: Vec<_> = (0..piece_count).map(|piece| piece as PieceIndex).collect();
-        unencoded_count -= i64::from(library.load_pieces(clip.encoding_hash, &pieces).await.is_ok());
+        unencoded_count -= i64::from(library.load_pieces(clip.encoding_hash, &pieces, Purpose::Fill).await.is_ok());
     }
     context.metrics.unencoded_clips.set(unencoded_count);
 }
@@ -104,15 +105,11 @@ async fn reconcile_store(context: &Arc<Context>, catalog: FxHashSet<Hash>) -> Re
     .await?;
     context.metrics.missing_clips.set(missing.len() as i64);
     let mut result = Ok(());
-    for clip_hash in missing {
-        let Some(file) = context.library.download_clip_file(clip_hash).await else {
-            result = Err(StoreError::Missing(clip_hash));
-            continue;
-        };
-        let library = context.library.clone();
-        run_blocking(move || library.store.write_clip(&clip_hash, &file)).await?;
-        context.metrics.missing_clips.dec();
-        tracing::info!(clip_hash = format_hash(&clip_hash), "copied a clip from another origin");
+    for encoding_hash in missing {
+        match context.library.get_clip(encoding_hash).await {
+            Ok(_) => _ = context.metrics.missing_clips.dec(),
+            Err(error) => result = Err(error),
+        }
     }
     result
 }

@@ -14,7 +14,7 @@ use xorcast_origin_core::{
 use xorcast_proto::{OriginResponse, Timestamp};
 
 use crate::egress_log::EgressLog;
-use crate::library::LibrarySource;
+use crate::library_source::LibrarySource;
 use crate::metrics::Metrics;
 
 /// Origins and coordinator replicas answer lease requests at this path.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_coding::SigningKey;
@@ -17,12 +17,13 @@ use xorcast_proto::ReplicaIndex;
 
 use crate::access::AccessControl;
 use crate::egress_log::EgressLog;
-use crate::library::{Library, LibrarySource};
+use crate::library::Library;
+use crate::library_source::LibrarySource;
 use crate::maintenance::{GarbageCollector, maintain_store};
 use crate::metrics::Metrics;
 use crate::pacer::{Pacer, PacerHandle};
 use crate::store::{Store, StoreError};
-use crate::{fetch, http, upload};
+use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
 /// At shutdown, uploads and fills in progress get this long to finish.
@@ -72,7 +73,6 @@ pub(crate) struct Context {
     pub pacer: PacerHandle,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.
     pub handshake_bytes: u64,
-    pub upload_permits: Semaphore,
     pub metrics: Metrics,
 }
 
@@ -133,7 +133,6 @@ impl OriginServer {
 
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
-            upload_permits: upload::create_upload_permits(config.venue.geometry),
             signing_key: secrets.signing_key,
             collector: GarbageCollector::new(retention),
             pacer: pacer.handle.clone(),

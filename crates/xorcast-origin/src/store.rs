@@ -1,24 +1,28 @@
-//! The clip store: immutable files named by clip hash. A clip is durable when [`Store::write_clip`] returns.
+//! The clip store: immutable files named by encoding hash. A clip is durable when [`Store::write_clip`] returns.
 //!
 //! | Path | Content |
 //! | --- | --- |
 //! | `format` | the format version and the venue's geometry, as text |
 //! | `lock` | locked by the process that has the store open |
-//! | `clips/HASH` | see [`crate::clip`] |
-//! | `temporary/` | files being written, and unlinked files of recovery pieces; emptied on open |
+//! | `clips/HASH` | see [`crate::clip_file`] |
+//! | `temporary/` | files being written, and unlinked files of uploads and recovery pieces; emptied on open |
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use xorcast_coding::{format_hash, parse_hash};
-use xorcast_proto::{Geometry, Hash};
+use tokio::sync::Semaphore;
+use xorcast_coding::{format_hash, hash_encoding, parse_hash};
+use xorcast_proto::{Geometry, Hash, Manifest, StripeIndex};
 
-const FORMAT_VERSION: u32 = 1;
+use crate::clip_file::{ClipFile, count_file_bytes};
+use crate::region::Region;
+
+/// Version 1 had no segmented clips, so an upgrade changes only the `format` file.
+const FORMAT_VERSION: u32 = 2;
 /// Limit on the data that stays in memory because the disk is full.
 const MAX_HEAP_CACHE_MIB: usize = 4096;
 
@@ -34,8 +38,24 @@ pub enum StoreError {
     Locked(PathBuf),
     #[error("the origin does not have clip {}", format_hash(.0))]
     Missing(Hash),
-    #[error("the stored copy of clip {} is damaged", format_hash(.0))]
-    Damaged(Hash),
+    #[error("the stored copy of clip {} is damaged: {}", format_hash(.0), .1)]
+    Damaged(Hash, Damage),
+    #[error("cannot use a temporary file: {0}")]
+    Scratch(io::Error),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Damage {
+    #[error("a read fails: {0}")]
+    Read(#[from] io::Error),
+    #[error("its header is invalid")]
+    Header,
+    #[error("it has {actual} bytes; expected {expected}")]
+    Length { expected: u64, actual: u64 },
+    #[error("stripe {0} does not match its hash")]
+    Stripe(StripeIndex),
+    #[error("a piece fails its checksum")]
+    Checksum,
 }
 
 impl StoreError {
@@ -80,41 +100,48 @@ impl Store {
 
     fn check_format(&self, path: PathBuf, geometry: Geometry) -> Result<(), StoreError> {
         let Geometry { symbol_bytes, stripe_count } = geometry;
-        let expected =
-            format!("xorcast origin store {FORMAT_VERSION}, {stripe_count} stripes of {symbol_bytes} bytes\n");
+        let format_text =
+            |version| format!("xorcast origin store {version}, {stripe_count} stripes of {symbol_bytes} bytes\n");
+        let expected = format_text(FORMAT_VERSION);
         match fs::read_to_string(&path) {
             Ok(actual) if actual == expected => Ok(()),
-            Ok(actual) => Err(StoreError::Format { path, expected, actual }),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => self.write_atomically(&path, expected.as_bytes()),
-            Err(cause) => Err(StoreError::Io { path, cause }),
+            Ok(actual) if actual != format_text(1) => Err(StoreError::Format { path, expected, actual }),
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(StoreError::Io { path, cause }),
+            _ => self.write_atomically(&path, |mut file| file.write_all(expected.as_bytes())),
         }
     }
 
-    fn write_atomically(&self, path: &Path, content: &[u8]) -> Result<(), StoreError> {
+    fn write_atomically<T>(&self, path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> Result<T, StoreError> {
         let write_file = || {
-            let mut file = NamedTempFile::new_in(&self.temporary_directory)?;
-            file.as_file_mut().write_all(content)?;
+            let file = NamedTempFile::new_in(&self.temporary_directory)?;
+            let value = write(file.as_file())?;
             file.as_file().sync_all()?;
             file.persist(path)?;
-            File::open(path.parent().expect("the path is inside the store"))?.sync_all()
+            File::open(path.parent().expect("the path is inside the store"))?.sync_all().map(|()| value)
         };
         write_file().map_err(StoreError::from_io(path))
     }
 
-    fn get_clip_path(&self, clip_hash: &Hash) -> PathBuf {
-        self.clip_directory.join(format_hash(clip_hash))
+    fn get_clip_path(&self, encoding_hash: &Hash) -> PathBuf {
+        self.clip_directory.join(format_hash(encoding_hash))
     }
 
-    pub fn write_clip(&self, clip_hash: &Hash, file_content: &[u8]) -> Result<(), StoreError> {
-        self.write_atomically(&self.get_clip_path(clip_hash), file_content)
-    }
-
-    pub fn map_clip(&self, clip_hash: &Hash) -> Result<Bytes, StoreError> {
-        let path = self.get_clip_path(clip_hash);
-        File::open(&path).and_then(|file| map_file(&file)).map_err(|cause| match cause.kind() {
-            io::ErrorKind::NotFound => StoreError::Missing(*clip_hash),
-            _ => StoreError::Io { path, cause },
+    /// Stores the published file in `content`. `draft` is its manifest without the stripe hashes.
+    pub fn write_clip(&self, draft: Manifest, content: &Region) -> Result<ClipFile, StoreError> {
+        self.write_atomically(&self.get_clip_path(&hash_encoding(&draft)), |file| {
+            let output = Region::from_file(file.try_clone()?);
+            output.reserve_bytes(count_file_bytes(&draft))?;
+            ClipFile::write(draft, content, &output)
         })
+    }
+
+    pub fn open_clip(&self, encoding_hash: &Hash) -> Result<ClipFile, StoreError> {
+        let path = self.get_clip_path(encoding_hash);
+        match File::open(&path) {
+            Ok(file) => ClipFile::open(encoding_hash, file).map_err(|cause| StoreError::Damaged(*encoding_hash, cause)),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Err(StoreError::Missing(*encoding_hash)),
+            Err(cause) => Err(StoreError::Io { path, cause }),
+        }
     }
 
     pub fn list_clips(&self) -> Result<Vec<Hash>, StoreError> {
@@ -123,8 +150,8 @@ impl Store {
         Ok(entries.iter().filter_map(|entry| parse_hash(entry.file_name().to_str()?)).collect())
     }
 
-    pub fn remove_clip(&self, clip_hash: &Hash) -> Result<(), StoreError> {
-        let path = self.get_clip_path(clip_hash);
+    pub fn remove_clip(&self, encoding_hash: &Hash) -> Result<(), StoreError> {
+        let path = self.get_clip_path(encoding_hash);
         fs::remove_file(&path).map_err(StoreError::from_io(&path))
     }
 
@@ -134,33 +161,23 @@ impl Store {
             .map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize))
     }
 
-    /// Moves recomputable `data` to an unlinked file, so that the kernel can page it out. If the disk is full, the
-    /// data stays on the heap.
-    pub fn cache_data(&self, data: Vec<u8>) -> Result<Bytes, StoreError> {
-        let write_file = |mut file: File| file.write_all(&data).and_then(|()| map_file(&file));
-        tempfile::tempfile_in(&self.temporary_directory).and_then(write_file).or_else(|cause| {
-            tracing::warn!(%cause, byte_count = data.len(), "cannot cache pieces on disk");
-            match self.heap_cache_mib.clone().try_acquire_many_owned(data.len().div_ceil(1 << 20) as u32) {
-                Ok(permit) => Ok(Bytes::from_owner(HeapData { data, _permit: permit })),
+    /// Returns `range` of the unlinked `file`, which is created if it is `None`. If the disk is full, returns memory.
+    pub fn allocate_scratch(&self, file: &mut Option<Region>, range: Range<u64>) -> Result<Region, StoreError> {
+        let byte_count = range.end - range.start;
+        let mut allocate_on_disk = || {
+            let file = match file {
+                Some(file) => file,
+                None => file.insert(Region::from_file(tempfile::tempfile_in(&self.temporary_directory)?)),
+            };
+            let region = file.skip_bytes(range.start);
+            region.reserve_bytes(byte_count).map(|()| region)
+        };
+        allocate_on_disk().or_else(|cause: io::Error| {
+            tracing::warn!(%cause, byte_count, "cannot allocate a temporary file");
+            match self.heap_cache_mib.clone().try_acquire_many_owned(byte_count.div_ceil(1 << 20) as u32) {
+                Ok(permit) => Ok(Region::allocate_heap(byte_count as usize, permit)),
                 Err(_) => Err(StoreError::Io { path: self.temporary_directory.clone(), cause }),
             }
         })
     }
-}
-
-struct HeapData {
-    data: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for HeapData {
-    fn as_ref(&self) -> &[u8] {
-        &self.data
-    }
-}
-
-#[allow(unsafe_code)]
-fn map_file(file: &File) -> io::Result<Bytes> {
-    // SAFETY: the store never changes or truncates a file after writing it, and its lock excludes other origins.
-    unsafe { memmap2::Mmap::map(file) }.map(Bytes::from_owner)
 }

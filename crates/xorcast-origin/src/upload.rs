@@ -1,55 +1,48 @@
-//! Whole clips: uploads from editors, and downloads by other origins.
+//! Whole clips: uploads from editors, and downloads by editors and other origins.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Path, State};
-use axum::http::{HeaderMap, StatusCode};
-use bytes::Bytes;
-use futures_util::TryStreamExt;
-use tokio::sync::Semaphore;
-use xorcast_coding::{ManifestError, build_manifest, validate_clip_size};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::stream::{self, StreamExt};
+use xorcast_coding::{ManifestError, hash_encoding};
 use xorcast_net::Scope;
-use xorcast_proto::{Geometry, Manifest, Signed};
+use xorcast_origin_client::protocol::{format_playback_header, parse_playback_header};
+use xorcast_proto::{Manifest, Signed};
 
-use crate::clip::build_clip_file;
-use crate::http::{HttpError, parse_clip_hash};
+use crate::clip_file::{ContentReader, draft_manifest};
+use crate::http::{HttpError, parse_path_hash};
+use crate::ingest::receive_content;
 use crate::run_blocking;
 use crate::server::Context;
 
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Returns permits, in KiB, for the uploads in memory: as much as the largest clip. Further uploads wait.
-pub fn create_upload_permits(geometry: Geometry) -> Semaphore {
-    Semaphore::new(geometry.max_clip_bytes().div_ceil(1024) as usize)
-}
-
 /// Stores a clip durably and returns its signed manifest. Repeating an upload replaces a damaged copy.
+///
+/// The body is read at once, whatever else the origin does: a client's TCP gives up on a window that stays closed.
 pub async fn put_clip(
     State(context): State<Arc<Context>>,
     Path(clip_hash): Path<String>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Signed<Manifest>>, HttpError> {
+    let playback = parse_playback_header(&headers);
     check_editor(State(context.clone()), headers).await?;
-    let (clip_hash, geometry) = (parse_clip_hash(&clip_hash)?, context.config.venue.geometry);
+    let playback = playback.map_err(|message| HttpError::new(StatusCode::BAD_REQUEST, message))?;
+    let (clip_hash, library) = (parse_path_hash(&clip_hash)?, &context.library);
     let size_bytes = (body.size_hint().exact())
         .ok_or_else(|| HttpError::new(StatusCode::LENGTH_REQUIRED, "the upload has no Content-Length"))?;
-    validate_clip_size(geometry, size_bytes)?;
-    let _permit = context.upload_permits.acquire_many(size_bytes.div_ceil(1024) as u32).await;
-    let (clip, context) = (read_body(body, size_bytes as usize).await?, context.clone());
-    run_blocking(move || {
-        let manifest = build_manifest(&clip, geometry, None)?;
-        if manifest.clip_hash != clip_hash {
-            return Err(ManifestError::ClipHashMismatch { expected: clip_hash, actual: manifest.clip_hash }.into());
-        }
-        context.collector.record_upload(&clip_hash);
-        context.library.store.write_clip(&clip_hash, &build_clip_file(&manifest, &clip))?;
-        Ok(Json(context.signing_key.sign(manifest)))
-    })
-    .await
+    let mut draft = draft_manifest(context.config.venue.geometry, size_bytes, playback)?;
+    let content = library.allocate_content(size_bytes).await?;
+    draft.clip_hash = receive_content(body.into_data_stream(), content.clone()).await?;
+    if draft.clip_hash != clip_hash {
+        return Err(ManifestError::ClipHashMismatch { expected: clip_hash, actual: draft.clip_hash }.into());
+    }
+    context.collector.record_upload(&hash_encoding(&draft));
+    let file = library.store_clip(draft, content).await?;
+    Ok(Json(context.signing_key.sign(file.manifest)))
 }
 
 /// Succeeds if the token may upload. A client that is refused in the middle of an upload can miss the reason.
@@ -57,28 +50,24 @@ pub async fn check_editor(State(context): State<Arc<Context>>, headers: HeaderMa
     Ok(context.access.authenticate_request(&headers)?.require_scope(Scope::Editor)?)
 }
 
-async fn read_body(body: Body, size_bytes: usize) -> Result<Vec<u8>, HttpError> {
-    let (mut chunks, mut content) = (body.into_data_stream(), Vec::with_capacity(size_bytes));
-    loop {
-        match tokio::time::timeout(READ_TIMEOUT, chunks.try_next()).await {
-            Ok(Ok(Some(chunk))) => content.extend_from_slice(&chunk),
-            Ok(Ok(None)) => return Ok(content),
-            Ok(Err(error)) => return Err(HttpError::new(StatusCode::BAD_REQUEST, error)),
-            Err(_) => {
-                return Err(HttpError::new(
-                    StatusCode::REQUEST_TIMEOUT,
-                    format!("no data arrived for {READ_TIMEOUT:?}"),
-                ));
-            }
-        }
-    }
-}
-
+/// Sends the published file. Damage in the first chunk becomes a status code; later damage aborts the body.
 pub async fn get_clip(
     State(context): State<Arc<Context>>,
-    Path(clip_hash): Path<String>,
+    Path(encoding_hash): Path<String>,
     headers: HeaderMap,
-) -> Result<Bytes, HttpError> {
-    context.access.authenticate_request(&headers)?.require_scope(Scope::Origin)?;
-    Ok(context.library.read_content(parse_clip_hash(&clip_hash)?).await?)
+) -> Result<Response, HttpError> {
+    let claims = context.access.authenticate_request(&headers)?;
+    claims.require_scope(Scope::Origin).or_else(|_| claims.require_scope(Scope::Editor))?;
+    let clip = context.library.get_local_clip(parse_path_hash(&encoding_hash)?).await?;
+    let mut headers = format_playback_header(clip.file.manifest.playback.as_ref());
+    headers.insert(header::CONTENT_LENGTH, clip.file.manifest.size_bytes.into());
+    let mut chunks = Box::pin(stream::try_unfold(ContentReader::new(clip.file.clone()), move |mut reader| {
+        let clip = clip.clone();
+        run_blocking(move || match reader.read_chunk() {
+            Ok(chunk) => Ok(chunk.map(|chunk| (chunk, reader))),
+            Err(cause) => Err(clip.report_damage(cause)),
+        })
+    }));
+    let first_chunk = chunks.next().await.transpose()?;
+    Ok((headers, Body::from_stream(stream::iter(first_chunk.map(Ok)).chain(chunks))).into_response())
 }

@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use xorcast_api::{Clip, OriginPolicy, Phase};
-use xorcast_coding::{Coder, format_hash, generate_clip};
+use xorcast_coding::{Coder, format_hash, generate_clip, hash_encoding};
 use xorcast_net::*;
 use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
 use xorcast_origin_client::{FetchClient, FetchEvent, FillClient, Publisher};
@@ -173,9 +173,13 @@ impl Cluster {
     }
 
     pub async fn upload_clip(&self, size_bytes: usize) -> TestClip {
+        self.upload_playable_clip(size_bytes, None).await
+    }
+
+    pub async fn upload_playable_clip(&self, size_bytes: usize, playback: Option<Playback>) -> TestClip {
         let content = Bytes::from(generate_clip(1, "clip", 1, size_bytes));
-        let manifest = self.create_publisher().upload_clip(&content.clone().into(), None).await.unwrap().payload;
-        TestClip { content, hash: manifest.clip_hash, manifest }
+        let signed = self.create_publisher().upload_clip(&content.clone().into(), playback.as_ref()).await.unwrap();
+        TestClip { content, hash: hash_encoding(&signed.payload), manifest: signed.payload }
     }
 
     pub fn build_fetch(&self, clip: &TestClip, pieces: &[PieceIndex]) -> OriginRequest {

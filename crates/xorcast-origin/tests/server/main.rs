@@ -4,4 +4,5 @@ mod access;
 mod cluster;
 mod delivery;
 mod publishing;
+mod segments;
 mod storage;

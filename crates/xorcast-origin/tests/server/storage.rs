@@ -13,15 +13,27 @@ use xorcast_proto::FetchRejection;
 use crate::cluster::*;
 
 #[tokio::test]
-async fn stored_bytes_match_format_version_1() {
+async fn stored_bytes_match_format_version_2() {
     let cluster = Cluster::start(1).await;
     let clip = cluster.upload_clip(600).await;
-    assert_eq!(fs::read(cluster.get_path(0, "format")).unwrap(), b"xorcast origin store 1, 3 stripes of 128 bytes\n");
+    assert_eq!(fs::read(cluster.get_path(0, "format")).unwrap(), b"xorcast origin store 2, 3 stripes of 128 bytes\n");
     let counts = [0xd8, 0x04, 0x80, 0x01, 3, 2, 64, 3];
     let header = [&[136, 0, 0, 0], &clip.hash[..], &counts, clip.manifest.stripe_hashes.as_flattened()].concat();
     let padded = [&clip.content[..], &[0; 168]].concat();
     let pieces = [0, 2, 4, 1, 3, 5].map(|symbol_index| &padded[128 * symbol_index..][..128]).concat();
     assert_eq!(fs::read(cluster.get_clip_path(0, &clip)).unwrap(), [header, pieces].concat());
+}
+
+/// A clip without segments has the bytes of version 1, which `stored_bytes_match_format_version_2` pins.
+#[tokio::test]
+async fn store_of_format_version_1_is_upgraded_with_its_clips() {
+    let mut cluster = Cluster::start(1).await;
+    let clip = cluster.upload_clip(100_000).await;
+    cluster.stop_origin(0).await;
+    fs::write(cluster.get_path(0, "format"), "xorcast origin store 1, 3 stripes of 128 bytes\n").unwrap();
+    cluster.start_origin(0).await;
+    cluster.assert_pieces_are_served(0, &clip, &[0, 260, 1000]).await;
+    assert!(fs::read(cluster.get_path(0, "format")).unwrap().starts_with(b"xorcast origin store 2,"));
 }
 
 #[tokio::test]
@@ -33,7 +45,7 @@ async fn locked_store_other_geometry_and_other_version_are_refused() {
     let mut options = cluster.build_options(0);
     options.config.venue.geometry.stripe_count = 4;
     assert!(matches!(get_error(options), StartError::Store(StoreError::Format { .. })));
-    fs::write(cluster.get_path(0, "format"), "xorcast origin store 2, 3 stripes of 128 bytes\n").unwrap();
+    fs::write(cluster.get_path(0, "format"), "xorcast origin store 3, 3 stripes of 128 bytes\n").unwrap();
     assert!(matches!(get_error(cluster.build_options(0)), StartError::Store(StoreError::Format { .. })));
 }
 

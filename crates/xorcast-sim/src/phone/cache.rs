@@ -4,7 +4,6 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustc_hash::FxHashMap;
-use xorcast_origin_core::ClipPieces;
 use xorcast_phone_core::placement::DownloadBatch;
 use xorcast_phone_core::{Buffer, MemoryBuffer, PieceRead, Storage};
 use xorcast_placement::list_pieces;
