@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use xorcast_net::{ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
 
+use crate::catalog::*;
 use crate::types::*;
 
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -100,6 +101,11 @@ impl ApiClient {
     /// equals that of the clip's current version creates no version.
     pub async fn publish_clips(&self, publications: &[Publication]) -> Result<Vec<Clip>, ApiError> {
         self.send_json(Method::POST, "/v1/clips", &publications).await
+    }
+
+    /// Changes stored versions in one commit, and returns the clips in the same order.
+    pub async fn update_clips(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, ApiError> {
+        self.send_json(Method::PATCH, "/v1/clips", &updates).await
     }
 
     pub async fn list_clips(&self) -> Result<Vec<Clip>, ApiError> {

@@ -1,5 +1,6 @@
 //! JSON types and a client for the coordinator's HTTP API. docs/http-api.md describes the endpoints.
 
+mod catalog;
 #[cfg(feature = "client")]
 mod client;
 #[cfg(feature = "client")]
@@ -7,6 +8,7 @@ mod dashboard_proxy;
 mod readiness;
 mod types;
 
+pub use catalog::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError};
 #[cfg(feature = "client")]

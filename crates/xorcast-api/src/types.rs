@@ -1,7 +1,7 @@
 //! Request and response bodies.
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, ContentId, Hash, Holding, Manifest, PhoneId, ReplicaIndex, Role, Signed};
+use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role};
 
 /// Limit on a request body. The largest is the publication of a whole catalog.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -69,42 +69,6 @@ pub struct OriginPolicy {
     pub applied_log_index: u64,
     pub phase: Phase,
     pub revoked_token_ids: Vec<u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Publication {
-    pub clip_id: String,
-    pub manifest: Signed<Manifest>,
-    /// `None` keeps the weight of a replaced clip, and gives a new clip the catalog's mean weight.
-    #[serde(default)]
-    pub forecast_weight: Option<f64>,
-}
-
-/// The current version of a clip.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Clip {
-    pub clip_id: String,
-    pub version: u32,
-    pub content: ContentId,
-    pub size_bytes: u64,
-    #[serde(with = "hex")]
-    pub clip_hash: Hash,
-    /// The name of the clip at the origins. It equals `clip_hash` if the clip has no segments.
-    #[serde(with = "hex")]
-    pub encoding_hash: Hash,
-    pub forecast_weight: f64,
-    /// The fraction of the clip that the allocation assigns to a phone with the typical quota.
-    pub stored_fraction: f64,
-    /// Phones with a committed placement record of this version.
-    pub holder_count: usize,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Forecast {
-    pub clip_id: String,
-    pub forecast_weight: f64,
 }
 
 /// Committed placement over all enrolled phones.

@@ -7,17 +7,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{CellLoad, OriginBooking};
-use xorcast_api::{Forecast, Phase, Publication};
+use xorcast_api::{ClipUpdate, Forecast, Phase, Publication};
 use xorcast_proto::{
-    CellId, ContentId, Holding, MAX_CLIP_ID_BYTES, Manifest, PhoneId, RefusalReason, RequestId, Role, Signed, Timestamp,
+    CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
+    RefusalReason, Rendition, RequestId, Role, Signed, Timestamp, format_unknown_clips,
 };
 
 use crate::AllocationUpdate;
-
-/// Limit on the clips in the catalog.
-pub const MAX_CLIP_COUNT: usize = 10_000;
-/// Limit on a forecast weight. It keeps the sum of the weights finite.
-pub const MAX_FORECAST_WEIGHT: f64 = 1e300;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -26,6 +22,8 @@ pub enum Command {
     /// Publishes all clips or none. A clip whose current version has the same hash keeps that version.
     /// The proposer has verified the manifests. The response is `Published`.
     Publish(Vec<Publication>),
+    /// Changes all stored versions or none. The proposer has verified the manifests. The response is `Published`.
+    UpdateClips(Vec<ClipUpdate>),
     /// Takes down all clips or none.
     TakeDown {
         clip_ids: Vec<String>,
@@ -49,7 +47,7 @@ pub enum Command {
         is_full: bool,
         holdings: Vec<Holding>,
     },
-    /// Opens the request if `content` is the clip's current version.
+    /// Opens the request if `content` is a rendition of the clip's current version.
     Admit {
         request: RequestId,
         clip_id: String,
@@ -90,24 +88,25 @@ pub enum Response {
     Rejected(CommandError),
 }
 
+/// One rendition of a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClipVersion {
     pub content: ContentId,
     /// Counted from 1 for each clip ID.
     pub version: u32,
+    pub rendition: Rendition,
+    pub media_type: MediaType,
     pub manifest: Arc<Signed<Manifest>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum CommandError {
-    #[error("the clip ID {0:?} must have 1 to {MAX_CLIP_ID_BYTES} bytes and no control characters")]
-    InvalidClipId(String),
-    #[error("the clip ID {0:?} occurs more than once")]
-    DuplicateClipId(String),
-    #[error("clip {0:?} is not in the catalog")]
-    UnknownClip(String),
-    #[error("the forecast weight of clip {clip_id:?} is {weight}; expected 0 to {MAX_FORECAST_WEIGHT:e}")]
-    InvalidWeight { clip_id: String, weight: f64 },
+    #[error("clip {clip_id:?}: {cause}")]
+    InvalidClip { clip_id: String, cause: ClipError },
+    #[error("{}", format_unknown_clips(.0))]
+    UnknownClips(Vec<String>),
+    #[error("the posters would have {0} bytes in total; the limit is {MAX_TOTAL_POSTER_BYTES}")]
+    PostersTooLarge(usize),
     #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
     CatalogFull(usize),
     #[error("seat {seat:?} is in both cell {first_cell} and cell {second_cell}")]

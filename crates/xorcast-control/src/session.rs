@@ -4,8 +4,8 @@ use xorcast_proto::{CellId, Holding, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES, Pho
 
 use crate::{CellInput, MAX_CLIP_COUNT, Output, ReplicaInput, SessionId};
 
-/// Limit on the holdings of one report: a whole catalog that replaces another.
-pub const MAX_REPORTED_HOLDINGS: usize = 2 * MAX_CLIP_COUNT;
+/// Limit on the holdings of one report: a whole catalog that replaces another, in both renditions.
+pub const MAX_REPORTED_HOLDINGS: usize = 4 * MAX_CLIP_COUNT;
 /// Limit on the senders of one `ReportSenders`.
 pub const MAX_REPORTED_SENDERS: usize = 8192;
 const MAX_PIECE_COUNT: usize = 1 << 16;

@@ -65,7 +65,7 @@ impl Operator {
             .upload_clip(&content.into(), None)
             .await
             .with_context(|| format!("cannot upload {clip_id:?}"))?;
-        Ok(Publication { clip_id, manifest, forecast_weight: Some(forecast_weight) })
+        Ok(Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details: Default::default() })
     }
 
     /// Publishes `clips` in one commit, and waits until the allocation includes them.

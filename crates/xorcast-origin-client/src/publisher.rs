@@ -64,6 +64,7 @@ impl Publisher {
                 clip_id: clip.clip_id,
                 manifest,
                 forecast_weight: clip.forecast_weight,
+                details: Default::default(),
             })
         });
         let publications: Vec<_> = uploads.buffered(MAX_CONCURRENT_UPLOADS).try_collect().await?;

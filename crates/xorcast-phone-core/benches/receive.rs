@@ -110,6 +110,7 @@ impl Delivery {
         let accepted = Box::new(Accepted {
             acceptance,
             manifest: self.manifest.clone(),
+            media_type: Default::default(),
             seed_piece_count: 0,
             admitted_deficit: u32::MAX,
         });

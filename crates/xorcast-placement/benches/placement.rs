@@ -12,6 +12,7 @@ fn build_catalog(clip_count: u32) -> Vec<ClipForecast> {
     let build_clip = |rank| ClipForecast {
         content: ContentId(rank),
         encoding_hash: [0; 32],
+        rendition: xorcast_proto::Rendition::Original,
         source_piece_count: 2000 + rank * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     };

@@ -1,7 +1,7 @@
 //! The division of a typical phone's quota among the clips.
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, Hash, Layout, VenueParameters};
+use xorcast_proto::{ContentId, Hash, Layout, Rendition, VenueParameters};
 
 use crate::revision::{DownloadLedger, Revision};
 use crate::{RankedCatalog, optimize_policy};
@@ -14,8 +14,9 @@ pub const MILLIPIECES_PER_PIECE: u32 = 1000;
 pub struct ClipForecast {
     pub content: ContentId,
     pub encoding_hash: Hash,
+    pub rendition: Rendition,
     pub source_piece_count: u32,
-    /// Popularity on any scale. A value that is negative or not finite counts as 0.
+    /// The clip's popularity on any scale, equal in both renditions. A value that is negative or not finite counts as 0.
     pub forecast_weight: f64,
 }
 

@@ -10,6 +10,7 @@ fn build_clip(content: u32, rank: u32) -> ClipForecast {
     ClipForecast {
         content: ContentId(content),
         encoding_hash: [content as u8; 32],
+        rendition: xorcast_proto::Rendition::Original,
         source_piece_count: 2000 + content * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest,
+    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest, MediaType,
     PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial, Role, RoundTag, Signed, Terms,
 };
 
@@ -169,6 +169,7 @@ pub struct Seed {
 pub struct Accepted {
     pub acceptance: Signed<Acceptance>,
     pub manifest: Arc<Signed<Manifest>>,
+    pub media_type: MediaType,
     /// After completion, the phone encodes this many pieces (at least the source pieces) and offers a [`Seed`].
     pub seed_piece_count: u32,
     /// The admission has reserved capacity for this many pieces. A phone that lacks more repeats its `Request`.

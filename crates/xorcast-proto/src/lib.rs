@@ -2,11 +2,13 @@
 //!
 //! This crate holds data and its encoding only. Every other crate depends on it.
 
+mod catalog;
 mod content;
 mod control;
 mod frame;
 mod grant;
 mod ids;
+mod media_type;
 mod origin;
 mod parameters;
 mod piece_set;
@@ -17,11 +19,13 @@ mod time;
 pub mod timing;
 pub mod wire;
 
+pub use catalog::*;
 pub use content::*;
 pub use control::*;
 pub use frame::*;
 pub use grant::*;
 pub use ids::*;
+pub use media_type::*;
 pub use origin::*;
 pub use parameters::*;
 pub use piece_set::*;

@@ -43,6 +43,7 @@ impl Library {
             let pieces =
                 MemoryClip::new(content, payload_geometry, None).expect("a scaled workload has valid clip sizes");
             let publication = Publication {
+                details: Default::default(),
                 clip_id: clip.id.clone(),
                 manifest: key.sign(pieces.get_manifest().clone()),
                 forecast_weight: Some(clip.forecast_weight),

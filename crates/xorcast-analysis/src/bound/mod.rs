@@ -53,6 +53,7 @@ pub fn list_forecasts(workload: &Workload, parameters: &VenueParameters) -> Vec<
             Some(ClipForecast {
                 content: ContentId(index),
                 encoding_hash: [0; 32],
+                rendition: xorcast_proto::Rendition::Original,
                 source_piece_count: parameters.geometry.count_source_pieces(clip.size_bytes)?,
                 forecast_weight: clip.forecast_weight,
             })

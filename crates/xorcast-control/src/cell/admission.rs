@@ -160,11 +160,17 @@ impl PlannerTerm {
             request: id,
             content: version.content,
             version: version.version,
-            rendition: xorcast_proto::Rendition::Original,
+            rendition: version.rendition,
             encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
             deadline: request.requested_at + config.parameters.deadline(),
         });
-        let accepted = Accepted { acceptance, manifest: version.manifest, seed_piece_count, admitted_deficit };
+        let accepted = Accepted {
+            acceptance,
+            manifest: version.manifest,
+            media_type: version.media_type,
+            seed_piece_count,
+            admitted_deficit,
+        };
         context.shared.counters.accepted_count += 1;
         context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(accepted.clone())));
         self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });

@@ -62,8 +62,13 @@ impl PlannerTerm {
             self.planner.close(id);
             let manifest = version.manifest.clone();
             let seed_piece_count = manifest.payload.source_piece_count;
-            let accepted =
-                Accepted { acceptance, manifest, seed_piece_count, admitted_deficit: progress.sum_deficits() };
+            let accepted = Accepted {
+                acceptance,
+                manifest,
+                media_type: version.media_type,
+                seed_piece_count,
+                admitted_deficit: progress.sum_deficits(),
+            };
             self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });
             self.phones.entry(phone).and_modify(|announcements| announcements.repeat_count = 0);
             context.shared.counters.resumed_count += 1;

@@ -114,6 +114,7 @@ impl VenueState {
             .map(|(&content, entry)| ClipForecast {
                 content,
                 encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
+                rendition: entry.version.rendition,
                 source_piece_count: entry.version.manifest.payload.source_piece_count,
                 forecast_weight: entry.forecast_weight,
             })

@@ -1,18 +1,23 @@
 //! Clips and their versions.
 //!
-//! A version that has been replaced or taken down is *retired*. It stays known until it is purged, because accepted
-//! requests and placement records still refer to it.
+//! A version has an entry for its original file, and can have a second one for its low rendition. An entry whose file
+//! has been replaced or taken down is *retired*. It stays known until it is purged, because accepted requests and
+//! placement records still refer to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, MAX_CLIP_ID_BYTES};
+use xorcast_api::{ClipDetails, ClipUpdate, LowRendition, Poster};
+use xorcast_proto::{
+    ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, Manifest, MediaKind,
+    MediaType, Rendition, Signed, validate_clip_id, validate_low_rendition, validate_title, validate_weight,
+};
 
-use crate::{ClipVersion, CommandError, Forecast, MAX_CLIP_COUNT, Publication};
+use crate::{ClipVersion, CommandError, Forecast, Publication};
 
-/// A version's index in every phone's array of records. Purged versions free theirs, so the arrays stay short.
+/// An entry's index in every phone's array of records. Purged entries free theirs, so the arrays stay short.
 pub(super) type Slot = u32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,15 +25,24 @@ pub(super) struct VersionEntry {
     pub(super) clip_id: String,
     pub(super) version: ClipVersion,
     pub(super) slot: Slot,
+    /// The clip's weight, in both renditions.
     pub(super) forecast_weight: f64,
     pub(super) is_retired: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ClipEntry {
-    /// It survives a take-down, so a version number never names two contents.
+    /// It survives a take-down, so a version number never names two files.
     pub(super) version_count: u32,
+    /// It survives a take-down too.
+    pub(super) forecast_weight: Option<f64>,
+    /// The current version's original.
     pub(super) current: Option<ContentId>,
+    pub(super) low_rendition: Option<ContentId>,
+    pub(super) named_type: Option<MediaType>,
+    pub(super) title: Option<String>,
+    /// With the hash of its data.
+    pub(super) poster: Option<(Hash, Poster)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,78 +53,76 @@ pub(super) struct Catalog {
     pub(super) next_content: ContentId,
     /// Counts the changes that call for a new allocation.
     pub(super) revision: u64,
-    /// Over the current versions.
+    /// Over the current originals.
     pub(super) weight_sum: f64,
 }
 
 impl Catalog {
+    /// Returns the original of the clip's current version.
     pub(super) fn get_current(&self, clip_id: &str) -> Option<&VersionEntry> {
         self.versions.get(&self.clips.get(clip_id)?.current?)
     }
 
-    /// Lists the current versions by clip ID.
+    /// Lists the current originals by clip ID.
     pub(super) fn list_current(&self) -> impl Iterator<Item = &VersionEntry> {
         self.clips.values().filter_map(|clip| self.versions.get(&clip.current?))
     }
 
+    /// Returns `None` unless `original` is current.
+    pub(super) fn get_low_rendition(&self, original: ContentId) -> Option<&VersionEntry> {
+        let clip = self.clips.get(&self.versions.get(&original)?.clip_id)?;
+        self.versions.get(&clip.low_rendition.filter(|_| clip.current == Some(original))?)
+    }
+
     pub(super) fn publish_clips(&mut self, publications: &[Publication]) -> Result<Vec<ClipVersion>, CommandError> {
-        validate_clips(publications.iter().map(|clip| (&clip.clip_id, clip.forecast_weight)))?;
+        validate_clips(publications, |clip| &clip.clip_id, |clip| self.validate_publication(clip))?;
         let clip_count = self.list_current().count();
         let new_count = publications.iter().filter(|clip| self.get_current(&clip.clip_id).is_none()).count();
         if clip_count + new_count > MAX_CLIP_COUNT {
             return Err(CommandError::CatalogFull(clip_count + new_count));
         }
+        self.validate_poster_total(publications.iter().map(|clip| (&clip.clip_id, &clip.details)))?;
         let default_weight = if self.weight_sum > 0.0 { self.weight_sum / clip_count as f64 } else { 1.0 };
         let versions = publications.iter().map(|clip| self.publish_clip(clip, default_weight)).collect();
         self.update_weight_sum();
         Ok(versions)
     }
 
-    fn publish_clip(&mut self, publication: &Publication, default_weight: f64) -> ClipVersion {
-        let Publication { clip_id, manifest, forecast_weight } = publication;
-        let current = self.get_current(clip_id);
-        let forecast_weight = forecast_weight.or(current.map(|entry| entry.forecast_weight)).unwrap_or(default_weight);
-        if let Some(entry) = current.filter(|entry| entry.version.manifest.payload == manifest.payload) {
-            let version = entry.version.clone();
-            self.set_weight(version.content, forecast_weight);
-            return version;
-        }
-        self.retire_current(clip_id);
-        let content = self.next_content;
-        self.next_content.0 += 1;
-        let clip = self.clips.entry(clip_id.clone()).or_default();
-        *clip = ClipEntry { version_count: clip.version_count + 1, current: Some(content) };
-        let version = ClipVersion { content, version: clip.version_count, manifest: Arc::new(manifest.clone()) };
-        let slot = self.free_slots.pop_first().unwrap_or(self.versions.len() as Slot);
-        let entry = VersionEntry {
-            clip_id: clip_id.clone(),
-            version: version.clone(),
-            slot,
-            forecast_weight,
-            is_retired: false,
+    pub(super) fn update_clips(&mut self, updates: &[ClipUpdate]) -> Result<Vec<ClipVersion>, CommandError> {
+        self.require_clips(updates.iter().map(|update| &update.clip_id))?;
+        validate_clips(updates, |update| &update.clip_id, |update| self.validate_update(update))?;
+        self.validate_poster_total(updates.iter().map(|update| (&update.clip_id, &update.details)))?;
+        let apply_update = |ClipUpdate { clip_id, manifest, details, .. }: &ClipUpdate| {
+            if let Some(manifest) = manifest {
+                let media_type = self.get_current(clip_id).map(|entry| entry.version.media_type).unwrap_or_default();
+                self.set_file(clip_id, Rendition::Original, manifest, media_type);
+            }
+            self.apply_details(clip_id, details)
         };
-        self.versions.insert(content, entry);
-        self.revision += 1;
-        version
+        Ok(updates.iter().map(apply_update).collect())
     }
 
     pub(super) fn take_down_clips(&mut self, clip_ids: &[String]) -> Result<(), CommandError> {
-        clip_ids.iter().try_for_each(|clip_id| self.require_current(clip_id).map(drop))?;
-        clip_ids.iter().for_each(|clip_id| self.retire_current(clip_id));
+        self.require_clips(clip_ids.iter())?;
+        for clip_id in clip_ids {
+            self.retire_version(clip_id);
+            let clip = self.get_clip_mut(clip_id);
+            (clip.title, clip.poster) = (None, None);
+        }
         self.update_weight_sum();
         self.revision += clip_ids.len() as u64;
         Ok(())
     }
 
     pub(super) fn set_forecast(&mut self, forecasts: &[Forecast]) -> Result<(), CommandError> {
-        validate_clips(forecasts.iter().map(|clip| (&clip.clip_id, Some(clip.forecast_weight))))?;
-        let contents: Result<Vec<_>, _> = forecasts.iter().map(|clip| self.require_current(&clip.clip_id)).collect();
-        contents?.into_iter().zip(forecasts).for_each(|(content, clip)| self.set_weight(content, clip.forecast_weight));
+        validate_clips(forecasts, |clip| &clip.clip_id, |clip| validate_weight(clip.forecast_weight))?;
+        self.require_clips(forecasts.iter().map(|clip| &clip.clip_id))?;
+        forecasts.iter().for_each(|clip| self.set_weight(&clip.clip_id, clip.forecast_weight));
         self.update_weight_sum();
         Ok(())
     }
 
-    /// Removes the retired versions that are not in `used_contents`, and returns their slots.
+    /// Removes the retired entries that are not in `used_contents`, and returns their slots.
     pub(super) fn purge_versions(&mut self, used_contents: &BTreeSet<ContentId>) -> BTreeSet<Slot> {
         let purged = self.versions.extract_if(|content, entry| entry.is_retired && !used_contents.contains(content));
         let slots: BTreeSet<_> = purged.map(|(_, entry)| entry.slot).collect();
@@ -118,41 +130,151 @@ impl Catalog {
         slots
     }
 
-    fn require_current(&self, clip_id: &str) -> Result<ContentId, CommandError> {
-        let entry = self.get_current(clip_id).ok_or_else(|| CommandError::UnknownClip(clip_id.to_owned()))?;
-        Ok(entry.version.content)
+    fn publish_clip(&mut self, publication: &Publication, default_weight: f64) -> ClipVersion {
+        let Publication { clip_id, manifest, forecast_weight, details } = publication;
+        let current_hash = self.get_current(clip_id).map(|entry| entry.version.manifest.payload.clip_hash);
+        let last_weight = self.clips.entry(clip_id.clone()).or_default().forecast_weight;
+        if current_hash != Some(manifest.payload.clip_hash) {
+            self.retire_version(clip_id);
+            self.get_clip_mut(clip_id).version_count += 1;
+            self.set_file(clip_id, Rendition::Original, manifest, MediaType::Opaque);
+        }
+        self.set_weight(clip_id, forecast_weight.or(last_weight).unwrap_or(default_weight));
+        self.apply_details(clip_id, details)
     }
 
-    fn retire_current(&mut self, clip_id: &str) {
-        if let Some(content) = self.clips.get_mut(clip_id).and_then(|clip| clip.current.take()) {
+    /// The clip must have a current version, whose original this returns.
+    fn apply_details(&mut self, clip_id: &str, details: &ClipDetails) -> ClipVersion {
+        if let Some(LowRendition { manifest, media_type }) = &details.low_rendition {
+            self.set_file(clip_id, Rendition::Low, manifest, *media_type);
+        }
+        let clip = self.get_clip_mut(clip_id);
+        clip.named_type = details.named_type.or(clip.named_type);
+        if let Some(title) = &details.title {
+            clip.title = (!title.is_empty()).then(|| title.clone());
+        }
+        if let Some(poster) = &details.poster {
+            clip.poster = Some((xorcast_coding::hash_bytes(&poster.data), poster.clone()));
+        }
+        let current = clip.current.and_then(|content| self.versions.get_mut(&content));
+        let version = &mut current.expect("the clip has a current version").version;
+        version.media_type = details.media_type.unwrap_or(version.media_type);
+        version.clone()
+    }
+
+    /// Gives one rendition of the clip's latest version a new entry, unless it already has this manifest.
+    fn set_file(&mut self, clip_id: &str, rendition: Rendition, manifest: &Signed<Manifest>, media_type: MediaType) {
+        let clip = self.clips.get_mut(clip_id).expect("the caller has created the clip");
+        let current = match rendition {
+            Rendition::Original => &mut clip.current,
+            Rendition::Low => &mut clip.low_rendition,
+        };
+        if let Some(entry) = current.and_then(|content| self.versions.get_mut(&content)) {
+            if entry.version.manifest.payload == manifest.payload {
+                entry.version.media_type = media_type;
+                return;
+            }
+            entry.is_retired = true;
+        }
+        let content = *current.insert(self.next_content);
+        self.next_content.0 += 1;
+        let manifest = Arc::new(manifest.clone());
+        let entry = VersionEntry {
+            clip_id: clip_id.to_owned(),
+            version: ClipVersion { content, version: clip.version_count, rendition, media_type, manifest },
+            slot: self.free_slots.pop_first().unwrap_or(self.versions.len() as Slot),
+            forecast_weight: clip.forecast_weight.unwrap_or_default(),
+            is_retired: false,
+        };
+        self.versions.insert(content, entry);
+        self.revision += 1;
+    }
+
+    fn retire_version(&mut self, clip_id: &str) {
+        let clip = self.get_clip_mut(clip_id);
+        clip.named_type = None;
+        for content in [clip.current.take(), clip.low_rendition.take()].into_iter().flatten() {
             self.versions.entry(content).and_modify(|entry| entry.is_retired = true);
         }
     }
 
-    fn set_weight(&mut self, content: ContentId, forecast_weight: f64) {
-        if let Some(entry) = self.versions.get_mut(&content).filter(|entry| entry.forecast_weight != forecast_weight) {
-            entry.forecast_weight = forecast_weight;
-            self.revision += 1;
+    fn set_weight(&mut self, clip_id: &str, forecast_weight: f64) {
+        let clip = self.get_clip_mut(clip_id);
+        let is_changed = clip.forecast_weight.replace(forecast_weight).is_some_and(|last| last != forecast_weight);
+        for content in [clip.current, clip.low_rendition].into_iter().flatten() {
+            self.versions.entry(content).and_modify(|entry| entry.forecast_weight = forecast_weight);
         }
+        self.revision += u64::from(is_changed);
     }
 
     fn update_weight_sum(&mut self) {
         self.weight_sum = self.list_current().map(|entry| entry.forecast_weight).sum();
     }
-}
 
-fn validate_clips<'a>(clips: impl Iterator<Item = (&'a String, Option<f64>)>) -> Result<(), CommandError> {
-    let mut seen_ids = BTreeSet::new();
-    for (clip_id, weight) in clips {
-        if !(1..=MAX_CLIP_ID_BYTES).contains(&clip_id.len()) || clip_id.contains(char::is_control) {
-            return Err(CommandError::InvalidClipId(clip_id.clone()));
+    fn get_clip_mut(&mut self, clip_id: &str) -> &mut ClipEntry {
+        self.clips.get_mut(clip_id).expect("the caller has checked or created the clip")
+    }
+
+    fn require_clips<'a>(&self, clip_ids: impl Iterator<Item = &'a String>) -> Result<(), CommandError> {
+        let unknown_ids: Vec<_> = clip_ids.filter(|clip_id| self.get_current(clip_id).is_none()).cloned().collect();
+        if unknown_ids.is_empty() { Ok(()) } else { Err(CommandError::UnknownClips(unknown_ids)) }
+    }
+
+    fn validate_publication(&self, publication: &Publication) -> Result<(), ClipError> {
+        // An earlier release accepted more IDs, whose clips can still be replaced.
+        if self.get_current(&publication.clip_id).is_none() {
+            validate_clip_id(&publication.clip_id)?;
         }
-        if let Some(weight) = weight.filter(|weight| !(0.0..=crate::MAX_FORECAST_WEIGHT).contains(weight)) {
-            return Err(CommandError::InvalidWeight { clip_id: clip_id.clone(), weight });
+        publication.forecast_weight.map_or(Ok(()), validate_weight)?;
+        validate_details(&publication.details, &publication.manifest.payload)
+    }
+
+    fn validate_update(&self, update: &ClipUpdate) -> Result<(), ClipError> {
+        let current = &self.get_current(&update.clip_id).expect("the caller has checked the clip").version;
+        if current.version != update.version {
+            return Err(ClipError::VersionChanged { expected: update.version, actual: current.version });
         }
-        if !seen_ids.insert(clip_id) {
-            return Err(CommandError::DuplicateClipId(clip_id.clone()));
+        let original = &current.manifest.payload;
+        if update.manifest.as_ref().is_some_and(|manifest| manifest.payload.clip_hash != original.clip_hash) {
+            return Err(ClipError::OtherFile);
+        }
+        validate_details(&update.details, original)
+    }
+
+    fn validate_poster_total<'a>(
+        &'a self,
+        changes: impl Iterator<Item = (&'a String, &'a ClipDetails)>,
+    ) -> Result<(), CommandError> {
+        let stored = self.clips.iter().filter_map(|(clip_id, clip)| Some((clip_id, &clip.poster.as_ref()?.1)));
+        let changed = changes.filter_map(|(clip_id, details)| Some((clip_id, details.poster.as_ref()?)));
+        let posters: BTreeMap<_, _> = stored.chain(changed).collect();
+        match posters.values().map(|poster| poster.data.len()).sum() {
+            total_bytes if total_bytes > MAX_TOTAL_POSTER_BYTES => Err(CommandError::PostersTooLarge(total_bytes)),
+            _ => Ok(()),
         }
     }
-    Ok(())
+}
+
+fn validate_details(details: &ClipDetails, original: &Manifest) -> Result<(), ClipError> {
+    details.title.as_deref().map_or(Ok(()), validate_title)?;
+    if let Some(Poster { media_type, data }) = &details.poster
+        && (media_type.get_kind() != MediaKind::Image || !(1..=MAX_POSTER_BYTES).contains(&data.len()))
+    {
+        return Err(ClipError::InvalidPoster(data.len()));
+    }
+    let low_bytes = details.low_rendition.as_ref().map(|low| low.manifest.payload.size_bytes);
+    low_bytes.map_or(Ok(()), |low_bytes| validate_low_rendition(low_bytes, original.size_bytes))
+}
+
+/// Checks that no ID is repeated, and that each of `clips` passes `validate_clip`.
+fn validate_clips<T>(
+    clips: &[T],
+    get_id: fn(&T) -> &String,
+    validate_clip: impl Fn(&T) -> Result<(), ClipError>,
+) -> Result<(), CommandError> {
+    let mut seen_ids = BTreeSet::new();
+    clips.iter().try_for_each(|clip| {
+        let result = if seen_ids.insert(get_id(clip)) { validate_clip(clip) } else { Err(ClipError::DuplicateId) };
+        result.map_err(|cause| CommandError::InvalidClip { clip_id: get_id(clip).clone(), cause })
+    })
 }

@@ -91,10 +91,12 @@ impl VenueState {
             }
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
             Command::Publish(ref publications) => {
-                if self.catalog.versions.len() > 2 * MAX_CLIP_COUNT {
-                    self.purge_versions();
-                }
+                self.limit_retired_versions();
                 return self.catalog.publish_clips(publications).map(Response::Published);
+            }
+            Command::UpdateClips(ref updates) => {
+                self.limit_retired_versions();
+                return self.catalog.update_clips(updates).map(Response::Published);
             }
             Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
@@ -118,7 +120,7 @@ impl VenueState {
             Command::SkipIdentifiers { now } => {
                 // The leader commits fewer than one allocation a second.
                 self.allocation.revision = self.allocation.revision.max(now.0 / 1_000_000);
-                self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(MAX_CLIP_COUNT as u32);
+                self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(2 * MAX_CLIP_COUNT as u32);
             }
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
@@ -144,9 +146,13 @@ impl VenueState {
         match self.get_current_version(clip_id) {
             None => Response::Refused(RefusalReason::UnknownClip),
             Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
-            Some(current) if content != Some(current.content) => Response::VersionChanged(current.clone()),
             Some(current) => {
-                let request = OpenRequest { content: current.content, deadline, booking };
+                let low_content = self.get_low_rendition(current.content).map(|low| low.content);
+                let is_current = |&content: &ContentId| content == current.content || Some(content) == low_content;
+                let Some(content) = content.filter(is_current) else {
+                    return Response::VersionChanged(current.clone());
+                };
+                let request = OpenRequest { content, deadline, booking };
                 // A repeated proposal books nothing further.
                 let is_repeated = self.open_requests.get(&id) == Some(&request);
                 if !is_repeated && booking.is_some_and(|booking| !self.origin_pool.try_book(booking)) {
@@ -155,6 +161,12 @@ impl VenueState {
                 self.open_requests.insert(id, request);
                 Response::Admitted
             }
+        }
+    }
+
+    fn limit_retired_versions(&mut self) {
+        if self.catalog.versions.values().filter(|entry| entry.is_retired).count() > MAX_CLIP_COUNT {
+            self.purge_versions();
         }
     }
 

@@ -5,10 +5,9 @@ use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
 use xorcast_placement::ClipAllocation;
-use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, VenueParameters};
+use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId};
 
 use super::VenueState;
-use super::catalog::VersionEntry;
 use crate::{ClipVersion, Phase};
 
 impl VenueState {
@@ -32,7 +31,12 @@ impl VenueState {
         self.catalog.get_current(clip_id).map(|entry| &entry.version)
     }
 
-    /// Also finds a version that has been replaced or taken down during this match.
+    /// Returns the low rendition of the current version whose original is `original`.
+    pub fn get_low_rendition(&self, original: ContentId) -> Option<&ClipVersion> {
+        self.catalog.get_low_rendition(original).map(|entry| &entry.version)
+    }
+
+    /// Also finds a low rendition, and a version that has been replaced or taken down during this match.
     pub fn get_version(&self, content: ContentId) -> Option<&ClipVersion> {
         self.catalog.versions.get(&content).map(|entry| &entry.version)
     }
@@ -49,27 +53,32 @@ impl VenueState {
         self.open_requests.len()
     }
 
-    pub fn get_clip(&self, _parameters: &VenueParameters, clip_id: &str) -> Option<Clip> {
-        self.catalog.get_current(clip_id).map(|entry| self.describe_clip(entry))
+    pub fn list_clips(&self) -> Vec<Clip> {
+        self.catalog.list_current().map(|entry| self.describe_version(&entry.clip_id, &entry.version)).collect()
     }
 
-    pub fn list_clips(&self, _parameters: &VenueParameters) -> Vec<Clip> {
-        self.catalog.list_current().map(|entry| self.describe_clip(entry)).collect()
-    }
-
-    fn describe_clip(&self, entry: &VersionEntry) -> Clip {
-        let ClipVersion { content, version, ref manifest } = entry.version;
+    /// Unless `version` is current, the result has only what `version` itself states.
+    pub fn describe_version(&self, clip_id: &str, version: &ClipVersion) -> Clip {
+        let (content, manifest) = (version.content, &version.manifest.payload);
+        let entry = self.catalog.versions.get(&content);
+        let details = self.catalog.clips.get(clip_id).filter(|clip| clip.current == Some(content));
         let mean_piece_count = self.allocation.get_clip(content).map_or(0.0, ClipAllocation::get_mean_piece_count);
         Clip {
-            clip_id: entry.clip_id.clone(),
-            version,
+            clip_id: clip_id.to_owned(),
+            version: version.version,
             content,
-            size_bytes: manifest.payload.size_bytes,
-            clip_hash: manifest.payload.clip_hash,
-            encoding_hash: xorcast_coding::hash_encoding(&manifest.payload),
-            forecast_weight: entry.forecast_weight,
-            stored_fraction: mean_piece_count / f64::from(manifest.payload.source_piece_count),
-            holder_count: self.phones.count_holders(entry.slot),
+            size_bytes: manifest.size_bytes,
+            clip_hash: manifest.clip_hash,
+            encoding_hash: xorcast_coding::hash_encoding(manifest),
+            forecast_weight: entry.map_or(0.0, |entry| entry.forecast_weight),
+            stored_fraction: mean_piece_count / f64::from(manifest.source_piece_count),
+            holder_count: entry.map_or(0, |entry| self.phones.count_holders(entry.slot)),
+            media_type: version.media_type,
+            named_type: details.and_then(|clip| clip.named_type),
+            duration_s: manifest.playback.as_ref().map(|playback| playback.duration.as_secs_f64()),
+            title: details.and_then(|clip| clip.title.clone()),
+            poster_bytes: details.and_then(|clip| Some(clip.poster.as_ref()?.1.data.len())),
+            low_rendition: self.get_low_rendition(content).map(|low| Box::new(self.describe_version(clip_id, low))),
         }
     }
 

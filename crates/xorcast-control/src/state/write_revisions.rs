@@ -57,6 +57,7 @@ fn list_targets(command: &Command) -> Vec<Target> {
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ImportSeats(_) => vec![Target::Seats],
         Command::Publish(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
+        Command::UpdateClips(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
         Command::SetForecast(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
         Command::TakeDown { clip_ids } => clip_ids.iter().cloned().map(Target::Clip).collect(),
         _ => Vec::new(),

@@ -115,7 +115,7 @@ fn clip_that_is_taken_down_stays_assigned_until_its_requests_end() {
     cluster.state.apply(&Command::SetPhase(Phase::Placement));
     assert_eq!(cluster.state.get_version(ContentId(20)), None);
     cluster.state.apply(&Command::Publish(vec![create_publication("new", 100, None)]));
-    assert_eq!(cluster.state.get_clip(&cluster.parameters, "new").unwrap().holder_count, 0);
+    assert_eq!(cluster.state.list_clips().into_iter().find(|clip| clip.clip_id == "new").unwrap().holder_count, 0);
     assert_eq!(list_retired(&cluster), [20]);
 }
 

@@ -18,7 +18,12 @@ pub fn create_publication(clip_id: &str, seed: u32, forecast_weight: Option<f64>
         stripe_hashes: vec![clip_hash],
         playback: None,
     };
-    Publication { clip_id: clip_id.to_owned(), manifest: Signed { payload, signature: [[0; 32]; 2] }, forecast_weight }
+    Publication {
+        clip_id: clip_id.to_owned(),
+        manifest: Signed { payload, signature: [[0; 32]; 2] },
+        forecast_weight,
+        details: Default::default(),
+    }
 }
 
 /// Returns a state with the clips `clip-0`, `clip-1`, ..., in which every phone has stored its whole assignment.

@@ -10,6 +10,7 @@ use axum::response::Response;
 use xorcast_api::MAX_BODY_BYTES;
 use xorcast_net::{Scope, TokenError, authenticate_request};
 
+use super::catalog::ChangedClips;
 use super::error::HttpError;
 use super::wait_for_commit;
 use crate::context::Context;
@@ -63,7 +64,9 @@ pub async fn check_access(
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;
     if !method.is_safe() && permission != Permission::ServeOrigin {
-        tracing::info!(%method, path = uri.path(), status = response.status().as_u16(), token_id = claims.id, "API write");
+        let clip_ids = response.extensions().get().map(|ChangedClips(clip_ids)| tracing::field::debug(clip_ids));
+        let status = response.status().as_u16();
+        tracing::info!(%method, path = uri.path(), status, token_id = claims.id, clip_ids, "API write");
     }
     Ok(response)
 }

@@ -1,70 +1,97 @@
 //! The editor's handlers.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::extract::State;
-use xorcast_api::{Clip, Forecast, Publication};
-use xorcast_coding::verify_manifest;
-use xorcast_control::{ClipVersion, Command, Response};
-use xorcast_net::ClusterConfig;
+use axum::{Extension, Json};
+use xorcast_api::{Clip, ClipDetails, ClipUpdate, Forecast, Publication};
+use xorcast_coding::{hash_encoding, verify_manifest};
+use xorcast_control::{Command, Response};
+use xorcast_proto::{Manifest, Signed};
 
 use super::committer::Committer;
 use super::error::HttpError;
 use super::{ContextState, JsonResult, query_state};
+use crate::context::Context;
+
+/// The clips that a committed write has named. The audit log reads it from the response.
+#[derive(Clone)]
+pub struct ChangedClips(pub Vec<String>);
+
+type WriteResult<T> = Result<(Extension<ChangedClips>, Json<T>), HttpError>;
 
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
-    query_state(context, |context, state| state.list_clips(&context.config.venue)).await
+    query_state(context, |_, state| state.list_clips()).await
 }
 
 pub async fn publish_clips(
     State(context): ContextState,
     committer: Committer,
     Json(publications): Json<Vec<Publication>>,
-) -> JsonResult<Vec<Clip>> {
-    for publication in &publications {
-        let describe_error = |cause| HttpError::for_invalid_input(format!("clip {:?}: {cause}", publication.clip_id));
-        check_manifest(&context.config, publication).map_err(describe_error)?;
-        tokio::task::coop::consume_budget().await;
+) -> WriteResult<Vec<Clip>> {
+    for Publication { clip_id, manifest, details, .. } in &publications {
+        check_manifests(&context, clip_id, Some(manifest), details).await?;
     }
-    let clip_ids: Vec<_> = publications.iter().map(|publication| publication.clip_id.clone()).collect();
-    let Response::Published(versions) = committer.commit_command(Command::Publish(publications)).await? else {
-        unreachable!("the response to Publish is Published or Rejected");
+    let clip_ids = publications.iter().map(|publication| publication.clip_id.clone()).collect();
+    commit_versions(context, committer, clip_ids, Command::Publish(publications)).await
+}
+
+pub async fn update_clips(
+    State(context): ContextState,
+    committer: Committer,
+    Json(updates): Json<Vec<ClipUpdate>>,
+) -> WriteResult<Vec<Clip>> {
+    for ClipUpdate { clip_id, manifest, details, .. } in &updates {
+        check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
+    }
+    let clip_ids = updates.iter().map(|update| update.clip_id.clone()).collect();
+    commit_versions(context, committer, clip_ids, Command::UpdateClips(updates)).await
+}
+
+pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> WriteResult<()> {
+    committer.commit_command(Command::TakeDown { clip_ids: clip_ids.clone() }).await?;
+    Ok((Extension(ChangedClips(clip_ids)), Json(())))
+}
+
+pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> WriteResult<()> {
+    let clip_ids = forecast.iter().map(|clip| clip.clip_id.clone()).collect();
+    committer.commit_command(Command::SetForecast(forecast)).await?;
+    Ok((Extension(ChangedClips(clip_ids)), Json(())))
+}
+
+/// The response names the versions that `command` left, even if another editor has replaced them since.
+async fn commit_versions(
+    context: Arc<Context>,
+    committer: Committer,
+    clip_ids: Vec<String>,
+    command: Command,
+) -> WriteResult<Vec<Clip>> {
+    let Response::Published(versions) = committer.commit_command(command).await? else {
+        unreachable!("the response to Publish and UpdateClips is Published or Rejected");
     };
-    query_state(context, |context, state| {
-        // The response names the version that this request published, even if another editor has replaced it since.
-        let describe_clip = |(clip_id, ClipVersion { content, version, manifest }): (String, _)| {
-            let current = state.get_clip(&context.config.venue, &clip_id).filter(|clip| clip.content == content);
-            let (size_bytes, clip_hash) = (manifest.payload.size_bytes, manifest.payload.clip_hash);
-            let (forecast_weight, stored_fraction, holder_count) = Default::default();
-            current.unwrap_or(Clip {
-                clip_id,
-                version,
-                content,
-                size_bytes,
-                clip_hash,
-                encoding_hash: xorcast_coding::hash_encoding(&manifest.payload),
-                forecast_weight,
-                stored_fraction,
-                holder_count,
-            })
-        };
-        clip_ids.into_iter().zip(versions).map(describe_clip).collect()
-    })
-    .await
+    let changed_clips = ChangedClips(clip_ids.clone());
+    let clips = query_state(context, move |_, state| {
+        clip_ids.iter().zip(&versions).map(|(clip_id, version)| state.describe_version(clip_id, version)).collect()
+    });
+    Ok((Extension(changed_clips), clips.await?))
 }
 
-fn check_manifest(config: &ClusterConfig, publication: &Publication) -> Result<(), String> {
-    let signed = &publication.manifest;
-    let manifest = verify_manifest(&config.trust.origin_key, signed, &xorcast_coding::hash_encoding(&signed.payload));
-    match manifest.map_err(|error| error.to_string())?.geometry {
-        geometry if geometry == config.venue.geometry => Ok(()),
-        geometry => Err(format!("the manifest has {geometry:?}; the venue has {:?}", config.venue.geometry)),
-    }
-}
-
-pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
-    committer.commit_command(Command::TakeDown { clip_ids }).await.map(|_| Json(()))
-}
-
-pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
-    committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
+async fn check_manifests(
+    context: &Context,
+    clip_id: &str,
+    original: Option<&Signed<Manifest>>,
+    details: &ClipDetails,
+) -> Result<(), HttpError> {
+    let check_manifest = |signed: &Signed<Manifest>| {
+        let manifest = verify_manifest(&context.config.trust.origin_key, signed, &hash_encoding(&signed.payload));
+        match (manifest.map_err(|error| error.to_string())?.geometry, context.config.venue.geometry) {
+            (actual, expected) if actual == expected => Ok(()),
+            (actual, expected) => Err(format!("the manifest has {actual:?}; the venue has {expected:?}")),
+        }
+    };
+    tokio::task::coop::consume_budget().await;
+    let mut manifests = original.into_iter().chain(details.low_rendition.as_ref().map(|low| &low.manifest));
+    manifests
+        .try_for_each(check_manifest)
+        .map_err(|cause| HttpError::for_invalid_input(format!("clip {clip_id:?}: {cause}")))
 }

@@ -31,7 +31,7 @@ impl From<TokenError> for HttpError {
 impl From<CommandError> for HttpError {
     fn from(error: CommandError) -> Self {
         match error {
-            CommandError::UnknownClip(_) | CommandError::NotEnrolled(_) => {
+            CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => {
                 Self(StatusCode::NOT_FOUND, error.to_string())
             }
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),

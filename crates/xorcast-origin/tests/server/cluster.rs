@@ -52,6 +52,7 @@ impl TestClip {
             forecast_weight: 1.0,
             stored_fraction: 0.0,
             holder_count: 0,
+            ..Clip::default()
         }
     }
 

@@ -75,6 +75,7 @@ impl Clip {
         Accepted {
             acceptance: KEY.sign(acceptance),
             manifest: self.manifest.clone(),
+            media_type: Default::default(),
             seed_piece_count,
             admitted_deficit: self.manifest.payload.source_piece_count,
         }

@@ -135,6 +135,7 @@ impl MockCell {
         let create_forecast = |(index, &forecast_weight)| ClipForecast {
             content: ContentId(index),
             encoding_hash: [0; 32],
+            rendition: xorcast_proto::Rendition::Original,
             source_piece_count,
             forecast_weight,
         };

@@ -26,7 +26,12 @@ pub fn create_publication(setup: &ClusterSetup, index: usize) -> Publication {
         playback: None,
     };
     let forecast_weight = Some(((index + 1) as f64).powf(-0.8));
-    Publication { clip_id: index.to_string(), manifest: setup.origin.signing_key.sign(manifest), forecast_weight }
+    Publication {
+        clip_id: index.to_string(),
+        manifest: setup.origin.signing_key.sign(manifest),
+        forecast_weight,
+        details: Default::default(),
+    }
 }
 
 pub async fn publish_catalog(cluster: &LocalCluster, clip_count: usize) -> Result<()> {

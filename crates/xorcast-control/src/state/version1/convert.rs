@@ -1,12 +1,14 @@
 //! Converts the state of format version 1 to the current one. A field that version 1 lacks gets its initial value.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::{
-    CellId, ContentId, Geometry, Manifest, PhoneId, RequestId, RequestSerial, Role, Signed, Timestamp,
+    CellId, ContentId, Geometry, Manifest, MediaType, PhoneId, Rendition, RequestId, RequestSerial, Role, Signed,
+    Timestamp,
 };
 
 use super::types as old;
@@ -18,13 +20,21 @@ use crate::state::{OpenRequest, VenueState};
 
 impl From<old::State> for VenueState {
     fn from(state: old::State) -> Self {
+        // The last version of a clip has its last weight, unless it has been purged.
+        let weights: BTreeMap<_, _> =
+            state.versions.values().map(|entry| (&entry.clip_id, entry.forecast_weight)).collect();
+        let convert_entry = |(clip_id, clip): (String, _)| {
+            let entry = convert_clip(clip, weights.get(&clip_id).copied());
+            (clip_id, entry)
+        };
+        let clips = state.clips.into_iter().map(convert_entry).collect();
         Self {
             phase: transcode_value(state.phase),
             is_peering_enabled: state.peering == old::Peering::Enabled,
             seats: state.seats.into_iter().map(|(seat, cell)| (seat, CellId(cell))).collect(),
             revoked_token_ids: state.revoked_token_ids,
             catalog: Catalog {
-                clips: state.clips.into_iter().map(|(clip_id, clip)| (clip_id, convert_clip(clip))).collect(),
+                clips,
                 versions: state.versions.into_values().map(convert_version).collect(),
                 free_slots: state.free_slots,
                 next_content: ContentId(state.next_content),
@@ -59,14 +69,25 @@ fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
     decode_message(&encode_message(&value)).expect("the type has the encoding of format version 1")
 }
 
-fn convert_clip(clip: old::Clip) -> ClipEntry {
-    ClipEntry { version_count: clip.version_count, current: clip.current.map(ContentId) }
+fn convert_clip(clip: old::Clip, forecast_weight: Option<f64>) -> ClipEntry {
+    ClipEntry {
+        version_count: clip.version_count,
+        forecast_weight,
+        current: clip.current.map(ContentId),
+        ..ClipEntry::default()
+    }
 }
 
 fn convert_version(entry: old::Version) -> (ContentId, VersionEntry) {
     let old::Version { clip_id, version, manifest, slot, forecast_weight, is_retired, .. } = entry;
     let content = ContentId(entry.content);
-    let version = ClipVersion { content, version, manifest: Arc::new(convert_manifest(manifest)) };
+    let version = ClipVersion {
+        content,
+        version,
+        rendition: Rendition::Original,
+        media_type: MediaType::Opaque,
+        manifest: Arc::new(convert_manifest(manifest)),
+    };
     (content, VersionEntry { clip_id, version, slot, forecast_weight, is_retired })
 }
 

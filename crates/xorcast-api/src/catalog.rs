@@ -1,0 +1,119 @@
+//! The bodies of the catalog's endpoints. The replicated log stores the requests, so no field may be skipped.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{ContentId, Hash, Manifest, MediaType, Signed};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Publication {
+    pub clip_id: String,
+    /// If it describes the file of the current version, the clip keeps that version and its segments.
+    pub manifest: Signed<Manifest>,
+    /// `None` keeps the clip's last weight, and gives a new clip the catalog's mean weight.
+    #[serde(default)]
+    pub forecast_weight: Option<f64>,
+    #[serde(default)]
+    pub details: ClipDetails,
+}
+
+/// A change to a stored version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClipUpdate {
+    pub clip_id: String,
+    /// The update is refused unless this is the current version.
+    pub version: u32,
+    /// The same file with other segments. Phones replace their pieces of it.
+    #[serde(default)]
+    pub manifest: Option<Signed<Manifest>>,
+    #[serde(default)]
+    pub details: ClipDetails,
+}
+
+/// `None` changes nothing. A new version inherits the title and the poster.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClipDetails {
+    pub media_type: Option<MediaType>,
+    /// The type that the file's extension suggests.
+    pub named_type: Option<MediaType>,
+    /// An empty title removes it.
+    pub title: Option<String>,
+    pub poster: Option<Poster>,
+    pub low_rendition: Option<LowRendition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Poster {
+    pub media_type: MediaType,
+    #[serde(with = "base64_in_json")]
+    pub data: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LowRendition {
+    pub manifest: Signed<Manifest>,
+    #[serde(default)]
+    pub media_type: MediaType,
+}
+
+/// The current version of a clip.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Clip {
+    pub clip_id: String,
+    pub version: u32,
+    pub content: ContentId,
+    pub size_bytes: u64,
+    #[serde(with = "hex")]
+    pub clip_hash: Hash,
+    /// The name of the clip at the origins. It equals `clip_hash` if the clip has no segments.
+    #[serde(with = "hex")]
+    pub encoding_hash: Hash,
+    pub forecast_weight: f64,
+    /// The fraction of the clip that the allocation assigns to a phone with the typical quota.
+    pub stored_fraction: f64,
+    /// Phones with a committed placement record of this version.
+    pub holder_count: usize,
+    pub media_type: MediaType,
+    /// `None` if the publication did not state it.
+    pub named_type: Option<MediaType>,
+    /// `None` for content that is one segment without a duration.
+    pub duration_s: Option<f64>,
+    pub title: Option<String>,
+    pub poster_bytes: Option<usize>,
+    /// It has the original's `clip_id`, `version` and `forecast_weight`.
+    pub low_rendition: Option<Box<Clip>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forecast {
+    pub clip_id: String,
+    pub forecast_weight: f64,
+}
+
+mod base64_in_json {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(data: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            BASE64_STANDARD.encode(data).serialize(serializer)
+        } else {
+            data.serialize(serializer)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        if deserializer.is_human_readable() {
+            BASE64_STANDARD.decode(String::deserialize(deserializer)?).map(Bytes::from).map_err(D::Error::custom)
+        } else {
+            Bytes::deserialize(deserializer)
+        }
+    }
+}

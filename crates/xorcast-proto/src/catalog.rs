@@ -1,0 +1,67 @@
+//! Limits on what an editor publishes. The command line checks them before it uploads, and the coordinator again.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_CLIP_ID_BYTES;
+
+/// Limit on the clips in the catalog. Low renditions and posters do not count.
+pub const MAX_CLIP_COUNT: usize = 10_000;
+/// Limit on a forecast weight. It keeps the sum of the weights finite.
+pub const MAX_FORECAST_WEIGHT: f64 = 1e300;
+pub const MAX_TITLE_BYTES: usize = 500;
+pub const MAX_POSTER_BYTES: usize = 64 << 10;
+/// Limit on the sum of all posters, which every replica and every phone stores.
+pub const MAX_TOTAL_POSTER_BYTES: usize = 40_000_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum ClipError {
+    #[error("the clip ID has {0} bytes; an ID must have 1 to {MAX_CLIP_ID_BYTES} bytes and no control characters")]
+    InvalidId(usize),
+    #[error("the clip ID is or has the path segment \".\" or \"..\", which URLs cannot contain")]
+    DotSegmentInId,
+    #[error("the clip ID occurs more than once")]
+    DuplicateId,
+    #[error("the forecast weight is {0}; expected 0 to {MAX_FORECAST_WEIGHT:e}")]
+    InvalidWeight(f64),
+    #[error("the title has {0} bytes; a title may have up to {MAX_TITLE_BYTES} bytes and no control characters")]
+    InvalidTitle(usize),
+    #[error("the poster has {0} bytes; expected an image of 1 to {MAX_POSTER_BYTES} bytes")]
+    InvalidPoster(usize),
+    #[error("the low rendition has {low_bytes} bytes; expected fewer than the original's {original_bytes}")]
+    LowRenditionTooLarge { low_bytes: u64, original_bytes: u64 },
+    #[error("the clip has been replaced: its version is {actual}, not {expected}")]
+    VersionChanged { expected: u32, actual: u32 },
+    #[error("the manifest describes another file than the clip's current version")]
+    OtherFile,
+}
+
+/// Checks the ID of a new clip.
+pub fn validate_clip_id(clip_id: &str) -> Result<(), ClipError> {
+    if !(1..=MAX_CLIP_ID_BYTES).contains(&clip_id.len()) || clip_id.contains(char::is_control) {
+        return Err(ClipError::InvalidId(clip_id.len()));
+    }
+    let has_dot_segment = clip_id.split('/').any(|segment| matches!(segment, "." | ".."));
+    if has_dot_segment { Err(ClipError::DotSegmentInId) } else { Ok(()) }
+}
+
+pub fn validate_weight(weight: f64) -> Result<(), ClipError> {
+    if (0.0..=MAX_FORECAST_WEIGHT).contains(&weight) { Ok(()) } else { Err(ClipError::InvalidWeight(weight)) }
+}
+
+pub fn validate_title(title: &str) -> Result<(), ClipError> {
+    let is_valid = title.len() <= MAX_TITLE_BYTES && !title.contains(char::is_control);
+    if is_valid { Ok(()) } else { Err(ClipError::InvalidTitle(title.len())) }
+}
+
+pub fn validate_low_rendition(low_bytes: u64, original_bytes: u64) -> Result<(), ClipError> {
+    if low_bytes < original_bytes { Ok(()) } else { Err(ClipError::LowRenditionTooLarge { low_bytes, original_bytes }) }
+}
+
+/// Returns the error message for `clip_ids`, which are not in the catalog.
+pub fn format_unknown_clips(clip_ids: &[String]) -> String {
+    let quoted_ids: Vec<_> = clip_ids.iter().map(|clip_id| format!("{clip_id:?}")).collect();
+    match &quoted_ids[..] {
+        [quoted_id] => format!("clip {quoted_id} is not in the catalog"),
+        _ => format!("{} clips are not in the catalog: {}", clip_ids.len(), quoted_ids.join(", ")),
+    }
+}
