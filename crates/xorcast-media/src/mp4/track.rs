@@ -1,0 +1,164 @@
+//! A track's timeline, and the samples that its tables in `moov` describe.
+
+use std::time::Duration;
+
+use mp4_atom::{Atom, Co64, Ctts, Elst, Hdlr, Mdhd, Stco, Stsc, Stsz, StszSamples, Stts, Tkhd};
+
+use super::boxes::Container;
+use super::{Mp4Error, SampleRecorder};
+
+pub(super) struct Track {
+    pub(super) id: u32,
+    pub(super) handler: [u8; 4],
+    /// Ticks per second.
+    timescale: u32,
+    /// Ticks by which the edit list moves a sample earlier, at most.
+    edit_shift: u64,
+    /// The sum of the edits, if the track has any.
+    edited_duration: Option<Duration>,
+    /// The sum of the durations of the samples so far, in ticks.
+    decode_time: u64,
+}
+
+/// Samples of equal size and duration that are adjacent in the file and in time.
+#[derive(Clone, Copy)]
+pub(super) struct SampleRun {
+    pub(super) offset: u64,
+    pub(super) count: u32,
+    pub(super) sample_bytes: u32,
+    pub(super) sample_ticks: u32,
+    /// The lowest composition offset. A negative one presents a sample before its decode time.
+    pub(super) composition_offset: i64,
+}
+
+impl Track {
+    pub(super) fn parse(
+        trak: &Container,
+        movie_timescale: u32,
+        recorder: &mut SampleRecorder,
+    ) -> Result<Self, Mp4Error> {
+        let (id, mdia) = (trak.require_box::<Tkhd>()?.track_id, trak.require_container(b"mdia")?);
+        let timescale = mdia.require_box::<Mdhd>()?.timescale;
+        if timescale == 0 || movie_timescale == 0 {
+            return Err(Mp4Error::InvalidTrack { id, cause: "a timescale of 0" });
+        }
+        // The rest of the box is a name, whose encoding varies.
+        let handler = mdia.list_bodies(Hdlr::KIND).find_map(|body| body.get(8..12)?.try_into().ok());
+        let mut track = Self {
+            id,
+            handler: handler.unwrap_or_default(),
+            timescale,
+            edit_shift: 0,
+            edited_duration: None,
+            decode_time: 0,
+        };
+        if let Some(edts) = trak.list_containers(b"edts").next() {
+            track.apply_edits(&edts?.find_box()?.unwrap_or_default(), movie_timescale);
+        }
+        track.read_sample_tables(&mdia.require_container(b"minf")?.require_container(b"stbl")?, recorder)?;
+        Ok(track)
+    }
+
+    /// An edit list describes only the samples in `moov`, so it does not limit a track that `is_fragmented`.
+    pub(super) fn get_duration(&self, is_fragmented: bool) -> Duration {
+        let media_duration = convert_ticks(self.decode_time, self.timescale);
+        self.edited_duration.filter(|_| !is_fragmented && self.decode_time > 0).unwrap_or(media_duration)
+    }
+
+    /// Records when a player reads `run`, and returns the offset of its end.
+    pub(super) fn append_samples(&mut self, run: SampleRun, recorder: &mut SampleRecorder) -> Result<u64, Mp4Error> {
+        let end = run.offset.saturating_add(u64::from(run.count) * u64::from(run.sample_bytes));
+        let shift = self.edit_shift.saturating_add(run.composition_offset.min(0).unsigned_abs());
+        // ffmpeg reads the chapter titles and the time code when it opens a file.
+        let is_read_at_open = matches!(&self.handler, b"text" | b"tmcd");
+        recorder.record_samples(self.id, run.offset..end, |offset| {
+            let elapsed_ticks = offset / u64::from(run.sample_bytes) * u64::from(run.sample_ticks);
+            let ticks = self.decode_time.saturating_add(elapsed_ticks).saturating_sub(shift);
+            if is_read_at_open { Duration::ZERO } else { convert_ticks(ticks, self.timescale) }
+        })?;
+        self.decode_time = self.decode_time.saturating_add(u64::from(run.count) * u64::from(run.sample_ticks));
+        Ok(end)
+    }
+
+    fn apply_edits(&mut self, edits: &Elst, movie_timescale: u32) {
+        let mut movie_ticks = 0_u64;
+        // A delay at the start is ignored, so that the first segment holds the start of every track.
+        let mut presented_ticks = 0_u64;
+        for edit in &edits.entries {
+            if let Some(media_time) = edit.media_time {
+                let start_ticks =
+                    u128::from(presented_ticks) * u128::from(self.timescale) / u128::from(movie_timescale);
+                self.edit_shift = self.edit_shift.max(u128::from(media_time).saturating_sub(start_ticks) as u64);
+                presented_ticks = presented_ticks.saturating_add(edit.segment_duration);
+            }
+            movie_ticks = movie_ticks.saturating_add(edit.segment_duration);
+        }
+        self.edited_duration = (presented_ticks > 0).then(|| convert_ticks(movie_ticks, movie_timescale));
+    }
+
+    fn read_sample_tables(&mut self, stbl: &Container, recorder: &mut SampleRecorder) -> Result<(), Mp4Error> {
+        let chunk_offsets = match stbl.find_box::<Co64>()? {
+            Some(table) => table.entries,
+            None => stbl.require_box::<Stco>()?.entries.into_iter().map(u64::from).collect(),
+        };
+        let (chunks, durations) = (stbl.require_box::<Stsc>()?.entries, stbl.require_box::<Stts>()?.entries);
+        let composition_offsets = stbl.find_box::<Ctts>()?.unwrap_or_default().entries;
+        let composition_offset = composition_offsets.iter().map(|entry| entry.sample_offset).min().unwrap_or(0);
+        let mut sizes = RunLengths::new(match stbl.require_box::<Stsz>()?.samples {
+            StszSamples::Identical { count, size } => vec![(count, size)],
+            StszSamples::Different { sizes } => sizes.into_iter().map(|size| (1, size)).collect(),
+        });
+        let mut durations = RunLengths::new(durations.iter().map(|run| (run.sample_count, run.sample_delta)).collect());
+        let mut chunks = chunks.iter().peekable();
+        let mut samples_per_chunk = 0;
+        for (chunk_number, mut offset) in (1..).zip(chunk_offsets) {
+            while let Some(entry) = chunks.next_if(|entry| entry.first_chunk <= chunk_number) {
+                samples_per_chunk = entry.samples_per_chunk;
+            }
+            let mut remaining_count = samples_per_chunk;
+            while remaining_count > 0
+                && let Some((size_count, sample_bytes)) = sizes.peek_run()
+            {
+                // Players accept a table of durations that is too short.
+                let (duration_count, sample_ticks) = durations.peek_run().unwrap_or((u32::MAX, 0));
+                let count = remaining_count.min(size_count).min(duration_count);
+                let run = SampleRun { offset, count, sample_bytes, sample_ticks, composition_offset };
+                offset = self.append_samples(run, recorder)?;
+                sizes.consume_values(count);
+                durations.consume_values(count);
+                remaining_count -= count;
+            }
+        }
+        match sizes.peek_run() {
+            Some(_) => Err(Mp4Error::InvalidTrack { id: self.id, cause: "samples that are in no chunk" }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// A run-length encoded table: pairs of a count and a value, last first.
+struct RunLengths(Vec<(u32, u32)>);
+
+impl RunLengths {
+    fn new(mut runs: Vec<(u32, u32)>) -> Self {
+        runs.retain(|&(count, _)| count > 0);
+        runs.reverse();
+        Self(runs)
+    }
+
+    fn peek_run(&self) -> Option<(u32, u32)> {
+        self.0.last().copied()
+    }
+
+    /// `count` must not exceed that of the next run.
+    fn consume_values(&mut self, count: u32) {
+        self.0.pop_if(|run| {
+            run.0 -= count;
+            run.0 == 0
+        });
+    }
+}
+
+fn convert_ticks(ticks: u64, timescale: u32) -> Duration {
+    Duration::from_secs(ticks) / timescale
+}

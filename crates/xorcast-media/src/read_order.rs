@@ -1,0 +1,129 @@
+//! Derives a [`Playback`] from the time at which a player first reads each block of a file.
+//!
+//! A segment is verified as a whole, so only a block's segment matters, and a segment's blocks keep their file order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES};
+
+/// Chromium requests aligned blocks of this size, and passes only complete ones to its demuxer.
+pub(crate) const BLOCK_BYTES: u64 = 32 << 10;
+/// Players wait for the bytes of a shorter gap instead of seeking: Chromium for 5 blocks, and ffmpeg for its socket's
+/// receive buffer, which starts at 4 blocks, beyond its own buffer.
+const MAX_READ_THROUGH_BLOCKS: usize = 6;
+/// ffmpeg's demuxer, which Chromium uses too, reads samples in file order unless their times differ by more than this.
+const FILE_ORDER_WINDOW: Duration = Duration::from_secs(1);
+
+pub(crate) struct ReadOrder {
+    size_bytes: u64,
+    /// For each block; `Duration::MAX` if no player reads it.
+    read_times: Vec<Duration>,
+}
+
+/// Consecutive blocks of one segment.
+#[derive(Clone, Debug)]
+struct Run {
+    segment: usize,
+    blocks: Range<usize>,
+}
+
+impl ReadOrder {
+    pub(crate) fn new(size_bytes: u64) -> Self {
+        Self { size_bytes, read_times: vec![Duration::MAX; size_bytes.div_ceil(BLOCK_BYTES) as usize] }
+    }
+
+    /// `range` must be within the file. `get_time` maps an offset from its start to the time at which it is read.
+    pub(crate) fn record_read(&mut self, range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
+        let mut position = range.start;
+        while position < range.end {
+            let read_time = &mut self.read_times[(position / BLOCK_BYTES) as usize];
+            *read_time = get_time(position - range.start).min(*read_time);
+            position = (position + 1).next_multiple_of(BLOCK_BYTES);
+        }
+    }
+
+    pub(crate) fn build_playback(self, geometry: Geometry, duration: Duration) -> Playback {
+        let mut segments = self.assign_segments();
+        (0..SEGMENT_END_TIMES.len()).for_each(|segment| close_short_gaps(&mut segments, segment));
+        let mut runs = limit_run_count(list_runs(&segments));
+        runs.sort_by_key(|run| run.segment);
+        let get_offset = |block: usize| (block as u64 * BLOCK_BYTES).min(self.size_bytes);
+        let get_extent = |run: &Run| get_offset(run.blocks.start)..get_offset(run.blocks.end);
+        let count_needed_bytes = |time: Duration| {
+            let is_needed = |run: &&Run| time >= duration || run.segment <= find_segment(time);
+            runs.iter().filter(is_needed).map(get_extent).map(|extent| extent.end - extent.start).sum()
+        };
+        let mut extents: Vec<_> = runs.iter().map(get_extent).collect();
+        extents.dedup_by(|next, previous| {
+            let is_adjacent = previous.end == next.start;
+            previous.end = if is_adjacent { next.end } else { previous.end };
+            is_adjacent
+        });
+        Playback::new(geometry, duration, extents, count_needed_bytes)
+    }
+
+    /// Returns each block's segment. A block is read before every later one within [`FILE_ORDER_WINDOW`] of its time.
+    fn assign_segments(&self) -> Vec<usize> {
+        let mut later_times = BTreeSet::new();
+        let assign_segment = |&time: &Duration| {
+            later_times.insert(time);
+            find_segment(*later_times.range(time.saturating_sub(FILE_ORDER_WINDOW)..).next().unwrap_or(&time))
+        };
+        let mut segments: Vec<_> = self.read_times.iter().rev().map(assign_segment).collect();
+        segments.reverse();
+        segments
+    }
+}
+
+/// Returns the index of the first of [`SEGMENT_END_TIMES`] that is not before `time`.
+fn find_segment(time: Duration) -> usize {
+    SEGMENT_END_TIMES.partition_point(|&end_time| end_time < time)
+}
+
+/// Moves the blocks that a player reads through, between two blocks of `segment` or earlier, into `segment`.
+fn close_short_gaps(segments: &mut [usize], segment: usize) {
+    let block_count = segments.len();
+    let mut end = 0;
+    for group in segments.chunk_by_mut(|left, right| (*left <= segment) == (*right <= segment)) {
+        end += group.len();
+        if group[0] > segment && group.len() <= MAX_READ_THROUGH_BLOCKS && end < block_count {
+            group.fill(segment);
+        }
+    }
+}
+
+fn list_runs(segments: &[usize]) -> Vec<Run> {
+    let mut end = 0;
+    let build_run = |group: &[usize]| {
+        end += group.len();
+        Run { segment: group[0], blocks: end - group.len()..end }
+    };
+    segments.chunk_by(PartialEq::eq).map(build_run).collect()
+}
+
+/// Merges runs until [`MAX_EXTENTS`] remain, shortest first. A merged run has the earlier segment, so no block is late.
+fn limit_run_count(runs: Vec<Run>) -> Vec<Run> {
+    let mut queue: BTreeSet<_> = runs.iter().map(|run| (run.blocks.len(), run.blocks.start)).collect();
+    let mut runs: BTreeMap<_, _> = runs.into_iter().map(|run| (run.blocks.start, run)).collect();
+    while runs.len() > MAX_EXTENTS
+        && let Some((_, start)) = queue.pop_first()
+    {
+        let Some(mut run) = runs.remove(&start) else { continue };
+        let neighbors = [runs.range(..start).next_back(), runs.range(start..).next()];
+        let neighbors: Vec<Run> = neighbors.into_iter().flatten().map(|(_, neighbor)| neighbor.clone()).collect();
+        let earlier_segments = neighbors.iter().map(|neighbor| neighbor.segment).filter(|&other| other < run.segment);
+        if let Some(segment) = earlier_segments.max() {
+            run.segment = segment;
+            for Run { blocks, .. } in neighbors.iter().filter(|neighbor| neighbor.segment == segment) {
+                runs.remove(&blocks.start);
+                queue.remove(&(blocks.len(), blocks.start));
+                run.blocks = run.blocks.start.min(blocks.start)..run.blocks.end.max(blocks.end);
+            }
+            queue.insert((run.blocks.len(), run.blocks.start));
+        }
+        runs.insert(run.blocks.start, run);
+    }
+    runs.into_values().collect()
+}
