@@ -8,14 +8,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xorcast_control::CellController;
 use xorcast_phone_core::JobWorkspace;
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, RequestSerial, Timestamp, to_bytes_per_second};
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, to_bytes_per_second};
 use xorcast_radio::{Bus, BusConfig, BusSink, RadioCommand, RadioEvent, Station};
-use xorcast_workload::{EventKind, FrameRecord, OrderRecord, RequestRecord};
+use xorcast_workload::{EventKind, FrameRecord, OrderRecord};
 
 use crate::context::{Context, to_seconds};
 use crate::coordinator::ClusterView;
 use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, find_next_time};
-use crate::phone::PhoneNode;
+use crate::phone::{ClientRequest, PhoneNode};
 use crate::statistics::{Counters, IdleGap};
 
 pub(crate) struct Cell<'a> {
@@ -49,7 +49,7 @@ pub(crate) struct Runtime<'a> {
 /// The venue collects these after each window.
 #[derive(Default)]
 pub(crate) struct Records {
-    pub requests: Vec<(RequestSerial, RequestRecord)>,
+    pub requests: Vec<ClientRequest>,
     pub frames: Vec<FrameRecord>,
     pub orders: Vec<OrderRecord>,
     pub error: Option<crate::SimulationError>,

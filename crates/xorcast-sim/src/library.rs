@@ -25,6 +25,7 @@ pub(crate) struct Library {
 
 impl Library {
     /// Each version has as many pieces of `payload_geometry` as its nominal size has of `nominal_geometry`.
+    /// So has each of its segments.
     pub fn new(workload: &Workload, nominal_geometry: Geometry, payload_geometry: Geometry, key: &SigningKey) -> Self {
         let first_times = workload.clips.iter().map(|clip| clip.published_at_s.unwrap_or(f64::NEG_INFINITY));
         let mut schedule: Vec<_> = first_times.enumerate().collect();
@@ -40,8 +41,10 @@ impl Library {
             version_counts[index] += 1;
             let content =
                 workload.generate_content(index, version_counts[index], Rendition::Original, byte_count as usize);
+            let mut playback = workload.build_playback(index, Rendition::Original, nominal_geometry);
+            playback.iter_mut().for_each(|playback| playback.extents[0].end = byte_count);
             let pieces =
-                MemoryClip::new(content, payload_geometry, None).expect("a scaled workload has valid clip sizes");
+                MemoryClip::new(content, payload_geometry, playback).expect("a scaled workload has valid clip sizes");
             let publication = Publication {
                 details: Default::default(),
                 clip_id: clip.id.clone(),

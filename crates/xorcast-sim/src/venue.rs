@@ -8,10 +8,10 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use xorcast_coding::format_hash;
 use xorcast_control::{Command, Phase, Response};
-use xorcast_proto::{CellId, ContentId, PhoneId, RequestSerial, Timestamp};
+use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
-    EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, RecordWriter, Report,
-    RequestRecord, SenderRecord, VersionRecord, WorkloadError, write_records, write_report,
+    EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
+    RecordWriter, Report, SenderRecord, VersionRecord, WorkloadError, write_records, write_report,
 };
 
 use crate::SimulationError;
@@ -20,13 +20,13 @@ use crate::context::{Context, to_seconds, to_timestamp};
 use crate::coordinator::Coordinator;
 use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage};
 use crate::origins::Origins;
-use crate::phone::{PhoneNode, count_held_pieces};
+use crate::phone::{ClientRequest, PhoneNode, count_held_pieces};
 use crate::statistics::Statistics;
 
 /// Bounds the delay of commits, moves and server faults, which take effect between windows.
 const MAX_WINDOW: Duration = Duration::from_millis(20);
 /// Phones connect and planners claim their cells during this time before the first event.
-const WARM_UP_S: f64 = 10.0;
+const CONNECTION_TIME_S: f64 = 10.0;
 /// Requests that are still open this long after the last event are unfinished.
 const DRAIN_TIMEOUT_S: f64 = 900.0;
 /// Bounds the memory of placement reports that have not been applied yet.
@@ -47,7 +47,7 @@ pub(crate) struct Venue<'a> {
     /// The library's versions that have been published.
     versions: Vec<(ContentId, VersionRecord)>,
     request_count: usize,
-    finished_requests: Vec<(RequestSerial, RequestRecord)>,
+    finished_requests: Vec<ClientRequest>,
     frame_writer: Option<RecordWriter<FrameRecord>>,
     order_writer: RecordWriter<OrderRecord>,
 }
@@ -56,7 +56,7 @@ impl<'a> Venue<'a> {
     /// Returns a live venue whose placement has ended.
     pub fn new(context: &'a Context<'a>, output_directory: &Path) -> Result<Self, SimulationError> {
         let workload = context.workload;
-        let now = to_timestamp(workload.get_start_time_s() - WARM_UP_S);
+        let now = to_timestamp(workload.get_start_time_s() - CONNECTION_TIME_S);
         let mut venue = Self {
             context,
             now,
@@ -280,7 +280,9 @@ impl<'a> Venue<'a> {
         });
         let egress =
             self.origins.bytes_by_second.iter().map(|(&second, &sent_bytes)| OriginRecord { second, sent_bytes });
-        self.finished_requests.sort_by_key(|&(serial, _)| serial);
+        self.finished_requests.sort_by_key(|request| request.serial);
+        let progress = self.finished_requests.iter().map(|request| &request.progress[..]);
+        write_records(directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
         let labels = &workload.phone_labels;
         write_records(directory, labels, &senders)?;
         write_records(directory, labels, &acks)?;
@@ -290,7 +292,7 @@ impl<'a> Venue<'a> {
         write_records(
             directory,
             labels,
-            &self.finished_requests.into_iter().map(|(_, record)| record).collect::<Vec<_>>(),
+            &self.finished_requests.into_iter().map(|request| request.record).collect::<Vec<_>>(),
         )?;
         self.cells.into_par_iter().for_each(drop);
         write_report(workload, self.context.options.scheme, directory, statistics)
@@ -308,7 +310,7 @@ impl<'a> Venue<'a> {
         Statistics {
             bus_utilization: counters.airtime_s / counters.active_time_s.max(f64::MIN_POSITIVE),
             counters,
-            simulated_time_s: to_seconds(self.now) - self.context.workload.get_start_time_s() + WARM_UP_S,
+            simulated_time_s: to_seconds(self.now) - self.context.workload.get_start_time_s() + CONNECTION_TIME_S,
             election_count: self.coordinator.election_count,
             origin_fill_bytes: self.origins.fill_bytes,
             origin_bytes_by_clip,

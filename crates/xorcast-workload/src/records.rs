@@ -163,6 +163,16 @@ fn deserialize_rendition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<R
     Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
+impl PlaybackRecord {
+    /// `progress` has the `(time_s, readable_bytes)` pairs of each row of requests.csv.
+    pub fn from_progress<'a>(progress: impl Iterator<Item = &'a [(f64, u64)]>) -> Vec<Self> {
+        let build_rows = |(request_index, pairs): (usize, &'a [(f64, u64)])| {
+            pairs.iter().map(move |&(time_s, readable_bytes)| Self { request_index, time_s, readable_bytes })
+        };
+        progress.enumerate().flat_map(build_rows).collect()
+    }
+}
+
 impl RequestRecord {
     pub fn get_source_bytes(&self) -> SourceBytes {
         let [cache, origin, xor, plain] =

@@ -14,6 +14,7 @@ pub(crate) const MAX_MBIT_S: f64 = 1e9;
 /// Limits on a decoding rate, in MB/s.
 pub(crate) const DECODE_MB_S_RANGE: (f64, f64) = (0.001, 1e9);
 pub(crate) const DEFAULT_CLIP_MBIT_S: f64 = 20.0;
+pub(crate) const DEFAULT_SEGMENTED_DELIVERY: bool = false;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,12 +48,19 @@ pub struct Scenario {
     /// Unfinished fills may continue from this long before time 0.
     #[serde(skip_serializing_if = "is_zero")]
     pub warm_up_s: f64,
+    /// If false, versions are published without a duration, so each is one segment that plays only when complete.
+    #[serde(skip_serializing_if = "is_default_delivery")]
+    pub segmented_delivery: bool,
     /// Decoding rate of the simulated phones that have none in phones.csv.
     pub decode_mb_s: Option<f64>,
 }
 
 fn is_default_clip_rate(mbit_s: &f64) -> bool {
     *mbit_s == DEFAULT_CLIP_MBIT_S
+}
+
+fn is_default_delivery(is_segmented: &bool) -> bool {
+    *is_segmented == DEFAULT_SEGMENTED_DELIVERY
 }
 
 fn is_zero(value: &f64) -> bool {
@@ -75,6 +83,7 @@ fn build_defaults() -> Table {
     ];
     let mut table: Table = numbers.into_iter().map(|(key, value)| (key.to_owned(), value.into())).collect();
     table.insert("origin_count".to_owned(), 1.into());
+    table.insert("segmented_delivery".to_owned(), DEFAULT_SEGMENTED_DELIVERY.into());
     table
 }
 

@@ -1,11 +1,12 @@
 //! A workload directory: reading, validation, scaling and writing.
 
 use std::path::Path;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
 use xorcast_proto::{
-    CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Rendition, Scheme, VenueParameters,
+    CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters,
 };
 
 use crate::error::{WorkloadError, check_range};
@@ -245,6 +246,13 @@ impl Workload {
             Rendition::Original => size_bytes,
             Rendition::Low => (size_bytes as f64 * self.scenario.low_rendition_ratio).ceil() as u64,
         }
+    }
+
+    /// Returns the playback with which `rendition` of the clip with index `clip` is published in `geometry`.
+    pub fn build_playback(&self, clip: usize, rendition: Rendition, geometry: Geometry) -> Option<Playback> {
+        let duration = Duration::from_secs_f64(self.clips[clip].duration_s).max(Duration::from_micros(1));
+        let size_bytes = self.get_rendition_size(clip, rendition);
+        self.scenario.segmented_delivery.then(|| Playback::at_constant_rate(geometry, size_bytes, duration))
     }
 
     /// Returns `byte_count` pseudo-random bytes for `rendition` of `version` of the clip with index `clip`.

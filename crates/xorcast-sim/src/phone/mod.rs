@@ -15,6 +15,7 @@ use xorcast_radio::{Bus, RadioEvent, Station};
 use xorcast_workload::{EventKind, Outcome};
 
 use self::client::Client;
+pub(crate) use self::client::ClientRequest;
 use self::pause::InputBacklog;
 use self::placement::PlacementDriver;
 pub(crate) use self::placement::count_held_pieces;
@@ -168,12 +169,12 @@ impl PhoneNode {
                     self.start_process(now, bus, runtime);
                 }
                 let (serial, clip_id) = (RequestSerial(index as u64 + 1), &workload.clips[clip].id);
-                self.client.open_request(serial, self.id, clip_id);
+                self.client.open_request(serial, self.id, clip, clip_id);
                 if self.process.is_none() {
                     self.client.close_requests(now, Outcome::Refused, |_, _| true, runtime);
                 }
                 self.call_phone(now, runtime, |phone, outputs| {
-                    phone.request_clip(now, serial, clip_id.clone(), false, outputs)
+                    phone.request_clip(now, serial, clip_id.clone(), true, outputs)
                 });
             }
             EventKind::Cancel { clip, .. } => {

@@ -6,7 +6,7 @@ use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
-use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, estimate_decode_time};
+use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp,
 };
@@ -27,11 +27,16 @@ pub(super) struct Process {
     /// so the result is the same, and the session follows the phone from cell to cell.
     pub sessions: Vec<Option<Session>>,
     pub connection: ConnectionId,
+    decode_mb_s: f64,
+    /// Jobs run one at a time, in order.
+    last_job_end: Timestamp,
 }
 
 impl Process {
     pub fn new(context: &Context, node: &mut PhoneNode) -> Self {
         let scenario = &context.workload.scenario;
+        let stated_mb_s = context.workload.phones[node.index].decode_mb_s.or(scenario.decode_mb_s);
+        let decode_mb_s = stated_mb_s.unwrap_or(DEFAULT_DECODE_MB_S.into());
         let config = PhoneConfig {
             phone: node.id,
             ticket_cell: context.workload.phones[node.index].ticket_cell,
@@ -39,7 +44,7 @@ impl Process {
             deadline: context.parameters.deadline(),
             origin_count: scenario.origin_count.into(),
             origin_mbit_s: context.parameters.origin_mbit_s,
-            decode_mb_s: DEFAULT_DECODE_MB_S,
+            decode_mb_s: (decode_mb_s as u32).max(1),
             origin_key: context.origin_public_key.clone(),
             secret: std::array::from_fn(|_| node.rng.u8(..)),
         };
@@ -47,6 +52,8 @@ impl Process {
             phone: Phone::new(config, node.placement.cache.clone()),
             sessions: vec![None; scenario.coordinator_count.into()],
             connection: build_connection_id(node.index, node.start_count),
+            decode_mb_s,
+            last_job_end: Timestamp::default(),
         }
     }
 }
@@ -235,12 +242,14 @@ impl PhoneNode {
         runtime.send_to_origin(now, origin, OriginInput::Request { connection, request, fetch });
     }
 
-    fn run_job(&self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {
+    fn run_job(&mut self, now: Timestamp, connection: ConnectionId, job: Job, runtime: &mut Runtime) {
+        let Some(process) = &mut self.process else { return };
         let byte_count =
             job.count_decoded_symbols() as u64 * u64::from(runtime.context.parameters.geometry.symbol_bytes);
         let mut result = job.run(&mut runtime.workspace);
-        result.duration = estimate_decode_time(byte_count, DEFAULT_DECODE_MB_S);
-        let end = now + TIMER_RESOLUTION + result.duration;
+        result.duration = Duration::from_secs_f64(byte_count as f64 / 1e6 / process.decode_mb_s);
+        process.last_job_end = process.last_job_end.max(now) + result.duration;
+        let end = process.last_job_end + TIMER_RESOLUTION;
         let input = ProcessInput::JobEnded(Box::new(result));
         runtime.mailbox.push(end, Message::Phone(self.id, PhoneInput::Process(connection, input)));
     }

@@ -134,6 +134,7 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         clip_mbit_s: options.clip_mbit_s,
         low_rendition_ratio: options.low_rendition_ratio,
         warm_up_s: options.warm_up_s,
+        segmented_delivery: options.segmented_delivery,
         decode_mb_s: None,
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Fault;
 use crate::error::{WorkloadError, check_range};
-use crate::scenario::{DECODE_MB_S_RANGE, DEFAULT_CLIP_MBIT_S};
+use crate::scenario::{DECODE_MB_S_RANGE, DEFAULT_CLIP_MBIT_S, DEFAULT_SEGMENTED_DELIVERY};
 
 const MAX_PHONE_COUNT: f64 = 1e6;
 const MAX_EVENT_COUNT: f64 = 1e7;
@@ -66,6 +66,9 @@ pub struct GeneratorOptions {
     /// Size of every version's low rendition, relative to the original; 0 for none
     #[arg(long, help_heading = "Clips")]
     pub low_rendition_ratio: f64,
+    /// Publish clips with their duration, so that they play before they are complete
+    #[arg(long, action = clap::ArgAction::Set, help_heading = "Clips")]
+    pub segmented_delivery: bool,
     /// Zipf exponent of the true popularity
     #[arg(long = "zipf", alias = "popularity", help_heading = "Clips")]
     pub zipf_exponent: f64,
@@ -241,6 +244,7 @@ impl GeneratorOptions {
         max_clip_mb: 166.0,
         clip_mbit_s: DEFAULT_CLIP_MBIT_S,
         low_rendition_ratio: 0.0,
+        segmented_delivery: DEFAULT_SEGMENTED_DELIVERY,
         zipf_exponent: 0.8,
         forecast_error: 0.0,
         highlight_share: 0.0,
