@@ -134,7 +134,12 @@ impl PhoneProcess {
 
     /// Requests a clip, and returns the event that ends the request: `Received`, `Refused` or `Failed`.
     pub async fn request_clip(&mut self, clip_id: &str) -> Result<ClientEvent> {
-        self.send_command(Command::Request { tag: 0, clip_id: clip_id.to_owned() });
+        self.send_command(Command::Request {
+            tag: 0,
+            clip_id: clip_id.to_owned(),
+            allows_low_rendition: false,
+            is_streaming: false,
+        });
         self.wait_for_event(|event| match event {
             ClientEvent::Received(_) | ClientEvent::Phone(Event::Refused { .. } | Event::Failed { .. }) => Some(event),
             _ => None,

@@ -5,12 +5,20 @@ use std::net::{TcpListener, TcpStream};
 
 use divan::Bencher;
 use divan::counter::BytesCount;
-use xorcast_phone::gateway::Gateway;
-use xorcast_phone::{ClipVersion, SourceBytes, create_buffer};
+use xorcast_phone::gateway::{ClipSource, Gateway};
+use xorcast_phone::{ClipRequest, ClipVersion, Rendition, SourceBytes, create_buffer};
 use xorcast_phone_core::CompletedClip;
 use xorcast_proto::ContentId;
 
 const CLIP_SIZES: [usize; 3] = [1000, 3_000_000, 150_000_000];
+
+struct UnusedSource;
+
+impl ClipSource for UnusedSource {
+    fn request_clip(&self, _clip_id: &str, _allows_low_rendition: bool) -> ClipRequest {
+        unreachable!("the URL names a version")
+    }
+}
 
 fn main() {
     divan::main();
@@ -38,11 +46,12 @@ fn measure_requests(bencher: Bencher, url: &str, size_bytes: usize) {
 fn read_from_gateway(bencher: Bencher, size_bytes: usize) {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (gateway, listener) = runtime.block_on(async { Gateway::bind(0) }).unwrap();
-    runtime.spawn(gateway.clone().serve(listener, |_: &str| unreachable!("the URL names a version")));
+    runtime.spawn(gateway.clone().serve(listener, UnusedSource));
     let buffer = create_buffer(&std::env::temp_dir(), size_bytes as u64).unwrap();
     buffer.write_at(0, &vec![7; size_bytes]).unwrap();
     let clip = ClipVersion { content: ContentId(1), version: 1, clip_hash: [1; 32], size_bytes: size_bytes as u64 };
-    let clip = gateway.register_clip(CompletedClip { clip, buffer, source_bytes: SourceBytes::default() });
+    let clip = gateway
+        .register_clip(CompletedClip { clip, buffer, source_bytes: SourceBytes::default() }, Rendition::Original);
     measure_requests(bencher, &clip.url, size_bytes);
 }
 

@@ -53,6 +53,10 @@ impl RequestError {
     }
 }
 
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("origin is {0:?}; expected SCHEME://HOST or SCHEME://HOST:PORT")]
+pub struct InvalidOrigin(pub String);
+
 /// Why a fill is not progressing. The phone keeps what it has stored, and retries with backoff.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FillError {

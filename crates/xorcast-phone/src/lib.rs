@@ -9,8 +9,8 @@
 //! phone.set_fill_allowed(true);
 //! phone.set_consent(true).await?;
 //!
-//! let clip = phone.request_clip("opening-goal").wait_for_clip().await?;
-//! println!("play {}", clip.url);
+//! let stream = phone.request_clip("opening-goal").wait_for_stream().await?;
+//! println!("play {}", stream.url);
 //! # Ok(())
 //! # }
 //! ```
@@ -26,15 +26,17 @@ mod phone;
 mod request;
 mod settings;
 mod storage;
+mod stream;
 
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
 pub use driver::RadioBackEnd;
-pub use error::{FillError, RequestError, StartError};
+pub use error::{FillError, InvalidOrigin, RequestError, StartError};
 pub use phone::{Phone, PhoneOptions, PlacementRecord, Status};
 pub use request::{Clip, ClipRequest};
 pub use settings::SharingLimits;
+pub use stream::ClipStream;
 pub use xorcast_net::{ClusterConfig, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};
-pub use xorcast_proto::{CellId, RefusalReason, SourceBytes};
+pub use xorcast_proto::{CellId, RefusalReason, Rendition, SourceBytes};

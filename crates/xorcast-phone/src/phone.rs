@@ -14,7 +14,7 @@ use xorcast_phone_core::placement::FillProgress;
 use xorcast_proto::{CellId, Holding, Role};
 
 use crate::driver::Driver;
-use crate::{Clip, ClipRequest, FillError, RadioBackEnd, RequestError, SharingLimits, StartError};
+use crate::{Clip, ClipRequest, FillError, InvalidOrigin, RadioBackEnd, RequestError, SharingLimits, StartError};
 
 /// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
 const DEFAULT_MIN_FREE_PIECES: u64 = 3 * xorcast_proto::TYPICAL_SOURCE_PIECES;
@@ -129,7 +129,13 @@ impl Phone {
 
     /// Returns the gateway's base URL. It contains a secret that changes at each start.
     pub fn get_gateway_url(&self) -> &str {
+        self.driver.gateway.probe_listener();
         self.driver.gateway.get_url()
+    }
+
+    /// Lets the pages of `origin`, such as the app's own web view, use the gateway with its secret until the phone stops.
+    pub fn allow_web_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {
+        self.driver.gateway.allow_origin(origin)
     }
 
     /// Lets the phone download its assignment, for example while it charges on Wi-Fi. Off at each start.
@@ -176,9 +182,14 @@ impl Phone {
         self.driver.access_point_cell.send_if_modified(|current| std::mem::replace(current, cell) != cell);
     }
 
-    /// Requests the current version of a clip.
+    /// Requests the current version of a clip in its original rendition.
     pub fn request_clip(&self, clip_id: &str) -> ClipRequest {
-        self.driver.request_clip(clip_id)
+        self.driver.request_clip(clip_id, false)
+    }
+
+    /// Like [`Self::request_clip`], but accepts the low rendition instead of a refusal.
+    pub fn request_any_rendition(&self, clip_id: &str) -> ClipRequest {
+        self.driver.request_clip(clip_id, true)
     }
 
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
@@ -190,7 +201,7 @@ impl Phone {
         let (driver, clip_id, started_at) = (Arc::downgrade(&self.driver), clip_id.to_owned(), get_timestamp());
         async move {
             loop {
-                let request = driver.upgrade().ok_or(RequestError::Stopped)?.request_clip(&clip_id);
+                let request = driver.upgrade().ok_or(RequestError::Stopped)?.request_clip(&clip_id, false);
                 let result = request.wait_for_clip().await;
                 match result.as_ref().err().and_then(RequestError::get_retry_delay) {
                     Some(delay) if delay < retry_timeout.saturating_sub(get_timestamp() - started_at) => {
@@ -200,6 +211,11 @@ impl Phone {
                 }
             }
         }
+    }
+
+    /// Ends each open request with [`RequestError::Stopped`].
+    pub(crate) fn close_requests(&self) {
+        self.driver.close_requests();
     }
 
     /// Fault injection: makes the phone transmit wrong payloads.

@@ -86,8 +86,11 @@ async fn console_reports_invalid_commands_and_continues() {
     let phone = start_phone(directory.path()).await;
     let placement_records = tokio::sync::mpsc::unbounded_channel().1;
     let console = Console { phone: &phone, placement_records, is_supervised: false, is_fault_injection_enabled: false };
-    let input =
+    let oversized_line =
+        format!("{{\"command\": \"request\", \"tag\": 1, \"clip_id\": \"{}\"}}\n", "x".repeat(200_000));
+    let other_lines =
         b"\xff\r\n\r\n{\"command\": \"corrupt_payloads\"}\n{\"command\": \"set_consent\", \"is_sharing\": true}";
+    let input = [oversized_line.as_bytes(), other_lines].concat();
     let (output, events) = tokio::io::duplex(4096);
     let read_errors = async {
         let (mut lines, mut messages) = (BufReader::new(events).lines(), Vec::new());
@@ -100,9 +103,24 @@ async fn console_reports_invalid_commands_and_continues() {
         }
     };
     let messages = tokio::select! {
-        result = console.run(&input[..], output) => panic!("the console ended with {result:?}"),
+        result = console.run(&input[..], output, std::future::pending()) => panic!("the console ended with {result:?}"),
         messages = read_errors => messages,
     };
-    assert!(messages[0].starts_with("invalid command"));
-    assert_eq!(messages[1..], ["corrupt_payloads requires --enable-fault-injection"]);
+    assert_eq!(messages[0], "a command line exceeds the limit of 65536 bytes");
+    assert!(messages[1].starts_with("invalid command"));
+    assert_eq!(messages[2..], ["corrupt_payloads requires --enable-fault-injection"]);
+}
+
+#[tokio::test]
+async fn console_ends_open_requests_when_its_input_closes_or_at_a_signal() {
+    for is_supervised in [false, true] {
+        let directory = tempdir().unwrap();
+        let phone = start_phone(directory.path()).await;
+        let placement_records = tokio::sync::mpsc::unbounded_channel().1;
+        let console = Console { phone: &phone, placement_records, is_supervised, is_fault_injection_enabled: false };
+        let (input, mut output) = (br#"{"command": "request", "tag": 7, "clip_id": "goal"}"#, Vec::new());
+        console.run(&input[..], &mut output, tokio::time::sleep(Duration::from_millis(100))).await.unwrap();
+        let last_event: Event = serde_json::from_str(str::from_utf8(&output).unwrap().lines().last().unwrap()).unwrap();
+        assert_eq!(last_event, Event::Failed { tag: 7, message: RequestError::Stopped.to_string() });
+    }
 }

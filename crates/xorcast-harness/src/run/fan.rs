@@ -138,7 +138,12 @@ impl Fan {
                     RequestRecord { phone_id: self.options.id, clip_id: clip_id.clone(), ..Default::default() };
                 self.observations.lock().requests.insert(tag, record);
                 match &self.process {
-                    Some(process) => process.send_command(Command::Request { tag, clip_id }),
+                    Some(process) => process.send_command(Command::Request {
+                        tag,
+                        clip_id,
+                        allows_low_rendition: false,
+                        is_streaming: false,
+                    }),
                     None => self.observations.lock().refuse_request(tag, time_s),
                 }
             }
@@ -243,7 +248,7 @@ impl Fan {
                 }
                 return;
             }
-            ClientEvent::Exited => return,
+            ClientEvent::Readable { .. } | ClientEvent::Exited => return,
         };
         match event {
             Event::Ready { gateway_url } => observations.gateway_url = Some(gateway_url),

@@ -1,19 +1,16 @@
 //! The parent process's end of the console.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Empty};
-use hyper::{Request, StatusCode, Uri, header};
-use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use xorcast_proto::{CellId, Hash, SourceBytes};
+use xorcast_proto::{CellId, Hash, Rendition, SourceBytes};
 
+use super::reader::ClipReader;
 use super::{Command, Event, RequestTag};
 
 /// Limit on commands that wait for a phone to read its standard input.
@@ -57,6 +54,7 @@ impl ProcessOptions {
 pub struct ReceivedClip {
     pub tag: RequestTag,
     pub version: u32,
+    pub rendition: Rendition,
     pub sources: SourceBytes,
     /// The client's own hash of the received bytes.
     pub hash: Hash,
@@ -64,8 +62,13 @@ pub struct ReceivedClip {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ClientEvent {
-    /// Any event except `Completed`, which becomes `Received`, or `Failed` if the clip cannot be read.
+    /// Any event except `Readable` and `Completed`. The latter becomes `Failed` if the clip cannot be read.
     Phone(Event),
+    /// The client has read the first `stream_bytes` bytes in playback order.
+    Readable {
+        tag: RequestTag,
+        stream_bytes: u64,
+    },
     Received(ReceivedClip),
     /// The phone's standard output has closed.
     Exited,
@@ -102,43 +105,68 @@ impl ConsoleClient {
 }
 
 async fn read_events(stdout: impl AsyncRead + Unpin, handle_event: Arc<impl Fn(ClientEvent) + Send + Sync + 'static>) {
-    let mut lines = BufReader::new(stdout).lines();
+    let (mut lines, mut readers) = (BufReader::new(stdout).lines(), BTreeMap::new());
     while let Ok(Some(line)) = lines.next_line().await {
         let event = serde_json::from_str(&line)
             .unwrap_or_else(|error| Event::Error { message: format!("malformed event line: {error}") });
-        let Event::Completed { tag, version, sources, url } = event else {
-            handle_event(ClientEvent::Phone(event));
-            continue;
-        };
-        let handle_event = handle_event.clone();
-        tokio::spawn(async move {
-            handle_event(match hash_response_body(&url).await {
-                Ok(hash) => ClientEvent::Received(ReceivedClip { tag, version, sources, hash }),
-                Err(error) => {
-                    ClientEvent::Phone(Event::Failed { tag, message: format!("cannot read from the gateway: {error}") })
-                }
-            });
-        });
+        match event {
+            Event::Accepted { tag, size_bytes, ref url, .. } => {
+                let (sender, events) = mpsc::unbounded_channel();
+                let task =
+                    tokio::spawn(read_clip(ClipReader::new(url.clone(), size_bytes), events, handle_event.clone()));
+                readers.insert(tag, (sender, task));
+            }
+            Event::Readable { tag, .. } => {
+                _ = readers.get(&tag).map(|(sender, _)| sender.send(event));
+                continue;
+            }
+            Event::Completed { tag, .. } => {
+                _ = readers.remove(&tag).map(|(sender, _)| sender.send(event));
+                continue;
+            }
+            Event::Cancelled { tag } | Event::Failed { tag, .. } => {
+                _ = readers.remove(&tag).map(|(_, task)| task.abort())
+            }
+            _ => {}
+        }
+        handle_event(ClientEvent::Phone(event));
     }
     handle_event(ClientEvent::Exited);
 }
 
-async fn hash_response_body(url: &str) -> Result<Hash, Box<dyn std::error::Error + Send + Sync>> {
-    let uri: Uri = url.parse()?;
-    let authority = uri.authority().ok_or("the URL has no host")?.as_str();
-    let stream = TokioIo::new(TcpStream::connect(authority).await?);
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
-    tokio::spawn(connection);
-    let request = Request::get(uri.path()).header(header::HOST, authority).body(Empty::<Bytes>::new())?;
-    let mut response = sender.send_request(request).await?;
-    if response.status() != StatusCode::OK {
-        return Err(format!("the status is {}", response.status()).into());
-    }
-    let mut hasher = blake3::Hasher::new();
-    while let Some(frame) = response.frame().await {
-        if let Some(data) = frame?.data_ref() {
-            hasher.update(data);
+/// Handles the `Readable` and `Completed` events of one request.
+async fn read_clip(
+    mut reader: ClipReader,
+    mut events: mpsc::UnboundedReceiver<Event>,
+    handle_event: Arc<impl Fn(ClientEvent)>,
+) {
+    // A read fails when its request is ending, so the terminal event decides what the error means.
+    let mut read_result = Ok(());
+    while let Some(event) = events.recv().await {
+        match event {
+            Event::Readable { tag, stream_bytes, ranges } if read_result.is_ok() => {
+                read_result = reader.read_ranges(&ranges).await;
+                if read_result.is_ok() {
+                    handle_event(ClientEvent::Readable { tag, stream_bytes });
+                }
+            }
+            Event::Completed { tag, version, rendition, sources, .. } => {
+                return handle_event(
+                    match async {
+                        read_result?;
+                        reader.read_remainder().await
+                    }
+                    .await
+                    {
+                        Ok(hash) => ClientEvent::Received(ReceivedClip { tag, version, rendition, sources, hash }),
+                        Err(error) => ClientEvent::Phone(Event::Failed {
+                            tag,
+                            message: format!("cannot read from the gateway: {error}"),
+                        }),
+                    },
+                );
+            }
+            _ => {}
         }
     }
-    Ok(hasher.finalize().into())
 }

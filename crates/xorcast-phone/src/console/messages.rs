@@ -1,7 +1,9 @@
 //! The lines of the console.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{Holding, RefusalReason, RequestSerial, Role, SourceBytes};
+use xorcast_proto::{Holding, RefusalReason, Rendition, RequestSerial, Role, SourceBytes};
 
 /// Names a request in commands and events. The client chooses it.
 pub type RequestTag = u64;
@@ -10,7 +12,16 @@ pub type RequestTag = u64;
 #[serde(tag = "command", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Command {
     /// Answered by an optional `Accepted`, and then by one of `Refused`, `Completed`, `Cancelled` and `Failed`.
-    Request { tag: RequestTag, clip_id: String },
+    Request {
+        tag: RequestTag,
+        clip_id: String,
+        /// Accepts the low rendition instead of a refusal.
+        #[serde(default)]
+        allows_low_rendition: bool,
+        /// Enables `Readable` events.
+        #[serde(default)]
+        is_streaming: bool,
+    },
     /// Has no effect on a request that has ended.
     Cancel { tag: RequestTag },
     /// Answered by `ConsentChanged`.
@@ -46,11 +57,20 @@ pub enum Event {
         is_full: bool,
         holdings: Vec<Holding>,
     },
+    /// The gateway serves each byte at `url` as soon as it is verified.
     Accepted {
         tag: RequestTag,
         serial: RequestSerial,
         version: u32,
         size_bytes: u64,
+        rendition: Rendition,
+        url: String,
+    },
+    /// The first `stream_bytes` bytes in playback order are verified. `ranges` are the file's newly readable bytes.
+    Readable {
+        tag: RequestTag,
+        stream_bytes: u64,
+        ranges: Vec<Range<u64>>,
     },
     Refused {
         tag: RequestTag,
@@ -61,6 +81,7 @@ pub enum Event {
     Completed {
         tag: RequestTag,
         version: u32,
+        rendition: Rendition,
         sources: SourceBytes,
         url: String,
     },
@@ -81,7 +102,7 @@ pub enum Event {
     },
 }
 
-pub(super) fn encode_line(message: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_line(message: &impl Serialize) -> Vec<u8> {
     let mut line = serde_json::to_vec(message).expect("console messages have no fallible serializer");
     line.push(b'\n');
     line

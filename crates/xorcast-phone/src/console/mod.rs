@@ -5,10 +5,14 @@
 
 mod client;
 mod messages;
+mod reader;
+mod reports;
 mod server;
 
 pub use client::{ClientEvent, ConsoleClient, ProcessOptions, ReceivedClip};
+pub(crate) use messages::encode_line;
 pub use messages::{Command, Event, RequestTag};
+pub(crate) use reports::report_request;
 pub use server::Console;
 
 /// The environment variable from which `xorcast phone` reads the phone's token.

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
-use super::messages::encode_line;
-use super::{Command, Event, RequestTag};
-use crate::{ClipRequest, FillProgress, Phone, PlacementRecord, RequestError, Status};
+use super::{Command, Event, RequestTag, encode_line, report_request};
+use crate::request::RequestHandle;
+use crate::{ClipRequest, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// When this many events wait for the parent to read, the console stops reading commands.
@@ -18,6 +20,8 @@ const MAX_QUEUED_EVENTS: usize = 256;
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// The URL of a `Completed` event is valid for at least this long.
 const CLIP_RETENTION: Duration = Duration::from_secs(30);
+/// At the end, the parent has this long to read the remaining events.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Console<'a> {
     pub phone: &'a Phone,
@@ -31,61 +35,80 @@ pub struct Console<'a> {
 }
 
 impl Console<'_> {
-    pub async fn run(self, input: impl AsyncRead + Unpin, output: impl AsyncWrite + Unpin) -> io::Result<()> {
+    /// Before it returns, the console ends each open request and writes its terminal event.
+    pub async fn run(
+        self,
+        input: impl AsyncRead + Unpin,
+        output: impl AsyncWrite + Unpin,
+        shutdown_signal: impl Future<Output = ()>,
+    ) -> io::Result<()> {
         let Self { phone, placement_records, is_supervised, is_fault_injection_enabled } = self;
         let (events, queued_events) = mpsc::channel(MAX_QUEUED_EVENTS);
         let mut interpreter = Interpreter { phone, events, requests: BTreeMap::new(), is_fault_injection_enabled };
-        let read_commands = async {
+        let read_commands = async move {
             interpreter.read_commands(input).await?;
             if is_supervised { Ok(()) } else { std::future::pending().await }
         };
-        tokio::select! {
+        let mut writer = pin!(write_events(phone, placement_records, queued_events, output));
+        let result = tokio::select! {
             result = read_commands => result,
-            result = write_events(phone, placement_records, queued_events, output) => result,
-        }
+            () = shutdown_signal => Ok(()),
+            result = &mut writer => return result,
+        };
+        phone.close_requests();
+        // A parent that has closed or stopped reading the output expects no events.
+        _ = tokio::time::timeout(FLUSH_TIMEOUT, writer).await;
+        result
     }
 }
 
 struct Interpreter<'a> {
     phone: &'a Phone,
     events: mpsc::Sender<Event>,
-    requests: BTreeMap<RequestTag, Weak<ClipRequest>>,
+    requests: BTreeMap<RequestTag, Weak<RequestHandle>>,
     is_fault_injection_enabled: bool,
 }
 
 impl Interpreter<'_> {
     async fn read_commands(&mut self, input: impl AsyncRead + Unpin) -> io::Result<()> {
         let (mut input, mut line) = (BufReader::with_capacity(1024, input), Vec::new());
+        let mut is_continuation = false;
         while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
-            if line.len() > MAX_LINE_BYTES {
-                return Err(io::Error::other(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")));
-            }
             let permit = self.events.clone().reserve_owned().await.map_err(io::Error::other)?;
-            if !line.trim_ascii().is_empty() {
-                let command = serde_json::from_slice(&line).map_err(|error| format!("invalid command: {error}"));
-                if let Err(message) = command.and_then(|command| self.execute_command(command)) {
-                    permit.send(Event::Error { message });
-                }
+            let result = match line.len() {
+                _ if is_continuation => Ok(()),
+                0..=MAX_LINE_BYTES if line.trim_ascii().is_empty() => Ok(()),
+                0..=MAX_LINE_BYTES => serde_json::from_slice(&line)
+                    .map_err(|error| format!("invalid command: {error}"))
+                    .and_then(|command| self.execute_command(command)),
+                _ => Err(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")),
+            };
+            if let Err(message) = result {
+                permit.send(Event::Error { message });
             }
+            is_continuation = !line.ends_with(b"\n");
             line.clear();
         }
         Ok(())
     }
 
     fn execute_command(&mut self, command: Command) -> Result<(), String> {
-        self.requests.retain(|_, request| request.strong_count() > 0);
+        self.requests.retain(|_, request| request.upgrade().is_some_and(|request| request.is_open()));
         match command {
             Command::Request { tag, .. } if self.requests.contains_key(&tag) => {
                 return Err(format!("tag {tag} belongs to an open request"));
             }
-            Command::Request { tag, clip_id } => {
-                let request = Arc::new(self.phone.request_clip(&clip_id));
+            Command::Request { tag, clip_id, allows_low_rendition, is_streaming } => {
+                let ClipRequest(request) = match allows_low_rendition {
+                    true => self.phone.request_any_rendition(&clip_id),
+                    false => self.phone.request_clip(&clip_id),
+                };
                 self.requests.insert(tag, Arc::downgrade(&request));
-                tokio::spawn(report_request(tag, request, self.events.clone()));
+                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone()));
             }
             Command::Cancel { tag } => {
                 if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
-                    request.cancel();
+                    ClipRequest(request).cancel();
                 }
             }
             Command::SetConsent { is_sharing } => {
@@ -105,28 +128,18 @@ impl Interpreter<'_> {
     }
 }
 
-async fn report_request(tag: RequestTag, request: Arc<ClipRequest>, events: mpsc::Sender<Event>) {
-    if let Ok(clip) = request.wait_for_acceptance().await {
-        let (serial, version, size_bytes) = (request.serial, clip.version, clip.size_bytes);
-        _ = events.send(Event::Accepted { tag, serial, version, size_bytes }).await;
+async fn forward_events(tag: RequestTag, request: Arc<RequestHandle>, is_streaming: bool, events: mpsc::Sender<Event>) {
+    let mut reports = pin!(report_request(tag, request.clone(), is_streaming));
+    while let Some(event) = reports.next().await {
+        _ = events.send(event).await;
     }
-    let result = request.wait_for_clip().await;
-    drop(request);
-    let event = match &result {
-        Ok(clip) => {
-            Event::Completed { tag, version: clip.version.version, sources: clip.source_bytes, url: clip.url.clone() }
-        }
-        &Err(RequestError::Refused { reason, retry_after }) => {
-            Event::Refused { tag, reason, retry_after_ms: retry_after.as_millis() as u64 }
-        }
-        Err(RequestError::Cancelled) => Event::Cancelled { tag },
-        Err(error) => Event::Failed { tag, message: error.to_string() },
-    };
-    if events.send(event).await.is_ok() && result.is_ok() {
+    drop(events);
+    if request.wait_for_clip().await.is_ok() {
         tokio::time::sleep(CLIP_RETENTION).await;
     }
 }
 
+/// Returns when every sender of `queued_events` has ended.
 async fn write_events(
     phone: &Phone,
     mut placement_records: mpsc::UnboundedReceiver<PlacementRecord>,
@@ -148,7 +161,10 @@ async fn write_events(
             Some(PlacementRecord { role, sequence, is_full, holdings }) = placement_records.recv() => {
                 events.push(Event::PlacementRecorded { role, sequence, is_full, holdings });
             }
-            Some(event) = queued_events.recv() => events.push(event),
+            event = queued_events.recv() => match event {
+                Some(event) => events.push(event),
+                None => return Ok(()),
+            },
             _ = status.changed() => reporter.report_changes(status.borrow_and_update().clone(), &mut events),
         }
     }

@@ -5,15 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use xorcast_net::{MessageSender, get_timestamp};
-use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery, RequestEvent};
+use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{OriginRequest, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::RadioCommand;
 
 use super::Driver;
 use crate::files::run_blocking;
-use crate::request::RequestState;
+use crate::gateway::ClipSource;
+use crate::request::RequestPublisher;
 use crate::settings::Settings;
 use crate::{ClipRequest, RequestError, Status};
 
@@ -39,7 +40,7 @@ pub(super) struct DeliveryState {
     outputs: Vec<Output>,
     queues: OutputQueues,
     pub replicas: BTreeMap<ReplicaIndex, MessageSender>,
-    requests: BTreeMap<RequestSerial, watch::Sender<RequestState>>,
+    requests: BTreeMap<RequestSerial, RequestPublisher>,
     last_serial: u64,
     settings: Settings,
     is_corrupting_payloads: bool,
@@ -103,46 +104,37 @@ impl Driver {
             Output::Radio(command) => _ = state.queues.radio.send(command),
             Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
             Output::RunJob(job) => _ = state.queues.seed_jobs.send(job),
-            Output::Request { serial, event } => self.publish_request_event(state, serial, event),
+            Output::Request { serial, event } => {
+                if state.requests.get(&serial).is_some_and(|request| request.publish_event(event)) {
+                    state.requests.remove(&serial);
+                }
+            }
             // The storage has notified the scrubber.
             Output::PieceDamaged(_) => {}
         }
     }
 
-    fn publish_request_event(&self, state: &mut DeliveryState, serial: RequestSerial, event: RequestEvent) {
-        let Some(request) = state.requests.get(&serial) else { return };
-        let result = match event {
-            RequestEvent::Readable { .. } => return,
-            RequestEvent::Accepted(accepted) => {
-                return request.send_modify(|request| request.acceptance = Some(accepted.clip));
-            }
-            RequestEvent::Refused { reason, retry_after } => Err(RequestError::Refused { reason, retry_after }),
-            RequestEvent::Completed(clip) => Ok(self.gateway.register_clip(clip)),
-            RequestEvent::Failed(error) => Err(error.into()),
-        };
-        request.send_modify(|request| request.result = Some(result));
-        state.requests.remove(&serial);
-    }
-
-    pub fn request_clip(self: &Arc<Self>, clip_id: &str) -> ClipRequest {
-        let (sender, receiver) = watch::channel(RequestState::default());
-        let serial = self.update_delivery_state(|state, now| {
+    pub fn request_clip(self: &Arc<Self>, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        self.gateway.probe_listener();
+        let request = self.update_delivery_state(|state, now| {
             // The clock keeps serials increasing across restarts, even with a wiped disk.
             state.last_serial = now.0.max(state.last_serial + 1);
             let serial = RequestSerial(state.last_serial);
-            state.requests.insert(serial, sender);
-            state.machine.request_clip(now, serial, clip_id.to_owned(), false, &mut state.outputs);
-            serial
+            let (publisher, request) =
+                RequestPublisher::with_driver(self.gateway.clone(), serial, Arc::downgrade(self));
+            state.requests.insert(serial, publisher);
+            state.machine.request_clip(now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
+            request
         });
         self.fail_requests_if_rejected();
-        ClipRequest { serial, state: receiver, driver: Arc::downgrade(self) }
+        request
     }
 
     pub fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
         self.update_delivery_state(|state, now| {
             if let Some(request) = state.requests.remove(&serial) {
                 state.machine.cancel_request(now, serial, &mut state.outputs);
-                request.send_modify(|request| request.result = Some(Err(error)));
+                request.publish_error(error);
             }
         });
     }
@@ -211,5 +203,11 @@ impl Driver {
             self.update_delivery(|delivery, now, outputs| delivery.handle_job_result(now, result, outputs));
             idle_workspace = (!queue.is_empty()).then_some(workspace);
         }
+    }
+}
+
+impl ClipSource for Arc<Driver> {
+    fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
+        Driver::request_clip(self, clip_id, allows_low_rendition)
     }
 }

@@ -107,8 +107,7 @@ impl Driver {
         tasks.spawn(driver.clone().run_delivery_timer(cluster.get_emulated_rtt()));
         tasks.spawn(driver.clone().run_jobs(urgent_queue));
         tasks.spawn(driver.clone().run_jobs(seed_queue));
-        let requester = driver.clone();
-        tasks.spawn(driver.gateway.clone().serve(listener, move |clip_id: &str| requester.request_clip(clip_id)));
+        tasks.spawn(driver.gateway.clone().serve(listener, driver.clone()));
         Ok(driver)
     }
 

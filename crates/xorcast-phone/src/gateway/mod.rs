@@ -2,38 +2,45 @@
 //!
 //! | Path below the base URL | Serves |
 //! | --- | --- |
-//! | `/clips/{id}` | The current version. Each HTTP request is admitted, and a recent clip is not downloaded again. |
-//! | `/versions/{hash}` | A version that the phone holds, without network traffic. |
+//! | `/clips/{id}` | The current version. HTTP requests share its open download, or else cost one admission each. |
+//! | `/versions/{hash}` | A version that the phone holds or is downloading. The path may end in any file extension. |
+//! | `/streams/{id}` | The events of a new request, which pins its version until the client disconnects. |
 //!
-//! Only `GET` and `HEAD` exist, so the gateway cannot change consent. The base URL's path is a secret, which can
-//! instead be sent as a bearer token. Requests from web pages are refused even with the secret.
+//! Headers go out at acceptance, and bytes as they are verified. No method changes consent. The base URL's path is a
+//! secret, which can instead be sent as a bearer token. A web page also needs an allowed origin.
 
 mod access;
+mod body;
+mod listener;
+mod registry;
 mod response;
+mod sessions;
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 
 use hyper::body::Incoming;
+use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
-use tokio::net::TcpListener;
+use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
-use xorcast_coding::{format_hash, parse_hash};
-use xorcast_net::{Address, accept_connection};
-use xorcast_phone_core::{Buffer, CompletedClip};
-use xorcast_proto::Hash;
+use xorcast_coding::parse_hash;
 
-use self::access::Secret;
-use self::response::{HttpError, Response, build_clip_response};
-use crate::{Clip, ClipRequest, ClipVersion, RequestError};
+use self::access::{AllowedOrigins, Secret, add_cors_headers, build_preflight_response};
+use self::body::Content;
+pub use self::listener::Listener;
+use self::registry::Registry;
+use self::response::{HttpError, Response, build_clip_response, build_events_response};
+use self::sessions::Sessions;
+pub use self::sessions::{IDLE_DOWNLOAD_TIMEOUT, MAX_IDLE_DOWNLOADS};
+pub use crate::request::RequestPublisher;
+use crate::{ClipRequest, ClipVersion, InvalidOrigin};
 
 /// At this limit, a new connection replaces the oldest one that has not presented the secret, or is closed.
 const MAX_CONNECTIONS: usize = 64;
@@ -42,77 +49,71 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 /// Where the gateway gets the current version of a clip.
 pub trait ClipSource: Send + Sync + 'static {
-    /// Returns the version, and with `is_content_required` a buffer that starts with its verified bytes.
-    fn resolve_clip(
-        &self,
-        clip_id: &str,
-        is_content_required: bool,
-    ) -> impl Future<Output = Result<ResolvedClip, RequestError>> + Send;
-}
+    fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest;
 
-pub type ResolvedClip = (ClipVersion, Option<Arc<dyn Buffer>>);
-
-impl<F: Fn(&str) -> ClipRequest + Send + Sync + 'static> ClipSource for F {
-    async fn resolve_clip(&self, clip_id: &str, is_content_required: bool) -> Result<ResolvedClip, RequestError> {
-        let request = self(clip_id);
-        match is_content_required {
-            true => request.wait_for_clip().await.map(|clip| (clip.version, Some(clip.buffer))),
-            false => Ok((request.wait_for_acceptance().await?, None)),
-        }
+    /// Returns whether `version` is known to have been replaced or taken down.
+    fn is_outdated(&self, _clip_id: &str, _version: &ClipVersion) -> bool {
+        false
     }
-}
-
-struct RegisteredClip {
-    version: ClipVersion,
-    buffer: Weak<dyn Buffer>,
 }
 
 pub struct Gateway {
     url: String,
     secret: Secret,
-    /// Each download of a version has a buffer of its own.
-    clips: Mutex<BTreeMap<(Hash, usize), RegisteredClip>>,
+    allowed_origins: AllowedOrigins,
+    registry: Registry,
+    listener_probes: Notify,
+}
+
+impl std::fmt::Debug for Gateway {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Gateway").finish_non_exhaustive()
+    }
 }
 
 impl Gateway {
     /// Listens on `port` of 127.0.0.1; with 0, on a free port.
-    pub fn bind(port: u16) -> io::Result<(Arc<Self>, TcpListener)> {
-        let listener = Address::new("127.0.0.1", port).listen()?;
-        let secret = Secret::generate();
-        let url = format!("http://{}/{}", listener.local_addr()?, secret.as_str());
-        Ok((Arc::new(Self { url, secret, clips: Mutex::default() }), listener))
+    pub fn bind(port: u16) -> io::Result<(Arc<Self>, Listener)> {
+        let (listener, secret) = (Listener::bind(port)?, Secret::generate());
+        let gateway = Self {
+            url: format!("http://{}/{}", listener.address, secret.as_str()),
+            secret,
+            allowed_origins: AllowedOrigins::default(),
+            registry: Registry::default(),
+            listener_probes: Notify::new(),
+        };
+        Ok((Arc::new(gateway), listener))
     }
 
     pub fn get_url(&self) -> &str {
         &self.url
     }
 
-    /// Serves the clip at its `url` for as long as its buffer exists.
-    pub fn register_clip(&self, CompletedClip { clip: version, buffer, source_bytes }: CompletedClip) -> Clip {
-        let mut clips = self.clips.lock();
-        clips.retain(|_, clip| clip.buffer.strong_count() > 0);
-        let key = (version.clip_hash, Arc::as_ptr(&buffer).addr());
-        clips.insert(key, RegisteredClip { version, buffer: Arc::downgrade(&buffer) });
-        Clip {
-            version,
-            source_bytes,
-            url: format!("{}/versions/{}", self.url, format_hash(&version.clip_hash)),
-            buffer,
-        }
+    pub fn allow_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {
+        self.allowed_origins.insert_origin(origin)
     }
 
-    fn find_clip(&self, hash: Hash) -> Option<ResolvedClip> {
-        let clips = self.clips.lock();
-        let mut candidates = clips.range((hash, 0)..=(hash, usize::MAX));
-        candidates.find_map(|(_, clip)| Some((clip.version, Some(clip.buffer.upgrade()?))))
+    /// Tests the listening socket in the background, because a player is about to connect.
+    pub(crate) fn probe_listener(&self) {
+        self.listener_probes.notify_one();
     }
 
     /// Serves until the future is dropped.
-    pub async fn serve(self: Arc<Self>, listener: TcpListener, source: impl ClipSource) {
-        let (source, mut tasks) = (Arc::new(source), JoinSet::new());
+    pub async fn serve(self: Arc<Self>, listener: Listener, source: impl ClipSource) {
+        let (sessions, retain_idle_requests) = Sessions::new();
+        tokio::join!(self.accept_connections(listener, Arc::new(source), Arc::new(sessions)), retain_idle_requests);
+    }
+
+    async fn accept_connections(
+        self: Arc<Self>,
+        mut listener: Listener,
+        source: Arc<impl ClipSource>,
+        sessions: Arc<Sessions>,
+    ) {
+        let mut tasks = JoinSet::new();
         let mut connections: Vec<(AbortHandle, Arc<AtomicBool>)> = Vec::new();
         loop {
-            let (stream, _) = accept_connection(&listener).await;
+            let stream = listener.accept_connection(&self.listener_probes).await;
             while tasks.try_join_next().is_some() {}
             connections.retain(|(task, _)| !task.is_finished());
             if connections.len() == MAX_CONNECTIONS {
@@ -122,11 +123,11 @@ impl Gateway {
                 }
             }
             let is_authorized = Arc::new(AtomicBool::new(false));
-            let (gateway, source, flag) = (self.clone(), source.clone(), is_authorized.clone());
+            let (gateway, source, sessions, flag) =
+                (self.clone(), source.clone(), sessions.clone(), is_authorized.clone());
             let task = tasks.spawn(async move {
                 let service = service_fn(|request| async {
-                    let result = gateway.handle_request(&*source, request, &flag).await;
-                    Ok::<_, Infallible>(result.unwrap_or_else(HttpError::into_response))
+                    Ok::<_, Infallible>(gateway.handle_request(&*source, &sessions, request, &flag).await)
                 });
                 let mut builder = http1::Builder::new();
                 builder.timer(TokioTimer::new()).max_buf_size(MAX_BUFFER_BYTES);
@@ -139,28 +140,64 @@ impl Gateway {
     async fn handle_request(
         &self,
         source: &impl ClipSource,
+        sessions: &Sessions,
         request: Request<Incoming>,
         is_authorized: &AtomicBool,
-    ) -> Result<Response, HttpError> {
+    ) -> Response {
         let (request, _) = request.into_parts();
-        let path = self.secret.authorize_request(&request)?;
-        is_authorized.store(true, Ordering::Relaxed);
+        let origin = match self.allowed_origins.authorize_request(&request) {
+            Ok(origin) => origin,
+            Err(error) => return error.into_response(),
+        };
+        let result = match self.secret.authorize_request(&request) {
+            // A preflight never has the Authorization header.
+            _ if request.method == Method::OPTIONS && origin.is_some() => Ok(build_preflight_response()),
+            Ok(path) => {
+                is_authorized.store(true, Ordering::Relaxed);
+                self.route_request(source, sessions, &request, path).await
+            }
+            Err(error) => Err(error),
+        };
+        add_cors_headers(result.unwrap_or_else(HttpError::into_response), origin)
+    }
+
+    async fn route_request(
+        &self,
+        source: &impl ClipSource,
+        sessions: &Sessions,
+        request: &Parts,
+        path: &str,
+    ) -> Result<Response, HttpError> {
         if request.method != Method::GET && request.method != Method::HEAD {
             return Err(HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "the gateway supports only GET and HEAD"));
         }
-        let (version, buffer) = if let Some(encoded_id) = path.strip_prefix("/clips/") {
-            let clip_id = percent_decode_str(encoded_id).decode_utf8();
-            let clip_id = clip_id.map_err(|_| HttpError::new(StatusCode::BAD_REQUEST, "the clip ID is not UTF-8"))?;
-            source.resolve_clip(&clip_id, request.method == Method::GET).await?
-        } else if let Some(hash) = path.strip_prefix("/versions/") {
-            let clip = parse_hash(hash).and_then(|hash| self.find_clip(hash));
-            clip.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the phone does not hold this clip version"))?
+        if let Some(encoded_id) = path.strip_prefix("/clips/") {
+            let lease = sessions.acquire_lease(source, &decode_clip_id(encoded_id)?);
+            let (version, content) = Content::open_stream(&lease.request.clone(), Some(lease)).await?;
+            build_clip_response(request, version, content)
+        } else if let Some(name) = path.strip_prefix("/versions/") {
+            let not_found = || HttpError::new(StatusCode::NOT_FOUND, "the phone does not hold this clip version");
+            let hash = parse_hash(name.split_once('.').map_or(name, |(hash, _)| hash)).ok_or_else(not_found)?;
+            let (version, content) = self.registry.find_content(hash).await.ok_or_else(not_found)??;
+            build_clip_response(request, version, content)
+        } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
+            let allows_low_rendition = match request.uri.query() {
+                None | Some("" | "allows_low_rendition=false") => false,
+                Some("allows_low_rendition=true") => true,
+                Some(query) => {
+                    let message = format!("the query is {query:?}; expected allows_low_rendition=true or false");
+                    return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+                }
+            };
+            build_events_response(source.request_clip(&decode_clip_id(encoded_id)?, allows_low_rendition)).await
         } else {
-            return Err(HttpError::new(
-                StatusCode::NOT_FOUND,
-                "unknown path; expected /clips/{id} or /versions/{hash}",
-            ));
-        };
-        build_clip_response(&request, version, buffer)
+            let message = "unknown path; expected /clips/{id}, /versions/{hash} or /streams/{id}";
+            Err(HttpError::new(StatusCode::NOT_FOUND, message))
+        }
     }
+}
+
+fn decode_clip_id(encoded_id: &str) -> Result<String, HttpError> {
+    let clip_id = percent_decode_str(encoded_id).decode_utf8().map(String::from);
+    clip_id.map_err(|_| HttpError::new(StatusCode::BAD_REQUEST, "the clip ID is not UTF-8"))
 }

@@ -1,31 +1,27 @@
-//! Responses: errors, byte ranges and streamed bodies.
+//! Responses: errors, conditional requests and byte ranges.
 
-use std::io;
 use std::ops::Range;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll};
 
-use bytes::Bytes;
-use http_body_util::{Either, Full};
+use futures_util::stream::{self, StreamExt};
+use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch};
 use http_range::{HttpRange, HttpRangeParseError};
-use hyper::body::{Body, Frame};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::http::response::Builder;
 use hyper::{Method, StatusCode};
 use xorcast_coding::format_hash;
-use xorcast_phone_core::{Buffer, DownloadError};
+use xorcast_phone_core::DownloadError;
 use xorcast_proto::RefusalReason;
 
-use crate::{ClipVersion, RequestError};
+use super::body::{Body, Content, build_full_body, build_streamed_body};
+use crate::console::{encode_line, report_request};
+use crate::{ClipRequest, ClipVersion, RequestError};
 
-const CHUNK_BYTES: u64 = 120 << 10;
-const VALID_HEADERS: &str = "the header values are ASCII";
+pub(super) const VALID_HEADERS: &str = "the header values are ASCII";
 
-pub(super) type Response = hyper::Response<Either<Full<Bytes>, ClipBody>>;
+pub(super) type Response = hyper::Response<Body>;
 
-fn start_response(status: StatusCode, content_type: &'static str) -> Builder {
+pub(super) fn start_response(status: StatusCode, content_type: &'static str) -> Builder {
     hyper::Response::builder()
         .status(status)
         .header(header::CONTENT_TYPE, HeaderValue::from_static(content_type))
@@ -50,7 +46,7 @@ impl HttpError {
         if let Some((name, value)) = self.header {
             builder = builder.header(name, value);
         }
-        builder.body(Either::Left(Full::from(self.message + "\n"))).expect(VALID_HEADERS)
+        builder.body(build_full_body(self.message + "\n")).expect(VALID_HEADERS)
     }
 }
 
@@ -73,10 +69,20 @@ impl From<RequestError> for HttpError {
 pub(super) fn build_clip_response(
     request: &Parts,
     version: ClipVersion,
-    buffer: Option<Arc<dyn Buffer>>,
+    content: Content,
 ) -> Result<Response, HttpError> {
     let (size_bytes, entity_tag) = (version.size_bytes, format!("\"{}\"", format_hash(&version.clip_hash)));
-    let mut builder = start_response(StatusCode::OK, "application/octet-stream");
+    let mut builder = start_response(StatusCode::OK, "application/octet-stream").header(header::ETAG, &entity_tag);
+    // RFC 9110, section 13.2.2. A clip has no modification date, so the conditions on dates do not apply.
+    let current_tag: ETag = entity_tag.parse().expect("a quoted hash is an entity tag");
+    if request.headers.typed_get::<IfMatch>().is_some_and(|condition| !condition.precondition_passes(&current_tag)) {
+        let message = format!("If-Match does not name the clip's entity tag {entity_tag}");
+        return Err(HttpError::new(StatusCode::PRECONDITION_FAILED, message));
+    }
+    if request.headers.typed_get::<IfNoneMatch>().is_some_and(|condition| !condition.precondition_passes(&current_tag))
+    {
+        return Ok(builder.status(StatusCode::NOT_MODIFIED).body(build_full_body("")).expect(VALID_HEADERS));
+    }
     let range = select_range(request, size_bytes, &entity_tag)?;
     if let Some(Range { start, end }) = range {
         let content_range = format!("bytes {start}-{}/{size_bytes}", end - 1);
@@ -86,9 +92,8 @@ pub(super) fn build_clip_response(
     let response = builder
         .header(header::CONTENT_LENGTH, range.end - range.start)
         .header(header::ACCEPT_RANGES, "bytes")
-        .header(header::ETAG, entity_tag)
         .header("xorcast-version", version.version)
-        .body(buffer.map_or(Either::Left(Full::default()), |buffer| Either::Right(ClipBody { buffer, range })));
+        .body(content.into_body(range));
     Ok(response.expect(VALID_HEADERS))
 }
 
@@ -110,23 +115,14 @@ fn select_range(request: &Parts, size_bytes: u64, entity_tag: &str) -> Result<Op
     }
 }
 
-/// Reads one chunk at a time. A clip was written moments ago, so reads come from the page cache and do not block.
-pub(super) struct ClipBody {
-    buffer: Arc<dyn Buffer>,
-    range: Range<u64>,
-}
-
-impl Body for ClipBody {
-    type Data = Bytes;
-    type Error = io::Error;
-
-    fn poll_frame(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        if self.range.is_empty() {
-            return Poll::Ready(None);
-        }
-        let mut chunk = vec![0; (self.range.end - self.range.start).min(CHUNK_BYTES) as usize];
-        let result = self.buffer.read_at(self.range.start, &mut chunk);
-        self.range.start += chunk.len() as u64;
-        Poll::Ready(Some(result.map(|()| Frame::data(chunk.into()))))
-    }
+/// After the acceptance, writes the console's events of the request, and holds it until the client disconnects.
+pub(super) async fn build_events_response(request: ClipRequest) -> Result<Response, HttpError> {
+    request.wait_for_acceptance().await?;
+    let lines = report_request(0, request.0.clone(), true).map(|event| Ok(encode_line(&event)));
+    let hold_request = stream::once(async move {
+        let _request = request;
+        std::future::pending().await
+    });
+    let body = build_streamed_body(lines.chain(hold_request));
+    Ok(start_response(StatusCode::OK, "application/jsonl").body(body).expect(VALID_HEADERS))
 }

@@ -49,6 +49,9 @@ pub struct Arguments {
     /// The gateway's port on 127.0.0.1. With 0, a free port.
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     gateway_port: u16,
+    /// Let the web pages of this origin use the gateway, such as http://127.0.0.1:8000. Repeatable.
+    #[arg(long, value_name = "ORIGIN")]
+    allow_web_origin: Vec<String>,
     /// Run without a radio; the origin serves all requests.
     #[arg(long, conflicts_with = "multicast_group")]
     no_radio: bool,
@@ -122,6 +125,7 @@ async fn run_phone(arguments: &Arguments) -> anyhow::Result<()> {
     let options =
         PhoneOptions { placement_records: arguments.supervised.then_some(record_sender), ..build_options(arguments)? };
     let phone = Phone::start(options).await?;
+    arguments.allow_web_origin.iter().try_for_each(|origin| phone.allow_web_origin(origin))?;
     if let Some(has_consent) = arguments.consent.filter(|&has_consent| has_consent != phone.get_status().has_consent) {
         phone.set_consent(has_consent).await.context("cannot save the consent")?;
     }
@@ -133,19 +137,16 @@ async fn run_phone(arguments: &Arguments) -> anyhow::Result<()> {
         is_supervised: arguments.supervised,
         is_fault_injection_enabled: arguments.enable_fault_injection,
     };
-    let result = tokio::select! {
-        result = run_console(console) => result,
-        () = shutdown_signal => Ok(()),
-    };
+    let result = run_console(console, shutdown_signal).await;
     phone.stop().await.context("cannot save the settings")?;
     result.context("cannot use standard input or output")
 }
 
-async fn run_console(console: Console<'_>) -> io::Result<()> {
+async fn run_console(console: Console<'_>, shutdown_signal: impl Future<Output = ()>) -> io::Result<()> {
     if !console.is_supervised {
-        return console.run(tokio::io::stdin(), tokio::io::stdout()).await;
+        return console.run(tokio::io::stdin(), tokio::io::stdout(), shutdown_signal).await;
     }
     // Non-blocking pipes need no threads.
     let input = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
-    console.run(input, pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?).await
+    console.run(input, pipe::Sender::from_owned_fd(io::stdout().as_fd().try_clone_to_owned()?)?, shutdown_signal).await
 }
