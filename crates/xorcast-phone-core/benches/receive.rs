@@ -94,6 +94,7 @@ impl Delivery {
             deadline: Duration::from_secs(20),
             origin_count: 1,
             origin_mbit_s: 10_000.0,
+            nominal_symbol_bytes: geometry.symbol_bytes,
             decode_mb_s: 300,
             origin_key: Arc::new(self.key.verifying_key()),
             secret: [0; 32],

@@ -25,23 +25,35 @@ enum SenderStatus {
 #[derive(Default)]
 pub(crate) struct Auditor {
     suspects: FxHashMap<PhoneId, SenderStatus>,
-    has_unchecked_suspects: bool,
     piece_counts: FxHashMap<PhoneId, u32>,
-    /// The number of entries of the first stripe that `piece_counts` includes.
+}
+
+/// The part of a download's audits that concerns one segment.
+#[derive(Default)]
+pub(crate) struct AuditState {
+    /// Each periodic progress report permits one audit.
+    pub is_permitted: bool,
+    pub has_unchecked_suspects: bool,
+    /// The number of entries of the first stripe that [`Auditor::piece_counts`] includes.
     counted_entry_count: usize,
 }
 
 impl Auditor {
-    pub fn suspect_sender(&mut self, sender: PhoneId) {
-        if self.suspects.len() < MAX_SUSPECTS && !self.suspects.contains_key(&sender) {
+    /// Returns whether the sender is a new suspect.
+    pub fn suspect_sender(&mut self, sender: PhoneId) -> bool {
+        let is_new = self.suspects.len() < MAX_SUSPECTS && !self.is_suspect(sender);
+        if is_new {
             self.suspects.insert(sender, SenderStatus::Suspected);
-            self.has_unchecked_suspects = true;
         }
+        is_new
+    }
+
+    pub fn is_suspect(&self, sender: PhoneId) -> bool {
+        self.suspects.contains_key(&sender)
     }
 
     /// Returns whether the sender was not excluded before.
     pub fn exclude_sender(&mut self, sender: PhoneId) -> bool {
-        self.has_unchecked_suspects = true;
         self.suspects.insert(sender, SenderStatus::Excluded) != Some(SenderStatus::Excluded)
     }
 
@@ -50,7 +62,7 @@ impl Auditor {
     }
 
     pub fn is_suspect_symbol(&self, entry: &Entry) -> bool {
-        entry.needs_verification() && self.suspects.contains_key(&entry.sender)
+        entry.needs_verification() && self.is_suspect(entry.sender)
     }
 
     pub fn count_suspect_symbols(&self, store: &SymbolStore, stripe: StripeIndex) -> u32 {
@@ -61,15 +73,15 @@ impl Auditor {
         self.suspects.keys().copied().filter(|&sender| self.is_excluded(sender)).take(MAX_SUSPECTS).collect()
     }
 
-    pub fn record_symbol(&mut self, sender: PhoneId) {
-        self.has_unchecked_suspects |= self.suspects.contains_key(&sender);
-    }
-
     /// Returns a predicate for the entries to check now, unless nothing has called for a check since the last call.
-    pub fn take_due_check(&mut self, store: &SymbolStore) -> Option<impl Fn(&Entry) -> bool> {
+    pub fn take_due_check<'a>(
+        &'a mut self,
+        state: &mut AuditState,
+        store: &SymbolStore,
+    ) -> Option<impl Fn(&Entry) -> bool + use<'a>> {
         let mut samples: Vec<PieceIndex> = Vec::new();
-        for entry in &store.list_entries(0)[self.counted_entry_count..] {
-            self.counted_entry_count += 1;
+        for entry in &store.list_entries(0)[state.counted_entry_count..] {
+            state.counted_entry_count += 1;
             if entry.needs_verification() {
                 let piece_count = self.piece_counts.entry(entry.sender).or_default();
                 *piece_count += 1;
@@ -78,7 +90,7 @@ impl Auditor {
                 }
             }
         }
-        let (is_due, suspects) = (std::mem::take(&mut self.has_unchecked_suspects), &self.suspects);
+        let (is_due, suspects) = (std::mem::take(&mut state.has_unchecked_suspects), &self.suspects);
         (is_due || !samples.is_empty())
             .then_some(move |entry: &Entry| suspects.contains_key(&entry.sender) || samples.contains(&entry.piece))
     }

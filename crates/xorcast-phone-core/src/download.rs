@@ -1,129 +1,179 @@
-//! One clip version that the phone is receiving, for one or more requests.
+//! One clip version that the phone is receiving, for one or more requests. It takes the version's piece indexes.
 //!
-//! A download runs one job at a time. It loads the cached pieces, decodes each stripe when it is complete, and
-//! verifies the clip. When a stripe does not match its hash, a repair compares the unverified symbols of all undecoded
-//! stripes with the origin's hashes, because a lying sender corrupts every stripe of a piece. While those hashes are
-//! unavailable, a [`SurplusRepair`] finds the wrong symbols instead.
+//! Each segment is decoded, verified and repaired alone. A download runs one short job at a time, for the earliest
+//! segment that has one, and finally checks the whole file's hash.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use xorcast_coding::FingerprintKey;
 use xorcast_proto::{
-    ContentId, FetchQuery, Manifest, PhoneId, PieceIndex, PieceSet, Signed, SourceBytes, StripeIndex, Timestamp,
-    count_primary_pieces,
+    ContentId, FetchQuery, Manifest, PerSegment, PhoneId, PieceIndex, PieceMap, PieceSet, Signed, SourceBytes,
+    StripeIndex, Timestamp, count_primary_pieces,
 };
 
 use crate::audit::Auditor;
+use crate::codeword::Codeword;
 use crate::job::{DownloadId, Task};
-use crate::surplus_repair::SurplusRepair;
-use crate::symbol_check::{SymbolCheck, can_origin_supply_hashes};
-use crate::symbol_store::{Entry, Selection, Source, SymbolStore, Validity, find_span};
+use crate::playback_clock::PlaybackClock;
+use crate::segment_download::SegmentDownload;
+use crate::symbol_store::{Entry, Source, SymbolStore};
 use crate::{Buffer, Storage};
 
-/// Bounds the heap that a decoding job's selections take, and the time for which it delays other downloads' jobs.
-const MAX_SYMBOLS_PER_JOB: u32 = 1 << 16;
+/// The first jobs check what admission has counted on: the cached pieces, or a completed clip.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CacheCheck {
+    /// The app hears of the acceptance after the first segment, whose pieces are a sample of the whole cache.
+    FirstSegment,
+    /// The sample is damaged, or the origin could not replace the other pieces in time.
+    AllSegments,
+    Finished,
+}
 
 pub(crate) struct Download {
     pub id: DownloadId,
     pub content: ContentId,
     pub manifest: Arc<Signed<Manifest>>,
-    pub seed_piece_count: u32,
-    pub store: SymbolStore,
+    pub map: PieceMap,
+    pub segments: Vec<SegmentDownload>,
     pub clip: Arc<dyn Buffer>,
+    pub clock: PlaybackClock,
+    pub seed_piece_count: u32,
     pub source_bytes: SourceBytes,
-    /// The first job verifies the cached pieces or the completed clip, and has not ended.
-    pub is_cache_unverified: bool,
-    /// The cached pieces, until their job starts.
-    unloaded_pieces: Vec<PieceIndex>,
-    undecoded_stripes: Vec<StripeIndex>,
-    pub check: Option<Box<SymbolCheck>>,
+    pub cache_check: CacheCheck,
     /// A check has passed its timeout, and none has finished since.
     pub are_hashes_overdue: bool,
-    /// The stripe that did not match its hash, until it is repaired.
-    pub mismatched_stripe: Option<StripeIndex>,
-    pub surplus_repair: Option<Box<SurplusRepair>>,
     pub auditor: Auditor,
-    /// Each periodic progress report permits one audit.
-    pub is_audit_permitted: bool,
+    /// The hash state of the file's first bytes, between the jobs that check the whole file.
+    pub clip_hasher: Option<Box<blake3::Hasher>>,
     pub is_job_running: bool,
     pub is_verified: bool,
-    /// A repair has ended so close to the deadline that the final fetch starts early.
-    pub is_replacing_symbols: bool,
     /// A fetch with the acceptance has failed. The next one waits for the next progress report.
     pub is_fetch_delayed: bool,
+    /// Delays this phone's fetch of an overdue segment, so that phones without a planner do not start together.
+    pub fetch_jitter: Duration,
     pub has_granted_pieces: bool,
-    /// The number of times that the download has started again because verified data did not match its hash.
+    /// The number of times that the whole file has not matched its hash.
     pub restart_count: u32,
 }
 
 impl Download {
     /// With `completed_clip`, the download only verifies that clip.
     pub fn new(
+        now: Timestamp,
         id: DownloadId,
         content: ContentId,
         manifest: Arc<Signed<Manifest>>,
         completed_clip: Option<Arc<dyn Buffer>>,
         storage: &dyn Storage,
     ) -> io::Result<Self> {
-        let Manifest { source_piece_count, code_piece_count, geometry, size_bytes, .. } = manifest.payload;
-        let padded_bytes = u64::from(source_piece_count) * geometry.piece_bytes();
-        let (mut pieces, mut source_bytes, mut undecoded_stripes) = (Vec::new(), SourceBytes::default(), Vec::new());
-        if completed_clip.is_some() {
-            source_bytes.cache = padded_bytes;
-        } else {
-            undecoded_stripes.extend(0..geometry.stripe_count);
-            storage.list_pieces(content, &mut pieces);
-            pieces.retain(|&piece| u32::from(piece) < code_piece_count);
-            // Source pieces need no decoding, and low indexes need a smaller decoder.
-            pieces.sort_unstable();
-            pieces.dedup();
-            pieces.truncate(source_piece_count as usize);
-        }
-        let log_buffer = storage.create_buffer(padded_bytes - source_bytes.cache)?;
+        let version = &manifest.payload;
+        let cached_pieces = completed_clip.is_none().then(|| list_cached_pieces(content, version, storage));
+        let clip = completed_clip.map_or_else(|| storage.create_buffer(version.size_bytes), Ok)?;
+        let create_segment = |(segment, codeword): (usize, Arc<Codeword>)| {
+            SegmentDownload::new(codeword, cached_pieces.as_ref().map(|pieces| &pieces[segment][..]), storage)
+        };
+        let codewords = Codeword::list_all(version, &clip).into_iter().enumerate();
         Ok(Self {
             id,
             content,
-            is_cache_unverified: completed_clip.is_some() || !pieces.is_empty(),
-            seed_piece_count: source_piece_count,
-            store: SymbolStore::new(&manifest.payload, &pieces, log_buffer),
+            map: version.build_piece_map(),
+            segments: codewords.map(create_segment).collect::<io::Result<_>>()?,
+            clip,
+            clock: PlaybackClock::new(now, version),
+            seed_piece_count: version.source_piece_count,
             manifest,
-            clip: completed_clip.map_or_else(|| storage.create_buffer(size_bytes), Ok)?,
-            source_bytes,
-            unloaded_pieces: pieces,
-            undecoded_stripes,
-            check: None,
+            source_bytes: SourceBytes::default(),
+            cache_check: CacheCheck::FirstSegment,
             are_hashes_overdue: false,
-            mismatched_stripe: None,
-            surplus_repair: None,
             auditor: Auditor::default(),
-            is_audit_permitted: false,
+            clip_hasher: None,
             is_job_running: false,
             is_verified: false,
-            is_replacing_symbols: false,
             is_fetch_delayed: false,
+            fetch_jitter: Duration::ZERO,
             has_granted_pieces: false,
             restart_count: 0,
         })
     }
 
-    pub fn get_deficit(&self) -> u32 {
-        if self.undecoded_stripes.is_empty() { 0 } else { self.store.get_deficit() }
+    /// Starts `segment` again with a new symbol log, because the old one or the completed clip is damaged.
+    pub fn restart_segment(&mut self, segment: usize, storage: &dyn Storage) -> io::Result<()> {
+        self.segments[segment]
+            .restart(&list_cached_pieces(self.content, &self.manifest.payload, storage)[segment], storage)
     }
 
-    /// Returns the deficit without the surplus, for which an origin's hashes are a cheaper substitute.
-    pub fn get_origin_deficit(&self) -> u32 {
-        self.get_deficit().saturating_sub(self.surplus_repair.as_ref().map_or(0, |repair| repair.get_surplus_count()))
+    /// Starts all segments again in a new buffer, because the old one has changed verified bytes.
+    pub fn replace_clip_buffer(&mut self, storage: &dyn Storage) -> io::Result<()> {
+        self.clip = storage.create_buffer(self.manifest.payload.size_bytes)?;
+        self.source_bytes = SourceBytes::default();
+        let cached_pieces = list_cached_pieces(self.content, &self.manifest.payload, storage);
+        let codewords = Codeword::list_all(&self.manifest.payload, &self.clip);
+        for ((segment, codeword), pieces) in self.segments.iter_mut().zip(codewords).zip(cached_pieces) {
+            *segment = SegmentDownload::new(codeword, Some(&pieces), storage)?;
+        }
+        Ok(())
     }
 
-    /// Returns whether a frame's symbol would be useful. The indexes can be out of range.
-    pub fn accepts_symbol(&self, stripe: StripeIndex, piece: PieceIndex) -> bool {
-        !self.undecoded_stripes.is_empty() && self.store.needs_symbol(stripe, piece)
+    pub fn list_deficits(&self) -> PerSegment<u32> {
+        self.segments.iter().map(SegmentDownload::get_deficit).collect()
     }
 
-    pub fn is_sender_withheld(&self, sender: PhoneId) -> bool {
-        self.surplus_repair.as_ref().is_some_and(|repair| repair.withholding.contains(sender))
+    pub fn sum_deficits(&self) -> u32 {
+        self.list_deficits().iter().sum()
+    }
+
+    /// Returns the length of the stream's prefix that has matched its stripe hashes.
+    pub fn count_readable_bytes(&self) -> u64 {
+        let decoded_count = self.segments.iter().take_while(|segment| segment.is_decoded()).count();
+        self.segments.iter().take(decoded_count + 1).map(SegmentDownload::count_readable_bytes).sum()
+    }
+
+    /// Returns the bytes of the segments that have an undecoded stripe.
+    pub fn count_undecoded_bytes(&self) -> u64 {
+        let segments = self.segments.iter().filter(|segment| !segment.is_decoded());
+        segments.map(|segment| segment.codeword.manifest.size_bytes).sum()
+    }
+
+    pub fn count_unchecked_bytes(&self) -> u64 {
+        self.segments.iter().map(SegmentDownload::count_unchecked_bytes).sum()
+    }
+
+    /// Returns whether a player is about to need a segment that lacks symbols.
+    pub fn has_urgent_deficit(&self, now: Timestamp) -> bool {
+        let mut segments = self.segments.iter().enumerate();
+        segments.any(|(index, segment)| self.clock.is_urgent(now, index) && segment.get_deficit() > 0)
+    }
+
+    /// Makes the app's acceptance wait for the check of all segments, unless the app has already heard of it.
+    pub fn require_full_cache_check(&mut self) {
+        if self.cache_check == CacheCheck::FirstSegment {
+            self.cache_check = CacheCheck::AllSegments;
+        }
+    }
+
+    /// Ends the cache check if its jobs have ended.
+    pub fn update_cache_check(&mut self) {
+        let checked_count = if self.cache_check == CacheCheck::FirstSegment { 1 } else { self.segments.len() };
+        let mut segments = self.segments[..checked_count].iter();
+        if !self.is_job_running && segments.all(|segment| segment.count_unchecked_bytes() == 0) {
+            self.cache_check = CacheCheck::Finished;
+        }
+    }
+
+    /// Returns the union of the pieces that `list_pieces` yields for each segment's store.
+    pub fn collect_pieces(&self, list_pieces: impl Fn(&SymbolStore) -> Vec<PieceIndex>) -> PieceSet {
+        let list_segment_pieces = |(index, segment): (usize, &SegmentDownload)| {
+            list_pieces(&segment.store).into_iter().map(move |piece| self.map.get_piece(index, piece))
+        };
+        self.segments.iter().enumerate().flat_map(list_segment_pieces).collect()
+    }
+
+    /// Returns the store of the segment that has `piece`, and the piece's index in it.
+    pub fn locate_store(&self, piece: PieceIndex) -> (&SymbolStore, PieceIndex) {
+        let (segment, local_piece) = self.map.locate_piece(piece);
+        (&self.segments[segment].store, local_piece)
     }
 
     /// Adds the symbols in `stripes` of a piece from an origin.
@@ -133,9 +183,10 @@ impl Download {
         stripes: Range<StripeIndex>,
         data: &[u8],
     ) -> io::Result<()> {
-        let entry = Entry::new_verified(piece, Source::Origin);
+        let (segment, local_piece) = self.map.locate_piece(piece);
+        let (store, entry) = (&mut self.segments[segment].store, Entry::new_verified(local_piece, Source::Origin));
         let mut symbols = stripes.zip(data.chunks(self.manifest.payload.geometry.symbol_bytes as usize));
-        symbols.try_for_each(|(stripe, symbol)| self.store.append_symbol(stripe, entry, symbol))
+        symbols.try_for_each(|(stripe, symbol)| store.append_symbol(stripe, entry, symbol))
     }
 
     /// Returns the job that can start now, if any.
@@ -143,135 +194,86 @@ impl Download {
         if self.is_job_running {
             return Ok(None);
         }
-        let (log, clip) = (self.store.clone_log(), self.clip.clone());
-        let task = if !self.unloaded_pieces.is_empty() {
-            Some(Task::LoadCache { log, pieces: std::mem::take(&mut self.unloaded_pieces) })
-        } else if let Some(repair) = &mut self.surplus_repair {
-            let correction = repair.take_due_correction(now, &self.store, &self.auditor)?;
-            correction.map(|correction| Task::Correct { log, correction, clip })
-        } else if self.check.as_ref().is_some_and(|check| check.is_repair) {
-            None
-        } else if self.undecoded_stripes.is_empty() {
-            Some(Task::VerifyClip { clip })
-        } else {
-            let stripes = self.undecoded_stripes.iter().filter(|&&stripe| self.store.get_stripe_deficit(stripe) == 0);
-            let stripes = stripes.take((MAX_SYMBOLS_PER_JOB / self.manifest.payload.source_piece_count) as usize);
-            let selections: Vec<_> =
-                stripes.map(|&stripe| self.store.select_for_decoding(stripe)).collect::<io::Result<_>>()?;
-            (!selections.is_empty()).then_some(Task::Decode { log, selections, clip })
+        let task = match self.take_segment_task(now)? {
+            None if self.segments.iter().all(SegmentDownload::is_decoded) => {
+                let (manifest, hasher) = (self.manifest.clone(), self.clip_hasher.take().unwrap_or_default());
+                Some(Task::VerifyClip { manifest, clip: self.clip.clone(), hasher })
+            }
+            task => task,
         };
-        let task = task.or_else(|| self.check.as_ref()?.build_task(&self.store));
         self.is_job_running = task.is_some();
         Ok(task)
     }
 
-    pub fn record_decoded_stripes(&mut self, stripes: &[StripeIndex], source_bytes: SourceBytes) {
-        self.undecoded_stripes.retain(|stripe| !stripes.contains(stripe));
+    fn take_segment_task(&mut self, now: Timestamp) -> io::Result<Option<Task>> {
+        for (index, segment) in self.segments.iter_mut().enumerate() {
+            let mut task = segment.take_storage_task(|piece| self.map.get_piece(index, piece));
+            if task.is_none() && self.cache_check == CacheCheck::Finished {
+                task = segment.take_decoding_task(now, &self.auditor)?;
+            }
+            if let Some(task) = task {
+                let (codeword, log) = (segment.codeword.clone(), segment.store.clone_log());
+                return Ok(Some(Task::Segment { segment: index, codeword, log, task }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Accounts for stripes of `segment` that it has recorded as decoded.
+    pub fn record_decoding(&mut self, now: Timestamp, segment: usize, source_bytes: SourceBytes) {
         self.source_bytes.cache += source_bytes.cache;
         self.source_bytes.origin += source_bytes.origin;
         self.source_bytes.xor += source_bytes.xor;
         self.source_bytes.plain += source_bytes.plain;
-        let Manifest { stripe_hashes, clip_hash, .. } = &self.manifest.payload;
-        self.is_verified = self.undecoded_stripes.is_empty() && stripe_hashes[..] == [*clip_hash];
-    }
-
-    /// Returns `None` if symbols from the origin have already replaced every unverified one.
-    pub fn plan_repair(&self) -> io::Result<Option<SymbolCheck>> {
-        SymbolCheck::new(&self.store, &self.undecoded_stripes, true, |_| true)
-    }
-
-    /// Ends or advances the surplus repair. Without one, returns the stripe for which one must start, if any.
-    pub fn update_surplus_repair(&mut self, now: Timestamp, origin_mbit_s: f64) -> Option<StripeIndex> {
-        self.are_hashes_overdue |= self.check.as_ref().is_some_and(|check| now >= check.overdue_at);
-        let is_origin_unusable =
-            self.are_hashes_overdue || !can_origin_supply_hashes(&self.manifest.payload, origin_mbit_s);
-        self.store.are_partial_pieces_missing = is_origin_unusable;
-        if self.is_job_running {
-            return None;
-        }
-        match &mut self.surplus_repair {
-            Some(repair) if is_origin_unusable && repair.is_needed(&self.store) => {
-                repair.update_store(now, &mut self.store, &self.undecoded_stripes, &self.auditor);
-            }
-            Some(_) => self.end_repair(),
-            None if is_origin_unusable => return self.mismatched_stripe.or_else(|| self.find_suspect_stripe()),
-            None => {}
-        }
-        None
-    }
-
-    /// Returns the first stripe if suspects have supplied some of its symbols, unless a stripe has already been verified.
-    fn find_suspect_stripe(&self) -> Option<StripeIndex> {
-        let is_undecoded = self.undecoded_stripes.len() == self.store.list_stripes().len();
-        (is_undecoded && self.auditor.count_suspect_symbols(&self.store, 0) > 0).then_some(0)
-    }
-
-    pub fn start_surplus_repair(&mut self, now: Timestamp, stripe: StripeIndex, key: FingerprintKey) {
-        let mut repair = SurplusRepair::new(stripe, self.manifest.payload.source_piece_count, key);
-        if repair.is_needed(&self.store) {
-            repair.update_store(now, &mut self.store, &self.undecoded_stripes, &self.auditor);
-            self.surplus_repair = Some(Box::new(repair));
+        if self.segments[segment].is_decoded() {
+            self.clock.record_decoded_segment(now, segment);
+            let Manifest { stripe_hashes, clip_hash, .. } = &self.manifest.payload;
+            self.is_verified = stripe_hashes[..] == [*clip_hash];
         }
     }
 
-    /// Forgets the mismatch, and undoes the surplus repair's changes to the store.
-    pub fn end_repair(&mut self) {
-        self.mismatched_stripe = None;
-        if self.surplus_repair.take().is_some() {
-            self.store.withhold_senders(&self.undecoded_stripes, |_| false);
-            self.store.set_surplus(&self.undecoded_stripes, 0);
+    /// Permits an audit of each segment. With `are_suspects_new`, it covers the symbols of all suspects.
+    pub fn permit_audits(&mut self, are_suspects_new: bool) {
+        for segment in &mut self.segments {
+            segment.audit.is_permitted = true;
+            segment.audit.has_unchecked_suspects |= are_suspects_new;
         }
     }
 
-    /// Records a corrected stripe, discards the other stripes' symbols that have the same cause as its
-    /// `wrong_symbols`, and returns the senders of the attributable ones.
-    pub fn apply_correction(&mut self, wrong_symbols: &Selection, source_bytes: SourceBytes) -> Vec<PhoneId> {
-        let (mut senders, mut unattributable_pieces) = (Vec::new(), PieceSet::default());
-        for (_, entry) in &wrong_symbols.entries {
-            match entry.validity {
-                Validity::Unattributable => unattributable_pieces.insert(entry.piece),
-                _ => senders.push(entry.sender),
-            }
-        }
-        senders.sort_unstable();
-        senders.dedup();
-        let Selection { stripe, ref entries } = *wrong_symbols;
-        entries.iter().for_each(|&(position, _)| self.store.record_verification(stripe, position, false));
-        let other_stripes: Vec<_> = self.undecoded_stripes.iter().copied().filter(|&other| other != stripe).collect();
-        self.store.discard_unverified_symbols(&other_stripes, |entry| {
-            senders.binary_search(&entry.sender).is_ok()
-                || (entry.validity == Validity::Unattributable && unattributable_pieces.contains(entry.piece))
-        });
-        self.end_repair();
-        self.record_decoded_stripes(&[stripe], source_bytes);
-        senders
+    /// Discards the unverified symbols of the ascending `senders` from all undecoded stripes.
+    pub fn discard_senders(&mut self, senders: &[PhoneId]) {
+        self.segments.iter_mut().for_each(|segment| segment.discard_senders(senders));
     }
 
-    pub fn plan_audit(&mut self) -> io::Result<Option<SymbolCheck>> {
-        if self.check.is_some() || !std::mem::take(&mut self.is_audit_permitted) {
-            return Ok(None);
-        }
-        let Some(predicate) = self.auditor.take_due_check(&self.store) else { return Ok(None) };
-        SymbolCheck::new(&self.store, &self.undecoded_stripes, false, predicate)
+    /// Returns a query for up to `piece_count` missing pieces of `segment`. `pending` has the codeword's indexes.
+    pub fn build_symbol_query(&self, segment: usize, piece_count: u32, pending: &PieceSet) -> Option<FetchQuery> {
+        let stored_count =
+            self.map.divide_prefix(count_primary_pieces(self.manifest.payload.source_piece_count))[segment];
+        let (pieces, stripes) =
+            self.segments[segment].choose_missing_pieces(piece_count as usize, pending, stored_count)?;
+        let pieces = pieces.into_iter().map(|piece| self.map.get_piece(segment, piece)).collect();
+        Some(FetchQuery::Symbols { pieces, stripes })
     }
 
-    /// Returns a query for up to `piece_count` missing pieces that are not `pending`.
-    ///
-    /// Pieces are chosen downward from the end of the primary pieces, because the planner grants upward.
-    pub fn build_symbol_query(&self, piece_count: usize, pending: &PieceSet) -> Option<FetchQuery> {
-        let store = &self.store;
-        let stripes = find_span(store.list_stripes().filter(|&stripe| store.get_stripe_deficit(stripe) > 0))?;
-        let worst_stripe = store.find_least_complete_stripe();
-        let Manifest { source_piece_count, code_piece_count, .. } = self.manifest.payload;
-        let primary_count = count_primary_pieces(source_piece_count).min(code_piece_count);
-        let candidates = (0..primary_count).rev().chain(primary_count..code_piece_count);
-        let candidates = candidates
-            .map(|piece| piece as PieceIndex)
-            .filter(|&piece| !pending.contains(piece) && store.needs_symbol(worst_stripe, piece));
-        let absent = candidates.clone().filter(|&piece| store.count_symbols(piece) == 0);
-        let partial = candidates.filter(|&piece| store.count_symbols(piece) > 0);
-        let mut pieces: Vec<_> = absent.chain(partial).take(piece_count).collect();
-        pieces.sort_unstable();
-        (!pieces.is_empty()).then_some(FetchQuery::Symbols { pieces, stripes })
+    /// Returns the query for the hashes that the check of `segment` lacks.
+    pub fn build_hash_query(&self, segment: usize) -> Option<FetchQuery> {
+        self.segments[segment].check.as_ref()?.build_query(|piece| self.map.get_piece(segment, piece))
     }
+}
+
+/// Returns, for each segment, as many cached pieces as it can use, with the indexes of its codeword.
+fn list_cached_pieces(content: ContentId, version: &Manifest, storage: &dyn Storage) -> Vec<Vec<PieceIndex>> {
+    let (mut pieces, map, segments) = (Vec::new(), version.build_piece_map(), version.list_segments());
+    storage.list_pieces(content, &mut pieces);
+    pieces.retain(|&piece| u32::from(piece) < version.code_piece_count);
+    // Source pieces need no decoding, and low indexes need a smaller decoder.
+    pieces.sort_unstable();
+    pieces.dedup();
+    let mut pieces_by_segment = vec![Vec::new(); segments.len()];
+    for (segment, local_piece) in pieces.into_iter().map(|piece| map.locate_piece(piece)) {
+        if pieces_by_segment[segment].len() < segments[segment].source_piece_count as usize {
+            pieces_by_segment[segment].push(local_piece);
+        }
+    }
+    pieces_by_segment
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_coding::{ManifestError, VerifyingKey};
 use xorcast_proto::{
     CellId, ContentId, Geometry, Hash, Manifest, OriginRequest, PhoneId, PhoneMessage, RefusalReason, Rendition,
-    ReplicaIndex, RequestSerial, Signed, SourceBytes, Term,
+    ReplicaIndex, RequestSerial, Signed, SourceBytes, Term, to_bytes_per_second,
 };
 use xorcast_radio::RadioCommand;
 
@@ -22,6 +22,8 @@ pub struct PhoneConfig {
     pub ticket_cell: CellId,
     /// The geometry of the payloads that this phone handles.
     pub geometry: Geometry,
+    /// The bytes for which a symbol stands in rates. Only in a simulator does it differ from that of `geometry`.
+    pub nominal_symbol_bytes: u32,
     /// The time from a request to its deadline.
     pub deadline: Duration,
     pub origin_count: usize,
@@ -33,6 +35,17 @@ pub struct PhoneConfig {
     pub origin_key: Arc<VerifyingKey>,
     /// Random bytes that no peer knows. Symbol hash keys and jitter are derived from them.
     pub secret: [u8; 32],
+}
+
+impl PhoneConfig {
+    pub(crate) fn to_nominal_bytes(&self, byte_count: u64) -> u64 {
+        byte_count * u64::from(self.nominal_symbol_bytes) / u64::from(self.geometry.symbol_bytes)
+    }
+
+    /// Returns whether the cap of all origins carries `byte_count` bytes of symbols within `duration`.
+    pub(crate) fn can_origin_supply(&self, byte_count: u64, duration: Duration) -> bool {
+        self.to_nominal_bytes(byte_count) as f64 <= to_bytes_per_second(self.origin_mbit_s) * duration.as_secs_f64()
+    }
 }
 
 /// The conditions under which the phone transmits. The default does not consent.

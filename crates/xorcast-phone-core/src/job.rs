@@ -4,19 +4,23 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use xorcast_coding::{Coder, get_stripe_range, hash_symbol};
+use xorcast_coding::{Coder, get_stripe_range, hash_bytes, hash_symbol};
 use xorcast_proto::{
     ContentId, Manifest, PieceIndex, Signed, SourceBytes, StripeIndex, SymbolHash, SymbolHashKey, Term,
 };
 
+use crate::codeword::Codeword;
 use crate::correction::Correction;
+use crate::decode_rate::MIN_SAMPLE_SOURCE_PIECES;
 use crate::seed::RecoveryPieces;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
 use crate::{Buffer, PieceRead, Storage};
 
-/// Bytes that a job copies or hashes in one step.
+/// Bytes that a job hashes in one step.
 const CHUNK_BYTES: usize = 2 << 20;
+/// One job hashes this many chunks of the whole file, so that it does not delay the first segment of another download.
+const HASHED_CHUNKS_PER_JOB: usize = 4;
 /// The duration of a correction as a multiple of that of decoding its symbols. See journal/lying-senders.md.
 const CORRECTION_COST_FACTOR: usize = 3;
 
@@ -24,45 +28,60 @@ const CORRECTION_COST_FACTOR: usize = 3;
 pub(crate) type DownloadId = u64;
 
 pub(crate) enum Task {
-    /// Verifies the cached `pieces` and copies them to the first positions of the log.
-    LoadCache {
+    Segment {
+        segment: usize,
+        codeword: Arc<Codeword>,
         log: SymbolLog,
+        task: SegmentTask,
+    },
+    /// Continues the hash of the whole file.
+    VerifyClip {
+        manifest: Arc<Signed<Manifest>>,
+        clip: Arc<dyn Buffer>,
+        hasher: Box<blake3::Hasher>,
+    },
+    /// Encodes the given number of pieces of each codeword.
+    EncodeSeed(Vec<(Arc<Codeword>, u32)>),
+}
+
+pub(crate) enum SegmentTask {
+    /// Verifies the version's cached `pieces` and copies them to consecutive positions of the log.
+    LoadCache {
+        first_position: usize,
         pieces: Vec<PieceIndex>,
     },
+    /// Verifies stripes that an earlier download has written.
+    VerifyStripes(Vec<StripeIndex>),
     /// Decodes and verifies stripes, up to the first one that does not match its hash.
-    Decode {
-        log: SymbolLog,
-        selections: Vec<Selection>,
-        clip: Arc<dyn Buffer>,
-    },
-    Correct {
-        log: SymbolLog,
-        correction: Correction,
-        clip: Arc<dyn Buffer>,
-    },
+    Decode(Vec<Selection>),
+    Correct(Correction),
     HashSymbols {
-        log: SymbolLog,
         selections: Arc<[Selection]>,
         key: SymbolHashKey,
-    },
-    VerifyClip {
-        clip: Arc<dyn Buffer>,
-    },
-    EncodeSeed {
-        clip: Arc<dyn Buffer>,
-        piece_count: u32,
     },
 }
 
 #[derive(Debug)]
 pub(crate) enum TaskOutcome {
-    /// The log positions and indexes of the pieces that were not intact.
+    Segment(usize, SegmentOutcome),
+    ClipPartlyHashed(Box<blake3::Hasher>),
+    ClipVerified {
+        is_correct: bool,
+    },
+    /// One element per segment.
+    SeedEncoded(Vec<RecoveryPieces>),
+}
+
+#[derive(Debug)]
+pub(crate) enum SegmentOutcome {
+    /// The log positions and the version's indexes of the pieces that were not intact.
     CacheLoaded {
         failures: Vec<(u32, PieceIndex, PieceRead)>,
     },
     Decoded {
         stripes: Vec<StripeIndex>,
         source_bytes: SourceBytes,
+        /// The symbols of a stripe that does not match its hash. A stripe of an earlier download has none.
         mismatch: Option<Selection>,
     },
     /// The stripe of `wrong_symbols` is decoded and verified.
@@ -73,17 +92,12 @@ pub(crate) enum TaskOutcome {
     CorrectionFailed(Conflicts),
     /// In the order of the selections and their entries.
     SymbolsHashed(Vec<SymbolHash>),
-    ClipVerified {
-        is_correct: bool,
-    },
-    SeedEncoded(RecoveryPieces),
 }
 
 pub(crate) struct JobDescription {
     pub content: ContentId,
     /// `None` for the job of a seed.
     pub download: Option<DownloadId>,
-    pub manifest: Arc<Signed<Manifest>>,
     pub storage: Arc<dyn Storage>,
     pub task: Task,
 }
@@ -96,6 +110,8 @@ pub struct JobResult {
     pub(crate) content: ContentId,
     pub(crate) download: Option<DownloadId>,
     pub(crate) outcome: io::Result<TaskOutcome>,
+    /// The number of source symbols for which `duration` is a sample of the decoding rate, or 0.
+    pub(crate) timed_symbol_count: usize,
     /// The time that the job took, from which the phone measures its decoding rate. A simulator overwrites it.
     pub duration: Duration,
 }
@@ -123,24 +139,48 @@ impl Job {
     /// Returns the number of source symbols that the job decodes, from which a simulator derives its duration.
     pub fn count_decoded_symbols(&self) -> usize {
         match &self.0.task {
-            Task::Decode { selections, .. } => selections.iter().map(|selection| selection.entries.len()).sum(),
-            Task::Correct { correction, .. } => CORRECTION_COST_FACTOR * correction.selection.entries.len(),
+            Task::Segment { task: SegmentTask::Decode(selections), .. } => {
+                selections.iter().map(|selection| selection.entries.len()).sum()
+            }
+            Task::Segment { task: SegmentTask::Correct(correction), .. } => {
+                CORRECTION_COST_FACTOR * correction.selection.entries.len()
+            }
             _ => 0,
         }
     }
 
-    pub fn run(self, workspace: &mut JobWorkspace) -> JobResult {
-        let JobDescription { content, download, manifest, storage, task } = *self.0;
-        let (manifest, started_at) = (&manifest.payload, Instant::now());
-        let outcome = match task {
-            Task::LoadCache { log, pieces } => workspace.load_cache(manifest, &*storage, content, &log, &pieces),
-            Task::Decode { log, selections, clip } => workspace.decode_stripes(manifest, &log, selections, &*clip),
-            Task::Correct { log, correction, clip } => workspace.correct_stripe(manifest, &log, &correction, &*clip),
-            Task::HashSymbols { log, selections, key } => workspace.hash_symbols(&log, &selections, &key),
-            Task::VerifyClip { clip } => workspace.verify_clip(manifest, &*clip),
-            Task::EncodeSeed { clip, piece_count } => workspace.encode_seed(manifest, &*storage, &*clip, piece_count),
+    /// Returns whether the job's speed is that of decoding a large clip.
+    fn is_decode_rate_sample(&self) -> bool {
+        let Task::Segment { codeword, task: SegmentTask::Decode(selections), .. } = &self.0.task else { return false };
+        let source_piece_count = codeword.manifest.source_piece_count;
+        let has_recovery_symbol = |selection: &Selection| {
+            selection.entries.iter().any(|(_, entry)| u32::from(entry.piece) >= source_piece_count)
         };
-        JobResult { content, download, outcome, duration: started_at.elapsed() }
+        source_piece_count >= MIN_SAMPLE_SOURCE_PIECES && selections.iter().all(has_recovery_symbol)
+    }
+
+    pub fn run(self, workspace: &mut JobWorkspace) -> JobResult {
+        let timed_symbol_count = if self.is_decode_rate_sample() { self.count_decoded_symbols() } else { 0 };
+        let (JobDescription { content, download, storage, task }, started_at) = (*self.0, Instant::now());
+        let outcome = match task {
+            Task::Segment { segment, codeword, log, task } => match task {
+                SegmentTask::LoadCache { first_position, pieces } => {
+                    workspace.load_cache(&codeword.manifest, &*storage, content, &log, first_position, &pieces)
+                }
+                SegmentTask::VerifyStripes(stripes) => workspace.verify_stripes(&codeword, stripes),
+                SegmentTask::Decode(selections) => workspace.decode_stripes(&codeword, &log, selections),
+                SegmentTask::Correct(correction) => workspace.correct_stripe(&codeword, &log, &correction),
+                SegmentTask::HashSymbols { selections, key } => workspace.hash_symbols(&log, &selections, &key),
+            }
+            .map(|outcome| TaskOutcome::Segment(segment, outcome)),
+            Task::VerifyClip { manifest, clip, hasher } => workspace.verify_clip(&manifest.payload, &*clip, hasher),
+            Task::EncodeSeed(codewords) => codewords
+                .iter()
+                .map(|(codeword, piece_count)| workspace.encode_recovery_pieces(codeword, &*storage, *piece_count))
+                .collect::<io::Result<_>>()
+                .map(TaskOutcome::SeedEncoded),
+        };
+        JobResult { content, download, outcome, timed_symbol_count, duration: started_at.elapsed() }
     }
 }
 
@@ -151,73 +191,86 @@ impl JobWorkspace {
         storage: &dyn Storage,
         content: ContentId,
         log: &SymbolLog,
+        first_position: usize,
         pieces: &[PieceIndex],
-    ) -> io::Result<TaskOutcome> {
+    ) -> io::Result<SegmentOutcome> {
         let (piece_bytes, symbol_bytes) =
             (manifest.geometry.piece_bytes() as usize, manifest.geometry.symbol_bytes as usize);
-        let (chunk_length, mut failures) = (CHUNK_BYTES.div_ceil(piece_bytes), Vec::new());
+        let (row_bytes, mut failures) = (pieces.len() * symbol_bytes, Vec::new());
         let piece_buffer = get_scratch(&mut self.input, piece_bytes);
-        for (first_position, chunk) in (0..).step_by(chunk_length).zip(pieces.chunks(chunk_length)) {
-            let row_bytes = chunk.len() * symbol_bytes;
-            let rows = get_scratch(&mut self.output, chunk.len() * piece_bytes);
-            for (index, &piece) in chunk.iter().enumerate() {
-                match storage.read_piece(Term { content, piece }, piece_buffer) {
-                    PieceRead::Intact => {
-                        for (row, symbol) in rows.chunks_mut(row_bytes).zip(piece_buffer.chunks(symbol_bytes)) {
-                            row[index * symbol_bytes..][..symbol_bytes].copy_from_slice(symbol);
-                        }
+        let rows = get_scratch(&mut self.output, pieces.len() * piece_bytes);
+        for (index, &piece) in pieces.iter().enumerate() {
+            match storage.read_piece(Term { content, piece }, piece_buffer) {
+                PieceRead::Intact => {
+                    for (row, symbol) in rows.chunks_mut(row_bytes).zip(piece_buffer.chunks(symbol_bytes)) {
+                        row[index * symbol_bytes..][..symbol_bytes].copy_from_slice(symbol);
                     }
-                    failure => failures.push(((first_position + index) as u32, piece, failure)),
                 }
-            }
-            for (stripe, row) in (0..manifest.geometry.stripe_count).zip(rows.chunks(row_bytes)) {
-                log.write_symbols(stripe, first_position, row)?;
+                failure => failures.push(((first_position + index) as u32, piece, failure)),
             }
         }
-        Ok(TaskOutcome::CacheLoaded { failures })
+        for (stripe, row) in (0..manifest.geometry.stripe_count).zip(rows.chunks(row_bytes)) {
+            log.write_symbols(stripe, first_position, row)?;
+        }
+        Ok(SegmentOutcome::CacheLoaded { failures })
+    }
+
+    fn verify_stripes(&mut self, codeword: &Codeword, mut stripes: Vec<StripeIndex>) -> io::Result<SegmentOutcome> {
+        let (manifest, mut mismatch) = (&codeword.manifest, None);
+        for (index, &stripe) in stripes.iter().enumerate() {
+            let range = get_stripe_range(manifest, stripe);
+            let bytes = get_scratch(&mut self.input, range.len());
+            codeword.read_at(range.start, bytes)?;
+            if hash_bytes(bytes) != manifest.stripe_hashes[usize::from(stripe)] {
+                mismatch = Some(Selection { stripe, entries: Vec::new() });
+                stripes.truncate(index);
+                break;
+            }
+        }
+        let symbol_count = stripes.len() as u64 * u64::from(manifest.source_piece_count);
+        let cache = symbol_count * u64::from(manifest.geometry.symbol_bytes);
+        Ok(SegmentOutcome::Decoded { stripes, source_bytes: SourceBytes { cache, ..SourceBytes::default() }, mismatch })
     }
 
     fn decode_stripes(
         &mut self,
-        manifest: &Manifest,
+        codeword: &Codeword,
         log: &SymbolLog,
         selections: Vec<Selection>,
-        clip: &dyn Buffer,
-    ) -> io::Result<TaskOutcome> {
-        let (mut stripes, mut source_bytes) = (Vec::new(), SourceBytes::default());
+    ) -> io::Result<SegmentOutcome> {
+        let (manifest, mut stripes, mut source_bytes) = (&codeword.manifest, Vec::new(), SourceBytes::default());
         for selection in selections {
             let range = get_stripe_range(manifest, selection.stripe);
             let output = get_scratch(&mut self.output, range.len());
             let symbols = log.read_selection(&selection, &mut self.input)?;
             if self.coder.decode_stripe(manifest, selection.stripe, symbols, output).is_err() {
-                return Ok(TaskOutcome::Decoded { stripes, source_bytes, mismatch: Some(selection) });
+                return Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch: Some(selection) });
             }
-            clip.write_at(range.start as u64, output)?;
+            codeword.write_at(range.start, output)?;
             stripes.push(selection.stripe);
             selection.entries.iter().for_each(|(_, entry)| add_symbol_bytes(&mut source_bytes, manifest, entry));
         }
-        Ok(TaskOutcome::Decoded { stripes, source_bytes, mismatch: None })
+        Ok(SegmentOutcome::Decoded { stripes, source_bytes, mismatch: None })
     }
 
     fn correct_stripe(
         &mut self,
-        manifest: &Manifest,
+        codeword: &Codeword,
         log: &SymbolLog,
         correction: &Correction,
-        clip: &dyn Buffer,
-    ) -> io::Result<TaskOutcome> {
-        let selection = &correction.selection;
+    ) -> io::Result<SegmentOutcome> {
+        let (manifest, selection) = (&codeword.manifest, &correction.selection);
         let range = get_stripe_range(manifest, selection.stripe);
         let output = get_scratch(&mut self.output, range.len());
         let symbols: Vec<_> = log.read_selection(selection, &mut self.input)?.collect();
         let Some(indexes) = correction.decode_stripe(&mut self.coder, manifest, &symbols, output) else {
-            return Ok(TaskOutcome::CorrectionFailed(correction.compare_copies(&symbols)));
+            return Ok(SegmentOutcome::CorrectionFailed(correction.compare_copies(&symbols)));
         };
-        clip.write_at(range.start as u64, output)?;
+        codeword.write_at(range.start, output)?;
         let mut source_bytes = SourceBytes::default();
         indexes.iter().for_each(|&index| add_symbol_bytes(&mut source_bytes, manifest, &selection.entries[index].1));
         let wrong_symbols = correction.select_wrong_entries(&mut self.coder, manifest, &symbols, output);
-        Ok(TaskOutcome::Corrected { wrong_symbols, source_bytes })
+        Ok(SegmentOutcome::Corrected { wrong_symbols, source_bytes })
     }
 
     fn hash_symbols(
@@ -225,43 +278,50 @@ impl JobWorkspace {
         log: &SymbolLog,
         selections: &[Selection],
         key: &SymbolHashKey,
-    ) -> io::Result<TaskOutcome> {
+    ) -> io::Result<SegmentOutcome> {
         let mut hashes = Vec::new();
         for selection in selections {
             hashes.extend(log.read_selection(selection, &mut self.input)?.map(|(_, symbol)| hash_symbol(key, symbol)));
         }
-        Ok(TaskOutcome::SymbolsHashed(hashes))
+        Ok(SegmentOutcome::SymbolsHashed(hashes))
     }
 
-    fn verify_clip(&mut self, manifest: &Manifest, clip: &dyn Buffer) -> io::Result<TaskOutcome> {
-        let mut hasher = blake3::Hasher::new();
-        for offset in (0..manifest.size_bytes).step_by(CHUNK_BYTES) {
+    fn verify_clip(
+        &mut self,
+        manifest: &Manifest,
+        clip: &dyn Buffer,
+        mut hasher: Box<blake3::Hasher>,
+    ) -> io::Result<TaskOutcome> {
+        for offset in (hasher.count()..manifest.size_bytes).step_by(CHUNK_BYTES).take(HASHED_CHUNKS_PER_JOB) {
             let chunk = get_scratch(&mut self.input, (manifest.size_bytes - offset).min(CHUNK_BYTES as u64) as usize);
             clip.read_at(offset, chunk)?;
             hasher.update(chunk);
         }
-        Ok(TaskOutcome::ClipVerified { is_correct: hasher.finalize() == manifest.clip_hash })
+        Ok(match hasher.count() < manifest.size_bytes {
+            true => TaskOutcome::ClipPartlyHashed(hasher),
+            false => TaskOutcome::ClipVerified { is_correct: hasher.finalize() == manifest.clip_hash },
+        })
     }
 
-    fn encode_seed(
+    fn encode_recovery_pieces(
         &mut self,
-        manifest: &Manifest,
+        codeword: &Codeword,
         storage: &dyn Storage,
-        clip: &dyn Buffer,
         piece_count: u32,
-    ) -> io::Result<TaskOutcome> {
+    ) -> io::Result<RecoveryPieces> {
+        let manifest = &codeword.manifest;
         let (pieces, symbol_bytes) =
             (manifest.source_piece_count..piece_count, manifest.geometry.symbol_bytes as usize);
         let buffer = storage.create_buffer(pieces.len() as u64 * manifest.geometry.piece_bytes())?;
         for stripe in 0..manifest.geometry.stripe_count {
             let range = get_stripe_range(manifest, stripe);
             let input = get_scratch(&mut self.input, range.len());
-            clip.read_at(range.start as u64, input)?;
+            codeword.read_at(range.start, input)?;
             let output = get_scratch(&mut self.output, pieces.len() * symbol_bytes);
             self.coder.encode_stripe_into(manifest, input, pieces.clone(), output, symbol_bytes);
             buffer.write_at(u64::from(stripe) * output.len() as u64, output)?;
         }
-        Ok(TaskOutcome::SeedEncoded(RecoveryPieces { buffer, piece_count: pieces.len() as u32 }))
+        Ok(RecoveryPieces { buffer, piece_count: pieces.len() as u32 })
     }
 }
 

@@ -4,13 +4,17 @@
 //! and calls [`Phone::handle_timeout`] at [`Phone::next_timeout`], which any input can change.
 
 mod audit;
+mod codeword;
 mod correction;
+mod decode_rate;
 mod download;
 mod interface;
 mod job;
 mod phone;
 pub mod placement;
+mod playback_clock;
 mod seed;
+mod segment_download;
 mod storage;
 mod surplus_repair;
 mod symbol_check;

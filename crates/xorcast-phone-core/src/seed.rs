@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use xorcast_coding::get_stripe_range;
-use xorcast_proto::{ContentId, Manifest, PieceIndex, Signed};
+use xorcast_proto::{ContentId, Manifest, PieceIndex, PieceMap, Signed};
 
 use crate::Buffer;
+use crate::codeword::Codeword;
 
-/// The first `piece_count` recovery pieces of a clip, stripe by stripe.
+/// The first `piece_count` recovery pieces of one codeword, stripe by stripe.
 #[derive(Debug)]
 pub(crate) struct RecoveryPieces {
     pub buffer: Arc<dyn Buffer>,
@@ -19,22 +20,39 @@ pub(crate) struct SeedClip {
     pub content: ContentId,
     pub manifest: Arc<Signed<Manifest>>,
     pub clip: Arc<dyn Buffer>,
-    pub recovery: Option<RecoveryPieces>,
+    map: PieceMap,
+    codewords: Vec<Arc<Codeword>>,
+    /// One element per segment, or none.
+    pub recovery: Vec<RecoveryPieces>,
     /// The piece count to encode once the phone shares.
     pub pending_piece_count: Option<u32>,
     pub is_encoding: bool,
 }
 
 impl SeedClip {
+    pub fn new(content: ContentId, manifest: Arc<Signed<Manifest>>, clip: Arc<dyn Buffer>) -> Self {
+        let (map, codewords) = (manifest.payload.build_piece_map(), Codeword::list_all(&manifest.payload, &clip));
+        let recovery = Vec::new();
+        Self { content, manifest, clip, map, codewords, recovery, pending_piece_count: None, is_encoding: false }
+    }
+
     pub fn count_pieces(&self) -> u32 {
-        self.manifest.payload.source_piece_count + self.recovery.as_ref().map_or(0, |recovery| recovery.piece_count)
+        let recovery_count: u32 = self.recovery.iter().map(|recovery| recovery.piece_count).sum();
+        self.manifest.payload.source_piece_count + recovery_count
+    }
+
+    /// Returns each codeword with its part of the version's first `piece_count` pieces.
+    pub fn divide_pieces(&self, piece_count: u32) -> Vec<(Arc<Codeword>, u32)> {
+        self.codewords.iter().cloned().zip(self.map.divide_prefix(piece_count)).collect()
     }
 
     /// Reads a piece whose index is below [`Self::count_pieces`].
     pub fn read_piece(&self, piece: PieceIndex, output: &mut [u8]) -> io::Result<()> {
-        let manifest = &self.manifest.payload;
+        let (segment, piece) = self.map.locate_piece(piece);
+        let codeword = &self.codewords[segment];
+        let manifest = &codeword.manifest;
         let symbol_bytes = manifest.geometry.symbol_bytes as usize;
-        let recovery = self.recovery.as_ref().zip(u32::from(piece).checked_sub(manifest.source_piece_count));
+        let recovery = self.recovery.get(segment).zip(u32::from(piece).checked_sub(manifest.source_piece_count));
         for (stripe, symbol) in (0..manifest.geometry.stripe_count).zip(output.chunks_mut(symbol_bytes)) {
             if let Some((recovery, recovery_index)) = recovery {
                 let symbol_index = u64::from(stripe) * u64::from(recovery.piece_count) + u64::from(recovery_index);
@@ -43,7 +61,7 @@ impl SeedClip {
                 let range = get_stripe_range(manifest, stripe);
                 let start = (range.start + usize::from(piece) * symbol_bytes).min(range.end);
                 let (data, padding) = symbol.split_at_mut(symbol_bytes.min(range.end - start));
-                self.clip.read_at(start as u64, data)?;
+                codeword.read_at(start, data)?;
                 padding.fill(0);
             }
         }

@@ -9,7 +9,7 @@ use xorcast_proto::{
     FetchQuery, Manifest, PhoneId, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey, Timestamp, to_bytes_per_second,
 };
 
-use crate::job::Task;
+use crate::job::SegmentTask;
 use crate::symbol_store::{Entry, Selection, SymbolStore, Validity, find_span};
 
 /// While a check is open for longer than this, the download also repairs with surplus symbols.
@@ -63,15 +63,16 @@ impl SymbolCheck {
         }))
     }
 
-    /// Returns the query for the hashes that have not arrived.
-    pub fn build_query(&self) -> Option<FetchQuery> {
-        let pieces = self.pieces[self.origin_hashes.len() / self.stripes.len()..].to_vec();
+    /// Returns the query for the hashes that have not arrived. `get_piece` converts an index to the version's.
+    pub fn build_query(&self, get_piece: impl Fn(PieceIndex) -> PieceIndex) -> Option<FetchQuery> {
+        let pieces = &self.pieces[self.origin_hashes.len() / self.stripes.len()..];
+        let pieces: Vec<_> = pieces.iter().copied().map(get_piece).collect();
         (!pieces.is_empty()).then(|| FetchQuery::SymbolHashes { pieces, stripes: self.stripes.clone(), key: self.key })
     }
 
-    pub fn build_task(&self, store: &SymbolStore) -> Option<Task> {
-        let (log, selections) = (store.clone_log(), self.selections.clone());
-        self.local_hashes.is_none().then_some(Task::HashSymbols { log, selections, key: self.key })
+    pub fn build_task(&self) -> Option<SegmentTask> {
+        let build_task = || SegmentTask::HashSymbols { selections: self.selections.clone(), key: self.key };
+        self.local_hashes.is_none().then(build_task)
     }
 
     pub fn has_all_hashes(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The symbols that one download has collected, and where each came from.
+//! The symbols that one segment of a download has collected, and where each came from.
 //!
 //! Each stripe is an append-only log, so a job can read a prefix while frames keep arriving. The buffer starts with
 //! the copies of cached pieces, stripe by stripe; blocks of received symbols follow, one block of each stripe in turn.
@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use xorcast_proto::{Manifest, PhoneId, PieceIndex, PieceSet, StripeIndex};
+use xorcast_proto::{Manifest, PhoneId, PieceIndex, StripeIndex};
 
 use crate::Buffer;
 
@@ -134,8 +134,6 @@ pub(crate) struct SymbolStore {
     stripes: Vec<Stripe>,
     source_piece_count: u32,
     code_piece_count: u32,
-    /// No origin completes the partial pieces, so peers must repeat them.
-    pub are_partial_pieces_missing: bool,
 }
 
 impl SymbolStore {
@@ -155,7 +153,6 @@ impl SymbolStore {
             stripes: (0..stripe_count).map(create_stripe).collect(),
             source_piece_count: manifest.source_piece_count,
             code_piece_count: manifest.code_piece_count,
-            are_partial_pieces_missing: false,
         }
     }
 
@@ -242,9 +239,9 @@ impl SymbolStore {
     }
 
     /// Returns the pieces of which more than half of the symbols are present. If `are_partial_pieces_missing`, returns
-    /// those of the least complete stripe.
-    pub fn build_piece_set(&self) -> PieceSet {
-        if self.are_partial_pieces_missing {
+    /// those of the least complete stripe: no origin completes the partial pieces, so peers must repeat them.
+    pub fn list_held_pieces(&self, are_partial_pieces_missing: bool) -> Vec<PieceIndex> {
+        if are_partial_pieces_missing {
             return self.iterate_present_entries(self.find_least_complete_stripe()).map(|entry| entry.piece).collect();
         }
         let piece_end = self.stripes.iter().map(|stripe| stripe.positions.len()).max().unwrap_or(0);
@@ -252,8 +249,12 @@ impl SymbolStore {
         pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
     }
 
+    pub fn count_cached_pieces(&self) -> usize {
+        self.log.cached_count
+    }
+
     /// Returns the cached pieces that have not been found damaged.
-    pub fn list_cached_pieces(&self) -> PieceSet {
+    pub fn list_cached_pieces(&self) -> Vec<PieceIndex> {
         let entries = self.list_entries(0)[..self.log.cached_count].iter();
         entries.filter(|entry| entry.validity == Validity::Verified).map(|entry| entry.piece).collect()
     }

@@ -1,5 +1,7 @@
 //! The connections to the replicas: epochs, status reports, and detection of an unresponsive planner.
 
+use std::time::Duration;
+
 use xorcast_proto::timing::{FALLBACK_TIMEOUT, PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     CellId, CloseOutcome, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus,
@@ -85,9 +87,9 @@ impl PlannerLink {
         self.silence = None;
     }
 
-    /// Returns whether no planner has replied for so long that the phone fetches from the origin by itself.
-    pub fn is_fallback_due(&self, now: Timestamp) -> bool {
-        self.silence.is_some_and(|silence| now - silence.started_at >= FALLBACK_TIMEOUT)
+    /// Returns how long a request has been waiting for a reply of any planner.
+    pub fn get_silence_duration(&self, now: Timestamp) -> Duration {
+        self.silence.map_or(Duration::ZERO, |silence| now - silence.started_at)
     }
 }
 
@@ -108,7 +110,7 @@ impl Phone {
             cell,
             has_radio,
             is_sharing: self.is_sharing(),
-            decode_mb_s: self.config.decode_mb_s,
+            decode_mb_s: self.decode_rate.get_mb_s(),
             seeds: self.retained.list_seeds(),
         }
     }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{
     Acceptance, ContentId, FetchAuthorization, FetchId, FetchQuery, FetchRejection, Grant, OriginRequest,
-    OriginResponse, PhoneMessage, PieceIndex, PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term, Timestamp,
+    OriginResponse, PerSegment, PhoneMessage, PieceIndex, PieceMap, PieceSet, Priority, ReplicaIndex, Signed,
+    SymbolHash, Term, Timestamp,
 };
 
 use super::Phone;
@@ -62,8 +63,10 @@ impl Fetch {
         self.timeout_at
     }
 
-    pub fn is_for_hashes(&self) -> bool {
-        matches!(self.query, FetchQuery::SymbolHashes { .. })
+    /// Returns whether this is the fetch of the check of `segment`.
+    pub fn is_for_hashes(&self, content: ContentId, map: &PieceMap, segment: usize) -> bool {
+        let FetchQuery::SymbolHashes { pieces, .. } = &self.query else { return false };
+        self.content == content && map.locate_piece(pieces[0]).0 == segment
     }
 
     fn is_open_at(&self, origin: OriginIndex) -> bool {
@@ -262,11 +265,12 @@ impl Phone {
         let mut chunk = pieces.iter().zip(data.chunks(piece_bytes));
         let mut is_deficit_cleared = false;
         if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
-            let previous_deficit = download.get_deficit();
+            let previous_deficits = download.list_deficits();
             download.has_granted_pieces |= is_granted;
             let result =
                 chunk.try_for_each(|(&piece, data)| download.append_origin_piece(piece, stripes.clone(), data));
-            is_deficit_cleared = previous_deficit > 0 && download.get_deficit() == 0;
+            let mut deficits = previous_deficits.into_iter().zip(download.list_deficits());
+            is_deficit_cleared = deficits.any(|(previous, current)| previous > 0 && current == 0);
             if let Err(error) = result {
                 self.fail_requests(now, content, error.into(), outputs);
                 return true;
@@ -292,8 +296,10 @@ impl Phone {
         let Some(pieces) = fetch.list_chunk_pieces(offset, hashes.len(), stripes.len()) else { return false };
         fetch.record_chunk(pieces.len());
         let download = self.downloads.iter_mut().find(|download| download.content == fetch.content);
-        let check = download.and_then(|download| download.check.as_mut()).expect("a check waits for its fetch");
-        check.origin_hashes.extend(hashes);
+        let check = download.and_then(|download| {
+            download.segments[download.map.locate_piece(fetch.query.pieces()[0]).0].check.as_mut()
+        });
+        check.expect("a check waits for its fetch").origin_hashes.extend(hashes);
         if fetch.list_remaining_pieces().is_empty() {
             self.fetches.remove(index);
         }
@@ -304,26 +310,32 @@ impl Phone {
         self.fetches.iter().filter(move |fetch| fetch.content == content)
     }
 
-    pub(super) fn is_fetching_hashes(&self, content: ContentId) -> bool {
-        self.list_fetches(content).any(Fetch::is_for_hashes)
+    pub(super) fn is_fetching_hashes(&self, download: &Download, segment: usize) -> bool {
+        self.fetches.iter().any(|fetch| fetch.is_for_hashes(download.content, &download.map, segment))
     }
 
-    /// Returns the value of [`xorcast_proto::Progress::open_fetch_piece_count`].
-    pub(super) fn count_open_fetch_pieces(&self, content: ContentId) -> u32 {
-        let granted = self.list_fetches(content).filter(|fetch| fetch.get_grant().is_some());
-        granted.map(|fetch| fetch.received_count as u32).sum()
+    /// Returns the values of [`xorcast_proto::SegmentProgress::open_fetch_piece_count`].
+    pub(super) fn count_open_fetch_pieces(&self, download: &Download) -> PerSegment<u32> {
+        let mut counts: PerSegment<_> = download.segments.iter().map(|_| 0).collect();
+        for fetch in self.list_fetches(download.content).filter(|fetch| fetch.get_grant().is_some()) {
+            let pieces = &fetch.query.pieces()[..fetch.received_count];
+            pieces.iter().for_each(|&piece| counts[download.map.locate_piece(piece).0] += 1);
+        }
+        counts
     }
 
-    /// Returns the pieces on order at [`Priority::Rescue`], and by how much they will reduce the deficit.
-    pub(super) fn list_pending_rescue_pieces(&self, download: &Download) -> (PieceSet, u32) {
-        let (store, mut pending) = (&download.store, PieceSet::default());
+    /// Returns the codeword's pieces of `segment` that are on order at [`Priority::Rescue`], and by how much they will
+    /// reduce its deficit.
+    pub(super) fn list_pending_rescue_pieces(&self, download: &Download, segment: usize) -> (PieceSet, u32) {
+        let (store, mut pending) = (&download.segments[segment].store, PieceSet::default());
         let mut deficits: Vec<_> = store.list_stripes().map(|stripe| store.get_stripe_deficit(stripe)).collect();
         for fetch in self.list_fetches(download.content) {
             let FetchQuery::Symbols { stripes, .. } = &fetch.query else { continue };
             if fetch.get_grant().is_some_and(|grant| grant.priority != Priority::Rescue) {
                 continue;
             }
-            for &piece in fetch.list_remaining_pieces() {
+            let locations = fetch.list_remaining_pieces().iter().map(|&piece| download.map.locate_piece(piece));
+            for (_, piece) in locations.filter(|&(other, _)| other == segment) {
                 for stripe in stripes.clone().filter(|&stripe| store.needs_symbol(stripe, piece)) {
                     let deficit = &mut deficits[usize::from(stripe)];
                     *deficit = deficit.saturating_sub(u32::from(!pending.contains(piece)));

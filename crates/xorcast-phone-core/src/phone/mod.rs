@@ -3,8 +3,12 @@
 mod control;
 mod downloads;
 mod fetches;
+mod job_results;
+mod own_fetches;
 mod pieces;
+mod progress;
 mod receive;
+mod repairs;
 mod reports;
 mod requests;
 mod sharing;
@@ -23,6 +27,7 @@ use self::receive::SideInformation;
 use self::reports::RequestReporter;
 use self::requests::{AcceptedRequest, UndecidedRequest};
 use self::sharing::Sharing;
+use crate::decode_rate::DecodeRate;
 use crate::download::Download;
 use crate::{OriginIndex, Output, PhoneConfig, Storage};
 
@@ -42,6 +47,7 @@ pub struct Phone {
     preferred_origin: OriginIndex,
     retained: RetainedPieces,
     side_information: SideInformation,
+    decode_rate: DecodeRate,
     last_id: u64,
 }
 
@@ -50,6 +56,7 @@ impl Phone {
         config.origin_count = config.origin_count.max(1);
         Self {
             preferred_origin: 0,
+            decode_rate: DecodeRate::new(config.decode_mb_s),
             config,
             storage,
             radio_cell: None,

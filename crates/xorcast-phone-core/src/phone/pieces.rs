@@ -6,11 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ContentId, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, RELAY_BUFFER_PIECES, Seed,
-    Signed, Term, Timestamp,
+    ContentId, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES,
+    Seed, Signed, Term, Timestamp,
 };
 
 use super::Phone;
+use crate::download::Download;
 use crate::job::{Task, TaskOutcome};
 use crate::seed::SeedClip;
 use crate::symbol_store::SymbolStore;
@@ -19,7 +20,9 @@ use crate::{Buffer, Output, PieceRead};
 /// The symbols of a download that has ended. Orders can still name the pieces that it fetched under a grant.
 struct RetainedStore {
     content: ContentId,
-    store: SymbolStore,
+    map: PieceMap,
+    /// One element per segment.
+    stores: Vec<SymbolStore>,
     expires_at: Timestamp,
 }
 
@@ -42,11 +45,15 @@ impl RetainedPieces {
         self.stores.retain(|retained| retained.expires_at > now);
     }
 
-    pub fn retain_store(&mut self, content: ContentId, store: SymbolStore, expires_at: Timestamp) {
+    pub fn retain_stores(&mut self, download: Download, expires_at: Timestamp) {
+        let mut stores: Vec<_> = download.segments.into_iter().map(|segment| segment.store).collect();
+        if stores.iter_mut().any(|store| store.flush_tails().is_err()) {
+            return;
+        }
         if self.stores.len() == MAX_OPEN_REQUESTS_PER_PHONE {
             self.stores.remove(0);
         }
-        self.stores.push(RetainedStore { content, store, expires_at });
+        self.stores.push(RetainedStore { content: download.content, map: download.map, stores, expires_at });
     }
 
     pub fn push_relay_piece(&mut self, term: Term, data: &[u8]) {
@@ -78,7 +85,10 @@ impl RetainedPieces {
         let mut seeds = self.seeds.iter().filter(|seed| seed.content == content);
         let mut stores = self.stores.iter().filter(|retained| retained.content == content);
         seeds.any(|seed| u32::from(piece) < seed.count_pieces() && seed.read_piece(piece, output).is_ok())
-            || stores.any(|retained| retained.store.read_verified_piece(piece, output))
+            || stores.any(|retained| {
+                let (segment, local_piece) = retained.map.locate_piece(piece);
+                retained.stores[segment].read_verified_piece(local_piece, output)
+            })
     }
 }
 
@@ -90,8 +100,8 @@ impl Phone {
             PieceRead::Damaged => outputs.push(Output::PieceDamaged(term)),
             PieceRead::Absent => {}
         }
-        let download = self.find_download(term.content).map(|index| &self.downloads[index]);
-        download.is_some_and(|download| download.store.read_verified_piece(term.piece, output))
+        let store = self.find_download(term.content).map(|index| self.downloads[index].locate_store(term.piece));
+        store.is_some_and(|(store, local_piece)| store.read_verified_piece(local_piece, output))
             || self.retained.read_piece(term, output)
     }
 
@@ -127,14 +137,9 @@ impl Phone {
         }
         let seeds = &mut self.retained.seeds;
         let previous = seeds.extract_if(.., |seed| seed.content == content).next();
-        let mut seed = previous.filter(|seed| Arc::ptr_eq(&seed.clip, &clip)).unwrap_or(SeedClip {
-            content,
-            manifest,
-            clip,
-            recovery: None,
-            pending_piece_count: None,
-            is_encoding: false,
-        });
+        let mut seed = previous
+            .filter(|seed| Arc::ptr_eq(&seed.clip, &clip))
+            .unwrap_or_else(|| SeedClip::new(content, manifest, clip));
         seed.pending_piece_count = (piece_count > seed.count_pieces() && !seed.is_encoding).then_some(piece_count);
         let is_full = seeds.len() == MAX_SEEDS_PER_PHONE;
         if is_full {
@@ -154,9 +159,8 @@ impl Phone {
             let seed = &mut self.retained.seeds[index];
             let Some(piece_count) = seed.pending_piece_count.take() else { continue };
             seed.is_encoding = true;
-            let (content, manifest) = (seed.content, seed.manifest.clone());
-            let task = Task::EncodeSeed { clip: seed.clip.clone(), piece_count };
-            outputs.push(self.build_job(content, None, manifest, task));
+            let (content, task) = (seed.content, Task::EncodeSeed(seed.divide_pieces(piece_count)));
+            outputs.push(self.build_job(content, None, task));
         }
         outputs.len() > output_count
     }
@@ -171,7 +175,7 @@ impl Phone {
         let Some(seed) = self.retained.seeds.iter_mut().find(|seed| seed.content == content) else { return };
         seed.is_encoding = false;
         if let Ok(TaskOutcome::SeedEncoded(recovery)) = outcome {
-            seed.recovery = Some(recovery);
+            seed.recovery = recovery;
         }
         self.broadcast_status(outputs);
     }

@@ -5,6 +5,7 @@ use xorcast_proto::{FrameHeader, PhoneId, StripeIndex, Term, Timestamp};
 
 use super::Phone;
 use crate::Output;
+use crate::download::Download;
 use crate::symbol_store::{Entry, Source, Validity};
 
 /// Buffers of the receive path.
@@ -33,15 +34,17 @@ impl Phone {
         }
         for request in &mut self.accepted_requests {
             if header.terms.iter().any(|term| term.content == request.content) {
-                request.frames.count_frame(header.round);
+                request.progress.frames.count_frame(header.round);
             }
         }
         let mut needed_terms = header.terms.iter().filter_map(|&term| {
             let index = self.find_download(term.content)?;
-            self.downloads[index].accepts_symbol(header.stripe, term.piece).then_some((term, index))
+            let download = &self.downloads[index];
+            let (segment, piece) = download.map.locate_piece(term.piece);
+            download.segments[segment].accepts_symbol(header.stripe, piece).then_some((term, index, segment, piece))
         });
-        let (Some((target, index)), None) = (needed_terms.next(), needed_terms.next()) else { return };
-        if self.downloads[index].is_sender_withheld(sender) {
+        let (Some((target, index, segment, piece)), None) = (needed_terms.next(), needed_terms.next()) else { return };
+        if self.downloads[index].segments[segment].is_sender_withheld(sender) {
             return;
         }
 
@@ -56,9 +59,10 @@ impl Phone {
         };
         let is_coded = header.terms.iter().any(|term| term.content != target.content);
         let source = if is_coded { Source::Xor } else { Source::Plain };
-        let entry = Entry { piece: target.piece, source, validity, sender };
-        self.downloads[index].auditor.record_symbol(sender);
-        let store = &mut self.downloads[index].store;
+        let entry = Entry { piece, source, validity, sender };
+        let Download { segments, auditor, .. } = &mut self.downloads[index];
+        segments[segment].audit.has_unchecked_suspects |= auditor.is_suspect(sender);
+        let store = &mut segments[segment].store;
         if let Err(error) = store.append_symbol(header.stripe, entry, symbol) {
             self.fail_requests(now, target.content, error.into(), outputs);
         } else if store.get_stripe_deficit(header.stripe) == 0 {
@@ -110,8 +114,8 @@ impl Phone {
         if known.term.is_some() {
             return Some((symbol, true));
         }
-        let validity =
-            self.downloads[self.find_download(term.content)?].store.read_symbol(stripe, term.piece, symbol)?;
+        let (store, local_piece) = self.downloads[self.find_download(term.content)?].locate_store(term.piece);
+        let validity = store.read_symbol(stripe, local_piece, symbol)?;
         Some((symbol, validity == Validity::Verified))
     }
 }

@@ -1,31 +1,25 @@
 //! The life of a request, from the fan's call to its `Close`. Only the app can end an accepted request early.
 //!
-//! Admission counts on the phone's placement record, so the app hears of an acceptance only after the phone has
-//! verified its cached pieces. If some are damaged, the request is admitted again, or refused.
+//! Admission counts on the phone's placement record, so the app hears of an acceptance only after the download's
+//! [`CacheCheck`]. If that finds fewer pieces than admitted, the request is admitted again, or refused.
 
 use std::time::Duration;
 
 use xorcast_coding::verify_manifest;
-use xorcast_proto::timing::{
-    DECISION_TIMEOUT, FINAL_FETCH_MARGIN, MIN_SUSPENSION, PROGRESS_INTERVAL, estimate_decode_time,
-};
+use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, CloseOutcome, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    PhoneMessage, Progress, RefusalReason, ReplicaIndex, RequestSerial, RoundTag, Signed, Timestamp,
+    PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp,
 };
 
 use super::Phone;
-use crate::download::Download;
+use super::progress::ProgressState;
+use crate::download::{CacheCheck, Download};
+use crate::symbol_store::SymbolStore;
 use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
 
 /// A local refusal suggests a retry after one to two times this.
 const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// After this many unacknowledged reports, the planner may have lost the request, so the next one is a `Resume`.
-const MAX_UNACKNOWLEDGED_REPORTS: u32 = 5;
-/// A frame of one of this many latest rounds does not count as a first appearance of its round.
-const RECENT_ROUND_COUNT: usize = 16;
-/// After a suspension, the final fetch waits this long for the planner to reschedule the request.
-const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct UndecidedRequest {
     serial: RequestSerial,
@@ -43,42 +37,19 @@ impl UndecidedRequest {
     }
 }
 
-/// The frame statistics of [`Progress`].
-#[derive(Default)]
-pub(super) struct FrameCounter {
-    frame_count: u32,
-    latest_round: Option<(RoundTag, u32)>,
-    earlier_rounds: [Option<RoundTag>; RECENT_ROUND_COUNT],
-}
-
-impl FrameCounter {
-    pub fn count_frame(&mut self, round: RoundTag) {
-        self.frame_count = self.frame_count.wrapping_add(1);
-        match &mut self.latest_round {
-            Some((latest, count)) if *latest == round => *count = count.wrapping_add(1),
-            _ if self.earlier_rounds.contains(&Some(round)) => {}
-            latest => {
-                self.earlier_rounds.copy_within(..RECENT_ROUND_COUNT - 1, 1);
-                self.earlier_rounds[0] = latest.replace((round, 1)).map(|(previous, _)| previous);
-            }
-        }
-    }
-}
-
 pub(super) struct AcceptedRequest {
     pub serial: RequestSerial,
     pub content: ContentId,
     pub acceptance: Box<Signed<Acceptance>>,
+    /// On the phone's clock.
+    pub deadline: Timestamp,
     pub final_fetch_at: Timestamp,
-    pub frames: FrameCounter,
     pub is_final_fetch_due: bool,
+    pub progress: ProgressState,
     /// Present until the app has been told of the acceptance.
     unconfirmed: Option<Box<UnconfirmedAcceptance>>,
-    /// Until then, a `Resume` reports a suspension.
-    suspension_reported_until: Timestamp,
-    next_report_at: Timestamp,
-    unacknowledged_report_count: u32,
-    is_piece_set_requested: bool,
+    /// The value of the last [`RequestEvent::Readable`].
+    readable_bytes: u64,
 }
 
 struct UnconfirmedAcceptance {
@@ -90,11 +61,11 @@ impl AcceptedRequest {
     pub fn get_timeout(&self) -> Timestamp {
         let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
         let final_fetch = (!self.is_final_fetch_due).then(|| self.get_final_fetch_start());
-        decision.into_iter().chain(final_fetch).fold(self.next_report_at, Timestamp::min)
+        decision.into_iter().chain(final_fetch).fold(self.progress.next_report_at, Timestamp::min)
     }
 
-    fn get_final_fetch_start(&self) -> Timestamp {
-        self.final_fetch_at.max(self.suspension_reported_until)
+    pub fn get_final_fetch_start(&self) -> Timestamp {
+        self.final_fetch_at.max(self.progress.suspension_reported_until)
     }
 
     pub fn describe_clip(&self, manifest: &xorcast_proto::Manifest) -> ClipVersion {
@@ -151,14 +122,14 @@ impl Phone {
     pub fn get_received_share(&self, serial: RequestSerial) -> Option<f64> {
         let request = &self.accepted_requests[self.find_accepted_request(serial)?];
         let download = &self.downloads[self.find_download(request.content)?];
-        Some(1.0 - f64::from(download.get_deficit()) / f64::from(download.manifest.payload.source_piece_count))
+        Some(1.0 - f64::from(download.sum_deficits()) / f64::from(download.manifest.payload.source_piece_count))
     }
 
     pub fn count_open_requests(&self) -> usize {
         self.undecided_requests.len() + self.accepted_requests.len()
     }
 
-    fn find_accepted_request(&self, serial: RequestSerial) -> Option<usize> {
+    pub(super) fn find_accepted_request(&self, serial: RequestSerial) -> Option<usize> {
         self.accepted_requests.iter().position(|request| request.serial == serial)
     }
 
@@ -244,8 +215,7 @@ impl Phone {
             self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
             return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
         }
-        let (deadline, size_bytes) =
-            (undecided.requested_at + self.config.deadline, accepted.manifest.payload.size_bytes);
+        let deadline = undecided.requested_at + self.config.deadline;
         let was_suspended = now > undecided.get_timeout();
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
         let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
@@ -253,19 +223,18 @@ impl Phone {
             serial,
             content,
             acceptance: Box::new(accepted.acceptance.clone()),
-            final_fetch_at: deadline - FINAL_FETCH_MARGIN - estimate_decode_time(size_bytes, self.config.decode_mb_s),
-            frames: FrameCounter::default(),
+            deadline,
+            final_fetch_at: deadline,
             is_final_fetch_due: false,
+            progress: ProgressState::new(now, was_suspended),
             unconfirmed: Some(Box::new(unconfirmed)),
-            suspension_reported_until: if was_suspended { now + RESCHEDULING_TIMEOUT } else { now },
-            next_report_at: now + PROGRESS_INTERVAL,
-            unacknowledged_report_count: 0,
-            is_piece_set_requested: false,
+            readable_bytes: 0,
         };
         let index = self.accepted_requests.len();
         self.accepted_requests.push(request);
         if self.find_download(content).is_none()
-            && let Err(error) = self.verify_accepted(&accepted).and_then(|()| self.start_download(&accepted, outputs))
+            && let Err(error) =
+                self.verify_accepted(&accepted).and_then(|()| self.start_download(now, &accepted, outputs))
         {
             return self.fail_requests(now, content, error, outputs);
         }
@@ -274,24 +243,36 @@ impl Phone {
         } else {
             self.send_progress(now, index, outputs);
         }
-        if !self.get_download(content).is_cache_unverified {
-            self.confirm_requests(now, content, outputs);
-        }
+        self.confirm_checked_requests(now, content, outputs);
         self.advance_downloads(now, outputs);
     }
 
-    fn get_download(&self, content: ContentId) -> &Download {
+    pub(super) fn get_download(&self, content: ContentId) -> &Download {
         &self.downloads[self.find_download(content).expect("an accepted request has a download")]
     }
 
+    /// Calls [`Self::confirm_requests`] if the [`CacheCheck`] of the download of `content` has finished.
+    pub(super) fn confirm_checked_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
+        let Some(index) = self.find_download(content) else { return };
+        self.downloads[index].update_cache_check();
+        if self.downloads[index].cache_check == CacheCheck::Finished {
+            self.confirm_requests(now, content, outputs);
+        }
+    }
+
     /// Announces each unconfirmed acceptance for `content`, or repeats the request if the phone lacks more than admitted.
-    pub(super) fn confirm_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
+    fn confirm_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
         let mut index = 0;
         while let Some(request) = self.accepted_requests.get_mut(index) {
             index += 1;
             let Some(unconfirmed) = request.unconfirmed.take_if(|_| request.content == content) else { continue };
             let download = self.get_download(content);
-            if download.get_deficit() <= unconfirmed.admitted_deficit {
+            let list_intact_pieces =
+                || IntactPieces { content, pieces: download.collect_pieces(SymbolStore::list_cached_pieces) };
+            // The same pieces would be admitted in the same way.
+            let intact_pieces =
+                (download.sum_deficits() > unconfirmed.admitted_deficit).then(|| Box::new(list_intact_pieces()));
+            if intact_pieces.is_none() || intact_pieces == unconfirmed.request.intact_pieces {
                 let request = &self.accepted_requests[index - 1];
                 let clip = AcceptedClip {
                     clip: request.describe_clip(&download.manifest.payload),
@@ -302,13 +283,29 @@ impl Phone {
                 self.emit_event(now, unconfirmed.request.serial, RequestEvent::Accepted(clip), outputs);
                 continue;
             }
-            let intact_pieces = Some(Box::new(IntactPieces { content, pieces: download.store.list_cached_pieces() }));
             index -= 1;
             self.accepted_requests.remove(index);
             self.undecided_requests.push(UndecidedRequest { intact_pieces, ..unconfirmed.request });
             self.send_request(now, self.undecided_requests.len() - 1, outputs);
         }
         self.remove_unrequested_downloads(now, outputs);
+    }
+
+    /// Tells each confirmed request of a download about the bytes that have become readable.
+    pub(super) fn announce_readable_bytes(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let (content, stream_bytes) = (self.downloads[index].content, self.downloads[index].count_readable_bytes());
+        for index in 0..self.accepted_requests.len() {
+            let request = &mut self.accepted_requests[index];
+            if request.content == content && request.unconfirmed.is_none() && request.readable_bytes < stream_bytes {
+                request.readable_bytes = stream_bytes;
+                self.emit_event(
+                    now,
+                    self.accepted_requests[index].serial,
+                    RequestEvent::Readable { stream_bytes },
+                    outputs,
+                );
+            }
+        }
     }
 
     pub(super) fn handle_rescheduled(
@@ -322,6 +319,7 @@ impl Phone {
         let (content, delay) = (request.content, acceptance.payload.deadline - request.acceptance.payload.deadline);
         if !delay.is_zero() {
             (request.acceptance, request.is_final_fetch_due) = (acceptance, false);
+            request.deadline += delay;
             request.final_fetch_at += delay;
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
         }
@@ -351,100 +349,6 @@ impl Phone {
             self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
         } else if let Some(index) = self.find_accepted_request(serial) {
             self.send_resume(now, index, outputs);
-        }
-    }
-
-    pub(super) fn handle_progress_ack(&mut self, serial: RequestSerial, is_piece_set_requested: bool) {
-        if let Some(index) = self.find_accepted_request(serial) {
-            let request = &mut self.accepted_requests[index];
-            request.unacknowledged_report_count = 0;
-            request.is_piece_set_requested |= is_piece_set_requested;
-        }
-    }
-
-    pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        for index in 0..self.accepted_requests.len() {
-            if self.detect_suspension(now, index) {
-                self.send_resume(now, index, outputs);
-            }
-            let request = &mut self.accepted_requests[index];
-            request.is_final_fetch_due = now >= request.get_final_fetch_start();
-            if request.next_report_at > now {
-                continue;
-            }
-            for download in self.downloads.iter_mut().filter(|download| download.content == request.content) {
-                (download.is_fetch_delayed, download.is_audit_permitted) = (false, true);
-            }
-            request.unacknowledged_report_count += 1;
-            if request.unacknowledged_report_count > MAX_UNACKNOWLEDGED_REPORTS {
-                self.send_resume(now, index, outputs);
-            } else {
-                self.send_progress(now, index, outputs);
-            }
-        }
-    }
-
-    /// Reports the progress of each request for `content` at once.
-    pub(super) fn report_progress(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
-        for index in 0..self.accepted_requests.len() {
-            if self.accepted_requests[index].content == content {
-                self.send_progress(now, index, outputs);
-            }
-        }
-    }
-
-    /// Returns whether the request's report is so overdue that the phone must have been suspended.
-    fn detect_suspension(&mut self, now: Timestamp, index: usize) -> bool {
-        let request = &mut self.accepted_requests[index];
-        let was_suspended = now - request.next_report_at >= MIN_SUSPENSION;
-        if was_suspended {
-            request.suspension_reported_until = now + RESCHEDULING_TIMEOUT;
-            self.link.stop_expecting_reply();
-        }
-        was_suspended
-    }
-
-    fn send_progress(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        if self.detect_suspension(now, index) {
-            return self.send_resume(now, index, outputs);
-        }
-        let progress = self.build_progress(now, index);
-        self.link.send_to_planner(PhoneMessage::Progress(progress), outputs);
-        self.link.expect_reply(now);
-    }
-
-    fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        self.detect_suspension(now, index);
-        let request = &mut self.accepted_requests[index];
-        request.frames = FrameCounter::default();
-        request.unacknowledged_report_count = 0;
-        request.is_piece_set_requested = true;
-        let (acceptance, was_suspended) = (request.acceptance.clone(), now < request.suspension_reported_until);
-        let progress = self.build_progress(now, index);
-        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended }, outputs);
-        // The download ignores these senders, and a new planner has not heard the earlier reports.
-        let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
-        let senders = self.get_download(content).auditor.list_excluded_senders();
-        if !senders.is_empty() {
-            self.link.send_to_planner(PhoneMessage::ReportSenders { serial, senders }, outputs);
-        }
-    }
-
-    /// Also schedules the next report.
-    fn build_progress(&mut self, now: Timestamp, index: usize) -> Progress {
-        let content = self.accepted_requests[index].content;
-        let open_fetch_piece_count = self.count_open_fetch_pieces(content);
-        let download = &self.downloads[self.find_download(content).expect("an accepted request has a download")];
-        let request = &mut self.accepted_requests[index];
-        request.next_report_at = now + PROGRESS_INTERVAL;
-        Progress {
-            serial: request.serial,
-            segments: [xorcast_proto::SegmentProgress { deficit: download.get_deficit(), open_fetch_piece_count }]
-                .into_iter()
-                .collect(),
-            frame_count: request.frames.frame_count,
-            latest_round: request.frames.latest_round,
-            pieces: std::mem::take(&mut request.is_piece_set_requested).then(|| download.store.build_piece_set()),
         }
     }
 

@@ -126,7 +126,7 @@ fn acceptance_of_a_former_planner_outweighs_any_refusal() {
 
 #[test]
 fn planner_that_sends_orders_but_no_replies_is_reported_to_the_other_replicas() {
-    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
     let report = PhoneMessage::PlannerUnresponsive { cell: CELL, epoch: Some(EPOCH) };
     fixture.start_download(1, &clip);
     fixture.advance_time(10 * PROGRESS_INTERVAL);

@@ -1,13 +1,15 @@
 //! A phone with an in-memory cache, and a record of what it has output.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::take;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_symbol, xor_into};
+use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_encoding, hash_symbol, xor_into};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
 use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
@@ -24,6 +26,7 @@ pub const GEOMETRY: Geometry = Geometry { symbol_bytes: 1344, stripe_count: 3 };
 pub const PIECE_BYTES: u64 = 3 * 1344;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
 pub const DECODE_MB_S: u32 = 300;
+pub const SEGMENT_DURATION: Duration = Duration::from_secs(4);
 const ORIGIN_MBIT_S: f64 = 200.0;
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
 
@@ -41,10 +44,27 @@ impl Clip {
     }
 
     pub fn with_size(content: u32, size_bytes: u64) -> Self {
+        Self::with_playback(content, size_bytes, None)
+    }
+
+    /// Returns a clip whose segment `i` starts at `4 * i` seconds. Its stream has the file's last 1,000 bytes early.
+    pub fn with_segments(content: u32, source_piece_counts: &[u32]) -> Self {
+        let size_bytes = u64::from(source_piece_counts.iter().sum::<u32>()) * PIECE_BYTES - 100;
+        let extents = vec![0..32, size_bytes - 1000..size_bytes, 32..size_bytes - 1000];
+        Self::with_playback(content, size_bytes, Some(build_playback(source_piece_counts, extents)))
+    }
+
+    pub fn with_playback(content: u32, size_bytes: u64, playback: Option<Playback>) -> Self {
         let bytes = generate_clip(0, "clip", content, size_bytes as usize);
-        let manifest = build_manifest(&bytes, GEOMETRY, None).unwrap();
+        let manifest = build_manifest(&bytes, GEOMETRY, playback).unwrap();
         let pieces = Coder::default().encode_pieces(&manifest, &bytes, 0..manifest.code_piece_count);
         Self { content: ContentId(content), bytes, manifest: Arc::new(KEY.sign(manifest)), pieces }
+    }
+
+    /// Converts indexes of the codeword of `segment` to the version's.
+    pub fn list_pieces(&self, segment: usize, local_pieces: Range<PieceIndex>) -> Vec<PieceIndex> {
+        let map = self.manifest.payload.build_piece_map();
+        local_pieces.map(|piece| map.get_piece(segment, piece)).collect()
     }
 
     pub fn get_term(&self, piece: PieceIndex) -> Term {
@@ -60,7 +80,7 @@ impl Clip {
     }
 
     pub fn build_accepted(&self, serial: u64) -> Accepted {
-        let Manifest { clip_hash, source_piece_count, .. } = self.manifest.payload;
+        let source_piece_count = self.manifest.payload.source_piece_count;
         let request = RequestId { phone: PHONE, serial: RequestSerial(serial) };
         // The coordinator's clock is unrelated to the phone's.
         let acceptance = Acceptance {
@@ -68,7 +88,7 @@ impl Clip {
             content: self.content,
             version: 1,
             rendition: Default::default(),
-            encoding_hash: clip_hash,
+            encoding_hash: hash_encoding(&self.manifest.payload),
             deadline: Timestamp(1),
         };
         let seed_piece_count = 2 * source_piece_count;
@@ -86,7 +106,7 @@ impl Clip {
             phone: PHONE,
             serial: GrantSerial(serial),
             content: self.content,
-            encoding_hash: self.manifest.payload.clip_hash,
+            encoding_hash: hash_encoding(&self.manifest.payload),
             piece_count: pieces.len() as u32,
             priority,
             deadline: Timestamp(1),
@@ -112,6 +132,13 @@ impl Clip {
     }
 }
 
+pub fn build_playback(source_piece_counts: &[u32], extents: Vec<Range<u64>>) -> Playback {
+    let build_segment =
+        |(index, &source_piece_count)| Segment { source_piece_count, start_time: SEGMENT_DURATION * index };
+    let segments = (0..).zip(source_piece_counts).map(build_segment).collect();
+    Playback { duration: Duration::from_secs(60), extents, segments }
+}
+
 /// Returns the frames of the XOR of `operands`.
 pub fn build_frames(round: u16, operands: &[(&Clip, PieceIndex)]) -> FrameBatch {
     let mut builder = FrameBatchBuilder::default();
@@ -122,6 +149,39 @@ pub fn build_frames(round: u16, operands: &[(&Clip, PieceIndex)]) -> FrameBatch 
         builder.push_frame(None, &FrameHeader { round: RoundTag(round), stripe, terms }, &payload);
     }
     builder.build()
+}
+
+/// A buffer that records the range of each write.
+#[derive(Debug, Default)]
+pub struct TestBuffer {
+    pub bytes: MemoryBuffer,
+    writes: Mutex<Vec<Range<u64>>>,
+}
+
+impl TestBuffer {
+    pub fn downcast(buffer: &Arc<dyn Buffer>) -> &Self {
+        (&**buffer as &dyn Any).downcast_ref().unwrap()
+    }
+}
+
+impl Buffer for TestBuffer {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.bytes.read_at(offset, output)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.writes.lock().unwrap().push(offset..offset + bytes.len() as u64);
+        self.bytes.write_at(offset, bytes)
+    }
+}
+
+/// The bytes that a [`RequestEvent::Readable`] has added, as they were at that time.
+struct ReadablePart {
+    serial: u64,
+    buffer: Arc<dyn Buffer>,
+    file_range: Range<u64>,
+    bytes: Vec<u8>,
+    write_count: usize,
 }
 
 #[derive(Default)]
@@ -166,7 +226,7 @@ impl Storage for TestStorage {
     fn create_buffer(&self, _expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
         match self.is_full.load(Ordering::Relaxed) {
             true => Err(io::ErrorKind::StorageFull.into()),
-            false => Ok(Arc::new(MemoryBuffer::default())),
+            false => Ok(Arc::new(TestBuffer::default())),
         }
     }
 }
@@ -192,6 +252,43 @@ pub struct OutputLog {
     pub events: Vec<(u64, RequestEvent)>,
     pub damaged_pieces: Vec<Term>,
     pub jobs: Vec<Job>,
+    readable_parts: Vec<ReadablePart>,
+}
+
+impl OutputLog {
+    pub fn get_accepted_clip(&self, serial: u64) -> Option<&AcceptedClip> {
+        self.events.iter().find_map(|event| match event {
+            (other, RequestEvent::Accepted(accepted)) if *other == serial => Some(accepted),
+            _ => None,
+        })
+    }
+
+    pub fn count_readable_bytes(&self, serial: u64) -> u64 {
+        self.readable_parts.iter().filter(|part| part.serial == serial).map(|part| part.bytes.len() as u64).sum()
+    }
+
+    fn record_readable_parts(&mut self, serial: u64, stream_bytes: u64) {
+        let AcceptedClip { manifest, buffer, .. } = self.get_accepted_clip(serial).expect("no acceptance").clone();
+        let stream_range = self.count_readable_bytes(serial)..stream_bytes;
+        assert!(!stream_range.is_empty(), "the readable prefix must grow: {stream_range:?}");
+        for file_range in manifest.payload.list_file_ranges(stream_range) {
+            let mut bytes = vec![0; (file_range.end - file_range.start) as usize];
+            buffer.read_at(file_range.start, &mut bytes).unwrap();
+            let write_count = TestBuffer::downcast(&buffer).writes.lock().unwrap().len();
+            self.readable_parts.push(ReadablePart { serial, buffer: buffer.clone(), file_range, bytes, write_count });
+        }
+    }
+
+    /// Checks that each byte that the request has announced was that of `clip`, and has not been written since.
+    pub fn verify_readable_bytes(&self, serial: u64, clip: &Clip) {
+        for part in self.readable_parts.iter().filter(|part| part.serial == serial) {
+            let Range { start, end } = part.file_range;
+            assert!(part.bytes == clip.bytes[start as usize..end as usize], "bytes {start}..{end} were wrong");
+            let writes = TestBuffer::downcast(&part.buffer).writes.lock().unwrap();
+            let is_rewritten = writes[part.write_count..].iter().any(|write| write.start < end && start < write.end);
+            assert!(!is_rewritten, "bytes {start}..{end} were written again");
+        }
+    }
 }
 
 pub struct Fixture {
@@ -229,6 +326,7 @@ impl Fixture {
             phone: PHONE,
             ticket_cell: CellId(0),
             geometry: GEOMETRY,
+            nominal_symbol_bytes: GEOMETRY.symbol_bytes,
             deadline: DEADLINE,
             origin_count: 2,
             origin_mbit_s,
@@ -265,6 +363,9 @@ impl Fixture {
                 }
                 Output::Radio(command) => self.log.radio_commands.push(command),
                 Output::RunJob(job) => self.log.jobs.push(job),
+                Output::Request { serial, event: RequestEvent::Readable { stream_bytes } } => {
+                    self.log.record_readable_parts(serial.0, stream_bytes);
+                }
                 Output::Request { serial, event } => self.log.events.push((serial.0, event)),
                 Output::PieceDamaged(term) => self.log.damaged_pieces.push(term),
             }
@@ -422,6 +523,8 @@ impl Fixture {
         let mut bytes = vec![0; completed.clip.size_bytes as usize];
         completed.buffer.read_at(0, &mut bytes).unwrap();
         assert!(bytes == clip.bytes, "request {serial} has wrong bytes");
+        self.log.verify_readable_bytes(serial, clip);
+        assert_eq!(self.log.count_readable_bytes(serial), completed.clip.size_bytes);
         let SourceBytes { cache, origin, xor, plain } = completed.source_bytes;
         assert_eq!(cache + origin + xor + plain, bytes.len() as u64);
         let stripe_count = f64::from(GEOMETRY.stripe_count);

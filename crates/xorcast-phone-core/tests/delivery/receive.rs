@@ -39,7 +39,7 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
     }
     let serial = RequestSerial(1);
     fixture.send_message(0, CoordinatorMessage::ProgressAck { epoch: EPOCH, serial, is_piece_set_requested: true });
-    fixture.advance_time(PROGRESS_INTERVAL);
+    fixture.advance_time(timing::URGENT_PROGRESS_INTERVAL);
     let (latest_round, pieces) = (Some((RoundTag(0), 3)), Some(PieceSet::from_iter([0, 2])));
     let expected = Progress {
         serial,
@@ -47,7 +47,6 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
         frame_count: 9,
         latest_round,
         pieces,
-        ..Progress::default()
     };
     assert_eq!(*fixture.get_last_progress(), expected);
     fixture.advance_time(PROGRESS_INTERVAL);

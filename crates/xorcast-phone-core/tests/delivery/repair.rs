@@ -22,7 +22,7 @@ fn check_download(wrong_count: PieceIndex, elapsed: Duration) -> (Fixture, Clip)
 }
 
 #[test]
-fn repair_near_the_deadline_takes_two_round_trips_although_the_liar_keeps_sending() {
+fn repair_near_the_deadline_takes_two_round_trips_although_the_malicious_sender_keeps_sending() {
     let (mut fixture, clip) = check_download(2, Duration::from_millis(18_800));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 50..60);
     assert_eq!(fixture.serve_fetch(&clip), build_symbol_query([102, 103]));
@@ -31,14 +31,14 @@ fn repair_near_the_deadline_takes_two_round_trips_although_the_liar_keeps_sendin
 
 #[test]
 fn wrong_symbols_are_replaced_by_peers_if_time_permits() {
-    let (mut fixture, clip) = check_download(20, Duration::ZERO);
+    let (mut fixture, clip) = check_download(20, Duration::from_secs(5));
     assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.log.fetches.len()), (20, 0));
     fixture.deliver_pieces(PEER, &clip, 0..20);
     assert_eq!(fixture.verify_completion(1, &clip), [10.0, 0.0, 0.0, 30.0]);
 }
 
 #[test]
-fn suspects_are_audited_at_once_and_only_liars_are_excluded() {
+fn suspects_are_audited_at_once_and_only_malicious_senders_are_excluded() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..3);

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use xorcast_phone_core::{DownloadError, RequestEvent};
+use xorcast_phone_core::{Buffer, DownloadError, RequestEvent};
 use xorcast_proto::timing::*;
 use xorcast_proto::*;
 use xorcast_radio::RadioCommand;
@@ -89,7 +89,7 @@ fn repeated_request_uses_the_completed_clip_unless_it_is_damaged() {
     assert_eq!(fixture.verify_completion(2, &clip), [4.0, 0.0, 0.0, 0.0]);
 
     let Some(RequestEvent::Completed(completed)) = fixture.get_last_event(2) else { unreachable!() };
-    completed.buffer.write_at(100, b"damage").unwrap();
+    TestBuffer::downcast(&completed.buffer).bytes.write_at(100, b"damage").unwrap();
     fixture.start_download(3, &clip);
     assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.phone.get_status().seeds.len()), (4, 0));
     fixture.deliver_pieces(PEER, &clip, 0..4);

@@ -1,5 +1,6 @@
 //! Random interleavings of every kind of input.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -13,8 +14,8 @@ struct Scenario<'a> {
     fixture: Fixture,
     clips: &'a [Clip],
     rng: Rng,
-    /// The clip of each request, by serial; `None` once cancelled.
-    requests: Vec<Option<&'a Clip>>,
+    /// The clip of each request, by serial, and whether the request has been cancelled.
+    requests: Vec<(&'a Clip, bool)>,
 }
 
 impl<'a> Scenario<'a> {
@@ -41,12 +42,12 @@ impl<'a> Scenario<'a> {
         match rng.u32(..40) {
             0 => {
                 fixture.start_download(self.requests.len() as u64, clip);
-                self.requests.push(Some(clip));
+                self.requests.push((clip, false));
             }
             1 => {
                 let serial = rng.usize(..=self.requests.len());
                 if fixture.cancel_request(serial as u64) {
-                    self.requests[serial] = None;
+                    self.requests[serial].1 = true;
                 }
             }
             2 => fixture.set_consent(rng.u8(..4) > 0),
@@ -83,7 +84,7 @@ impl<'a> Scenario<'a> {
 }
 
 #[test]
-fn every_accepted_request_completes_correctly_and_only_liars_are_reported() {
+fn every_accepted_request_completes_correctly_and_only_malicious_senders_are_reported() {
     run_scenarios(Fixture::new);
 }
 
@@ -93,11 +94,33 @@ fn surplus_repairs_and_hash_checks_can_overlap() {
 }
 
 fn run_scenarios(create_fixture: fn() -> Fixture) {
-    let clips = [Clip::new(0, 20), Clip::new(1, 12), Clip::new(2, 2)];
+    run_clip_scenarios(create_fixture, |_| [Clip::new(0, 20), Clip::new(1, 12), Clip::new(2, 2)]);
+    run_clip_scenarios(create_fixture, |rng| {
+        [(0, 20), (1, 12), (2, 2)].map(|(content, count)| draw_clip(rng, content, count))
+    });
+}
+
+/// Returns a clip with random segment boundaries, extents and padding.
+fn draw_clip(rng: &mut Rng, content: u32, source_piece_count: u32) -> Clip {
+    let size_bytes = u64::from(source_piece_count) * PIECE_BYTES - rng.u64(..PIECE_BYTES);
+    let mut draw_partition = |length: u64, max_count: usize| {
+        let cuts = Vec::from_iter((0..rng.usize(..max_count)).map(|_| rng.u64(..length)));
+        let bounds = Vec::from_iter(BTreeSet::from_iter(cuts.into_iter().chain([0, length])));
+        Vec::from_iter(bounds.windows(2).map(|pair| pair[0]..pair[1]))
+    };
+    let segments = draw_partition(source_piece_count.into(), MAX_SEGMENTS);
+    let mut extents = draw_partition(size_bytes, 40);
+    rng.shuffle(&mut extents);
+    let counts = Vec::from_iter(segments.into_iter().map(|pieces| pieces.count() as u32));
+    Clip::with_playback(content, size_bytes, Some(build_playback(&counts, extents)))
+}
+
+fn run_clip_scenarios(create_fixture: fn() -> Fixture, draw_clips: fn(&mut Rng) -> [Clip; 3]) {
     let (mut completion_count, mut report_count) = (0, 0);
     for seed in 0..200 {
         println!("seed {seed}");
         let mut rng = Rng::with_seed(seed);
+        let clips = draw_clips(&mut rng);
         let fixture = Fixture { are_jobs_deferred: true, ..create_fixture() };
         clips[..2].iter().for_each(|clip| fixture.storage.store_pieces(clip, rng.choose_multiple(0..30, 7)));
         let mut scenario = Scenario { fixture, clips: &clips, rng, requests: Vec::new() };
@@ -109,8 +132,9 @@ fn run_scenarios(create_fixture: fn() -> Fixture) {
         }
 
         let Scenario { fixture, requests, .. } = scenario;
-        for (serial, clip) in (0..).zip(requests).filter_map(|(serial, clip)| Some((serial, clip?))) {
-            if !matches!(fixture.get_last_event(serial), Some(RequestEvent::Refused { .. })) {
+        for (serial, (clip, is_cancelled)) in (0..).zip(requests) {
+            fixture.log.verify_readable_bytes(serial, clip);
+            if !is_cancelled && !matches!(fixture.get_last_event(serial), Some(RequestEvent::Refused { .. })) {
                 fixture.verify_completion(serial, clip);
                 completion_count += 1;
             }

@@ -65,6 +65,7 @@ impl Driver {
             phone,
             ticket_cell: options.ticket_cell,
             geometry: cluster.venue.geometry,
+            nominal_symbol_bytes: cluster.venue.geometry.symbol_bytes,
             deadline: cluster.venue.deadline(),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,

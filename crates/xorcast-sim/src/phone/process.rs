@@ -41,6 +41,7 @@ impl Process {
             phone: node.id,
             ticket_cell: context.workload.phones[node.index].ticket_cell,
             geometry: context.payload_geometry,
+            nominal_symbol_bytes: context.parameters.geometry.symbol_bytes,
             deadline: context.parameters.deadline(),
             origin_count: scenario.origin_count.into(),
             origin_mbit_s: context.parameters.origin_mbit_s,

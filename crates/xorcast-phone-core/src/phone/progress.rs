@@ -1,0 +1,163 @@
+//! The progress reports of accepted requests, and their resumption at a planner.
+
+use std::time::Duration;
+
+use xorcast_proto::timing::{MIN_SUSPENSION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
+use xorcast_proto::{ContentId, PhoneMessage, Progress, RequestSerial, RoundTag, SegmentProgress, Timestamp};
+
+use super::{AcceptedRequest, Phone};
+use crate::Output;
+
+/// After this long without an acknowledgement, the planner may have lost the request, so the next report is a `Resume`.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A frame of one of this many latest rounds does not count as a first appearance of its round.
+const RECENT_ROUND_COUNT: usize = 16;
+/// After a suspension, the final fetch waits this long for the planner to reschedule the request.
+const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The frame statistics of [`Progress`].
+#[derive(Default)]
+pub(super) struct FrameCounter {
+    frame_count: u32,
+    latest_round: Option<(RoundTag, u32)>,
+    earlier_rounds: [Option<RoundTag>; RECENT_ROUND_COUNT],
+}
+
+impl FrameCounter {
+    pub fn count_frame(&mut self, round: RoundTag) {
+        self.frame_count = self.frame_count.wrapping_add(1);
+        match &mut self.latest_round {
+            Some((latest, count)) if *latest == round => *count = count.wrapping_add(1),
+            _ if self.earlier_rounds.contains(&Some(round)) => {}
+            latest => {
+                self.earlier_rounds.copy_within(..RECENT_ROUND_COUNT - 1, 1);
+                self.earlier_rounds[0] = latest.replace((round, 1)).map(|(previous, _)| previous);
+            }
+        }
+    }
+}
+
+pub(super) struct ProgressState {
+    pub frames: FrameCounter,
+    /// Until then, a `Resume` reports a suspension.
+    pub suspension_reported_until: Timestamp,
+    pub next_report_at: Timestamp,
+    /// The time of the first periodic report since the last acknowledgement or `Resume`.
+    unacknowledged_since: Option<Timestamp>,
+    is_piece_set_requested: bool,
+}
+
+impl ProgressState {
+    pub fn new(now: Timestamp, was_suspended: bool) -> Self {
+        Self {
+            frames: FrameCounter::default(),
+            suspension_reported_until: if was_suspended { now + RESCHEDULING_TIMEOUT } else { now },
+            next_report_at: now + PROGRESS_INTERVAL,
+            unacknowledged_since: None,
+            is_piece_set_requested: false,
+        }
+    }
+}
+
+impl Phone {
+    pub(super) fn handle_progress_ack(&mut self, serial: RequestSerial, is_piece_set_requested: bool) {
+        if let Some(index) = self.find_accepted_request(serial) {
+            let state = &mut self.accepted_requests[index].progress;
+            state.unacknowledged_since = None;
+            state.is_piece_set_requested |= is_piece_set_requested;
+        }
+    }
+
+    pub(super) fn handle_request_timers(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        for index in 0..self.accepted_requests.len() {
+            if self.detect_suspension(now, index) {
+                self.send_resume(now, index, outputs);
+            }
+            let request = &mut self.accepted_requests[index];
+            request.is_final_fetch_due = now >= request.get_final_fetch_start();
+            if request.progress.next_report_at > now {
+                continue;
+            }
+            for download in self.downloads.iter_mut().filter(|download| download.content == request.content) {
+                download.is_fetch_delayed = false;
+                download.permit_audits(false);
+            }
+            if now - *request.progress.unacknowledged_since.get_or_insert(now) >= ACKNOWLEDGEMENT_TIMEOUT {
+                self.send_resume(now, index, outputs);
+            } else {
+                self.send_progress(now, index, outputs);
+            }
+        }
+    }
+
+    /// Reports the progress of each request for `content` at once.
+    pub(super) fn report_progress(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
+        for index in 0..self.accepted_requests.len() {
+            if self.accepted_requests[index].content == content {
+                self.send_progress(now, index, outputs);
+            }
+        }
+    }
+
+    /// Returns whether the request's report is so overdue that the phone must have been suspended.
+    fn detect_suspension(&mut self, now: Timestamp, index: usize) -> bool {
+        let state = &mut self.accepted_requests[index].progress;
+        let was_suspended = now - state.next_report_at >= MIN_SUSPENSION;
+        if was_suspended {
+            state.suspension_reported_until = now + RESCHEDULING_TIMEOUT;
+            self.link.stop_expecting_reply();
+        }
+        was_suspended
+    }
+
+    pub(super) fn send_progress(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        if self.detect_suspension(now, index) {
+            return self.send_resume(now, index, outputs);
+        }
+        let progress = self.build_progress(now, index);
+        self.link.send_to_planner(PhoneMessage::Progress(progress), outputs);
+        self.link.expect_reply(now);
+    }
+
+    pub(super) fn send_resume(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        self.detect_suspension(now, index);
+        let request = &mut self.accepted_requests[index];
+        request.progress.frames = FrameCounter::default();
+        request.progress.unacknowledged_since = None;
+        request.progress.is_piece_set_requested = true;
+        let (acceptance, was_suspended) =
+            (request.acceptance.clone(), now < request.progress.suspension_reported_until);
+        let progress = self.build_progress(now, index);
+        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended }, outputs);
+        // The download ignores these senders, and a new planner has not heard the earlier reports.
+        let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
+        let senders = self.get_download(content).auditor.list_excluded_senders();
+        if !senders.is_empty() {
+            self.link.send_to_planner(PhoneMessage::ReportSenders { serial, senders }, outputs);
+        }
+    }
+
+    /// Also schedules the next report.
+    fn build_progress(&mut self, now: Timestamp, index: usize) -> Progress {
+        let request = &self.accepted_requests[index];
+        let download = self.get_download(request.content);
+        let counts = download.list_deficits().into_iter().zip(self.count_open_fetch_pieces(download));
+        let list_pieces = || {
+            let is_origin_unusable = self.is_origin_unusable(download);
+            download.collect_pieces(|store| store.list_held_pieces(is_origin_unusable))
+        };
+        let progress = Progress {
+            serial: request.serial,
+            segments: counts
+                .map(|(deficit, open_fetch_piece_count)| SegmentProgress { deficit, open_fetch_piece_count })
+                .collect(),
+            frame_count: request.progress.frames.frame_count,
+            latest_round: request.progress.frames.latest_round,
+            pieces: request.progress.is_piece_set_requested.then(list_pieces),
+        };
+        let interval = if download.has_urgent_deficit(now) { URGENT_PROGRESS_INTERVAL } else { PROGRESS_INTERVAL };
+        let state = &mut self.accepted_requests[index].progress;
+        (state.next_report_at, state.is_piece_set_requested) = (now + interval, false);
+        progress
+    }
+}
