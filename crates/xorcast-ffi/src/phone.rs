@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use xorcast_phone::{Battery, CellId, SharingLimits};
 
 use crate::error::PhoneError;
-use crate::request::{Clip, ClipRequest};
+use crate::request::{Clip, ClipRequest, ClipStream};
 use crate::run_task;
 use crate::types::{PhoneOptions, Status};
 
@@ -50,6 +50,12 @@ impl Phone {
         self.call_phone(|phone| phone.get_gateway_url().to_owned())
     }
 
+    /// Lets the pages of `origin`, such as the app's own web view, use the gateway with its secret.
+    pub fn allow_web_origin(&self, origin: &str) -> Result<(), PhoneError> {
+        let result = self.call_phone(|phone| phone.allow_web_origin(origin))?;
+        result.map_err(|error| PhoneError::InvalidOptions { detail: error.to_string() })
+    }
+
     /// Lets the phone download its assignment. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) -> Result<(), PhoneError> {
         self.call_phone(|phone| phone.set_fill_allowed(is_allowed))
@@ -87,9 +93,23 @@ impl Phone {
         self.call_phone(|phone| phone.set_cell(cell.map(CellId)))
     }
 
-    /// Requests the current version of a clip.
+    /// Requests the current version of a clip in its original rendition.
     pub fn request_clip(&self, clip_id: &str) -> Result<ClipRequest, PhoneError> {
         self.call_phone(|phone| ClipRequest(phone.request_clip(clip_id)))
+    }
+
+    /// Like `request_clip`, but accepts the low rendition instead of a refusal.
+    pub fn request_any_rendition(&self, clip_id: &str) -> Result<ClipRequest, PhoneError> {
+        self.call_phone(|phone| ClipRequest(phone.request_any_rendition(clip_id)))
+    }
+
+    /// Requests a clip, and returns at its acceptance a stream that a player can read.
+    pub async fn open_stream(&self, clip_id: String, allows_low_rendition: bool) -> Result<ClipStream, PhoneError> {
+        let request = self.call_phone(|phone| match allows_low_rendition {
+            true => phone.request_any_rendition(&clip_id),
+            false => phone.request_clip(&clip_id),
+        })?;
+        Ok(request.wait_for_stream().await?.into())
     }
 
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.

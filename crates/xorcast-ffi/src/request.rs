@@ -1,8 +1,11 @@
 //! Requests and clips.
 
+use parking_lot::Mutex;
+use xorcast_phone::Rendition;
+
 use crate::error::PhoneError;
 
-/// An open or ended request. Destroying it cancels the request.
+/// An open or ended request. Destroying it cancels the request, unless a `ClipStream` of it exists.
 #[derive(uniffi::Object)]
 pub struct ClipRequest(pub xorcast_phone::ClipRequest);
 
@@ -26,6 +29,11 @@ impl ClipRequest {
     /// Waits for the admission decision, which takes at most 3 s.
     pub async fn wait_for_acceptance(&self) -> Result<ClipVersion, PhoneError> {
         Ok(self.0.wait_for_acceptance().await?.into())
+    }
+
+    /// Waits for the admission decision, and returns a stream that a player can read at once.
+    pub async fn wait_for_stream(&self) -> Result<ClipStream, PhoneError> {
+        Ok(self.0.wait_for_stream().await?.into())
     }
 
     /// Waits until the request ends.
@@ -58,6 +66,10 @@ impl Clip {
         self.0.version.into()
     }
 
+    pub fn get_rendition(&self) -> Rendition {
+        self.0.rendition
+    }
+
     pub fn get_source_bytes(&self) -> xorcast_phone::SourceBytes {
         self.0.source_bytes
     }
@@ -65,5 +77,58 @@ impl Clip {
     /// Returns up to `max_bytes` from `offset` on; fewer only at the clip's end.
     pub fn read_bytes(&self, offset: u64, max_bytes: u32) -> Result<Vec<u8>, PhoneError> {
         Ok(self.0.read_bytes(offset, max_bytes as usize)?)
+    }
+}
+
+/// An accepted request. It pins its version, through a replacement or takedown, until it is released or destroyed.
+#[derive(uniffi::Object)]
+pub struct ClipStream(Mutex<Option<xorcast_phone::ClipStream>>);
+
+impl From<xorcast_phone::ClipStream> for ClipStream {
+    fn from(stream: xorcast_phone::ClipStream) -> Self {
+        Self(Mutex::new(Some(stream)))
+    }
+}
+
+impl ClipStream {
+    fn get_stream(&self) -> Result<xorcast_phone::ClipStream, PhoneError> {
+        self.0.lock().clone().ok_or(PhoneError::Cancelled)
+    }
+}
+
+#[uniffi::export]
+impl ClipStream {
+    /// Returns the loopback URL of exactly this version, which serves each byte as soon as it is verified.
+    pub fn get_url(&self) -> Result<String, PhoneError> {
+        Ok(self.get_stream()?.url)
+    }
+
+    pub fn get_version(&self) -> Result<ClipVersion, PhoneError> {
+        Ok(self.get_stream()?.version.into())
+    }
+
+    pub fn get_rendition(&self) -> Result<Rendition, PhoneError> {
+        Ok(self.get_stream()?.rendition)
+    }
+
+    /// Returns the share of the clip that has arrived, from 0 to 1.
+    pub fn get_progress(&self) -> Result<f64, PhoneError> {
+        Ok(self.get_stream()?.get_progress())
+    }
+
+    /// Waits until the byte at `offset` is verified, and returns up to `max_bytes` from there on.
+    pub async fn read_bytes(&self, offset: u64, max_bytes: u32) -> Result<Vec<u8>, PhoneError> {
+        Ok(self.get_stream()?.read_bytes(offset, max_bytes as usize).await?)
+    }
+
+    /// Waits until the whole clip has arrived and matches its published hash.
+    pub async fn wait_for_clip(&self) -> Result<Clip, PhoneError> {
+        Ok(Clip(self.get_stream()?.wait_for_clip().await?))
+    }
+
+    /// Releases the version without waiting for garbage collection. An unfinished download is cancelled when no
+    /// player, pending call or `ClipRequest` uses it. Later calls fail with `Cancelled`.
+    pub fn release(&self) {
+        self.0.lock().take();
     }
 }

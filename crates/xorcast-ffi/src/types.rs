@@ -5,7 +5,8 @@ use std::net::Ipv4Addr;
 use std::str::FromStr;
 
 use xorcast_phone::{
-    Battery, CellId, ClusterConfig, FillError, FillProgress, RadioBackEnd, RefusalReason, SharingLimits, SourceBytes,
+    Battery, CellId, ClusterConfig, FillError, FillProgress, RadioBackEnd, RefusalReason, Rendition, SharingLimits,
+    SourceBytes,
 };
 
 use crate::error::PhoneError;
@@ -131,6 +132,12 @@ pub struct SourceBytes {
     pub origin: u64,
     pub xor: u64,
     pub plain: u64,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Rendition {
+    Original,
+    Low,
 }
 
 #[uniffi::remote(Enum)]

@@ -3,6 +3,9 @@
 //! A datagram is a postcard-encoded [`DatagramHeader`] followed by one frame. A [`Bus`] with this phone as its only
 //! station paces, expires, purges and confirms the phone's frames; the link layer arbitrates between phones.
 //! The header's sender is not authenticated, so only the network can vouch for it.
+//!
+//! Without a usable interface the phone has no cell, so no planner counts it as a sharer. The link polls its
+//! membership, and joins again after the interface has changed or the system has reclaimed the socket.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
@@ -12,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
-use xorcast_net::{get_timestamp, sleep_until};
+use xorcast_net::{ROUTE_POLL_INTERVAL, get_timestamp, sleep_until};
 use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, FrameHeader, PhoneId, Timestamp};
 
@@ -28,6 +31,7 @@ const MAX_DATAGRAM_BYTES: usize = 1472;
 /// The kernel lowers this to its own limit.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const MAX_DATAGRAMS_PER_BATCH: usize = 128;
+const WRITABLE_TIMEOUT: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MulticastConfig {
@@ -48,16 +52,28 @@ struct DatagramHeader {
 }
 
 impl Radio {
-    /// Joins the group. The caller sets `cell` from the access point that the phone is associated with;
+    /// Joins the group whenever the network permits. The caller sets `cell` from the access point that the phone is associated with;
     /// datagrams of other cells are ignored. Requires a Tokio runtime.
     pub fn open_multicast(config: MulticastConfig, cell: watch::Receiver<Option<CellId>>) -> io::Result<Self> {
-        let MulticastConfig { group, interface, .. } = config;
-        let socket = open_socket(group, interface).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot join multicast group {group} on {interface}: {error}"))
-        })?;
-        let link = MulticastLink { config, socket, cell: None, records: Vec::new(), has_send_failed: false };
+        if !config.group.ip().is_multicast() {
+            let message = format!("group is {}; expected a multicast address", config.group);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let link = MulticastLink { config, socket: None, cell: None, records: Vec::new(), has_send_failed: false };
         Ok(Self::spawn(async move |commands, events| link.run(&commands, events, cell).await))
     }
+}
+
+/// Fails if the interface is missing or down. Sends no packet.
+fn probe_route(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<()> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    socket.set_multicast_if_v4(&interface)?;
+    socket.connect(&group.into())
+}
+
+/// A second join fails with `EADDRINUSE` only if `interface` still selects the device of the first.
+fn is_member(socket: &UdpSocket, group: SocketAddrV4, interface: Ipv4Addr) -> bool {
+    socket.join_multicast_v4(*group.ip(), interface).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
 }
 
 fn open_socket(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<UdpSocket> {
@@ -76,7 +92,8 @@ fn open_socket(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<UdpSocket
 
 struct MulticastLink {
     config: MulticastConfig,
-    socket: UdpSocket,
+    socket: Option<UdpSocket>,
+    /// `None` without a socket.
     cell: Option<CellId>,
     /// Events that the phone has not been given yet.
     records: Vec<u8>,
@@ -102,25 +119,29 @@ impl MulticastLink {
         });
         pacer.attach_phone(phone, Station::default());
         cell.mark_changed();
-        // A non-blocking send fails until the runtime has seen the socket writable.
-        let _ = self.socket.writable().await;
+        let mut next_poll_at = get_timestamp() + ROUTE_POLL_INTERVAL;
         loop {
             // Commands come first, so that no frame is sent after a `Purge` has been queued.
             tokio::select! {
                 biased;
                 Ok(()) = cell.changed() => {
                     let new_cell = *cell.borrow_and_update();
-                    if std::mem::replace(&mut self.cell, new_cell) != new_cell {
-                        commands.push_command(RadioCommand::Purge);
+                    self.update_link(new_cell, commands).await;
+                    append_event(&mut self.records, RadioEvent::Cell(self.cell));
+                }
+                () = sleep_until(next_poll_at) => {
+                    next_poll_at = get_timestamp() + ROUTE_POLL_INTERVAL;
+                    let new_cell = *cell.borrow();
+                    if self.update_link(new_cell, commands).await {
+                        append_event(&mut self.records, RadioEvent::Cell(self.cell));
                     }
-                    append_event(&mut self.records, RadioEvent::Cell(new_cell));
                 }
                 command = commands.pop_command() => {
                     if !matches!(command, RadioCommand::Subscribe(_)) {
                         pacer.handle_command(get_timestamp(), phone, command);
                     }
                 }
-                _ = self.socket.readable() => {
+                Some(_) = async { Some(self.socket.as_ref()?.readable().await) } => {
                     self.receive_datagrams(commands);
                     pacer.advance(get_timestamp(), &mut self);
                 }
@@ -134,10 +155,32 @@ impl MulticastLink {
         }
     }
 
+    /// Returns whether `self.cell` has changed.
+    async fn update_link(&mut self, access_point_cell: Option<CellId>, commands: &CommandQueue) -> bool {
+        let MulticastConfig { group, interface, .. } = self.config;
+        let socket = self.socket.take().filter(|socket| is_member(socket, group, interface));
+        match probe_route(group, interface).and_then(|()| socket.map_or_else(|| open_socket(group, interface), Ok)) {
+            Ok(socket) => {
+                // A non-blocking send fails until the runtime has seen the socket writable.
+                _ = tokio::time::timeout(WRITABLE_TIMEOUT, socket.writable()).await;
+                self.socket = Some(socket);
+            }
+            Err(error) if self.cell.is_some() => tracing::warn!(%group, %interface, %error, "lost the multicast group"),
+            Err(error) => tracing::debug!(%group, %interface, %error, "cannot join the multicast group"),
+        }
+        let cell = access_point_cell.filter(|_| self.socket.is_some());
+        let has_changed = std::mem::replace(&mut self.cell, cell) != cell;
+        if has_changed {
+            commands.push_command(RadioCommand::Purge);
+        }
+        has_changed
+    }
+
     fn receive_datagrams(&mut self, commands: &CommandQueue) {
+        let Some(socket) = &self.socket else { return };
         let (mut datagram, subscriptions) = ([0; MAX_DATAGRAM_BYTES], commands.lock_state().subscriptions.clone());
         for _ in 0..MAX_DATAGRAMS_PER_BATCH {
-            let Ok(byte_count) = self.socket.try_recv(&mut datagram) else { return };
+            let Ok(byte_count) = socket.try_recv(&mut datagram) else { return };
             if let Ok((header, frame)) = postcard::take_from_bytes::<DatagramHeader>(&datagram[..byte_count])
                 && (header.version, Some(header.cell)) == (DATAGRAM_VERSION, self.cell)
                 && header.addressee.is_none_or(|addressee| addressee == self.config.phone)
@@ -161,10 +204,10 @@ impl BusSink for MulticastLink {
     }
 
     fn forward_frame(&mut self, BatchedFrame { addressee, bytes }: BatchedFrame<'_>) {
-        let is_sent = self.cell.is_some_and(|cell| {
+        let is_sent = self.cell.zip(self.socket.as_ref()).is_some_and(|(cell, socket)| {
             let header = DatagramHeader { version: DATAGRAM_VERSION, cell, sender: self.config.phone, addressee };
             let datagram = [&encode_message(&header), bytes].concat();
-            self.socket.try_send_to(&datagram, SocketAddr::V4(self.config.group)).is_ok()
+            socket.try_send_to(&datagram, SocketAddr::V4(self.config.group)).is_ok()
         });
         self.has_send_failed |= !is_sent;
     }

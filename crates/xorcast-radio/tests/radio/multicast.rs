@@ -1,11 +1,13 @@
-//! Three phones on UDP multicast, each in its own network namespace, joined by a bridge in a fourth.
+//! Phones on UDP multicast, each in its own network namespace, joined by a bridge in another.
 //! Creating namespaces requires root and `ip` from iproute2.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use xorcast_proto::{CellId, PhoneId};
 use xorcast_radio::{MulticastConfig, Radio, RadioCommand};
@@ -38,48 +40,107 @@ impl Drop for Namespace {
     }
 }
 
+const CELL: Option<CellId> = Some(CellId(0));
+
 struct Host {
     endpoint: Endpoint,
     cell: watch::Sender<Option<CellId>>,
-    _namespace: Namespace,
+    /// Its thread is in the namespace.
+    runtime: Option<Runtime>,
+    namespace: Namespace,
+}
+
+impl Host {
+    /// Starts a radio without a network.
+    async fn start(name: &str, phone: u8, interface: Ipv4Addr) -> Self {
+        let namespace = Namespace::create(name);
+        let file = std::fs::File::open(format!("/run/netns/{}", namespace.0)).unwrap();
+        let enter_namespace =
+            move || move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .on_thread_start(enter_namespace)
+            .enable_all()
+            .build()
+            .unwrap();
+        let group = SocketAddrV4::new(Ipv4Addr::new(239, 255, 0, 1), 7500);
+        let config = MulticastConfig { phone: PhoneId(phone.into()), group, interface, mbit_s: 8.0 };
+        let (cell, cell_receiver) = watch::channel(CELL);
+        let radio = runtime.spawn(async move { Radio::open_multicast(config, cell_receiver) }).await.unwrap().unwrap();
+        Self { endpoint: Endpoint::with_cell(radio, None).await, cell, runtime: Some(runtime), namespace }
+    }
+
+    /// Adds the interface `wlan{number}` with the address `192.0.2.{number}`, and waits until the bridge forwards.
+    async fn add_interface(&self, switch: &Namespace, number: u8) {
+        switch.run_ip(&format!("link add port{number} type veth peer name wlan{number} netns {}", self.namespace.0));
+        switch.run_ip(&format!("link set port{number} master bridge0 up"));
+        self.namespace.run_ip(&format!("address add 192.0.2.{number}/24 dev wlan{number}"));
+        self.namespace.run_ip(&format!("link set wlan{number} up"));
+        let wait_for_port = async {
+            while !switch.run_ip(&format!("-details link show port{number}")).contains("state forwarding") {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, wait_for_port).await.unwrap();
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
 }
 
 async fn create_host(switch: &Namespace, phone: u8) -> Host {
-    let (namespace, interface) = (Namespace::create(&phone.to_string()), Ipv4Addr::new(192, 0, 2, phone));
-    switch.run_ip(&format!("link add port{phone} type veth peer name wlan0 netns {}", namespace.0));
-    switch.run_ip(&format!("link set port{phone} master bridge0 up"));
-    namespace.run_ip(&format!("address add {interface}/24 dev wlan0"));
-    namespace.run_ip("link set wlan0 up");
+    let mut host = Host::start(&phone.to_string(), phone, Ipv4Addr::new(192, 0, 2, phone)).await;
+    host.add_interface(switch, phone).await;
+    host.endpoint.expect_events([Event::Cell(CELL)]).await;
+    host
+}
 
-    let group = SocketAddrV4::new(Ipv4Addr::new(239, 255, 0, 1), 7500);
-    let config = MulticastConfig { phone: PhoneId(phone.into()), group, interface, mbit_s: 8.0 };
-    let ((cell, cell_receiver), runtime) = (watch::channel(Some(CellId(0))), tokio::runtime::Handle::current());
-    let file = std::fs::File::open(format!("/run/netns/{}", namespace.0)).unwrap();
-    // A socket stays in the namespace of the thread that created it.
-    let open_radio = move || {
-        move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
-        let _guard = runtime.enter();
-        Radio::open_multicast(config, cell_receiver).unwrap()
-    };
-    let endpoint = Endpoint::new(std::thread::spawn(open_radio).join().unwrap(), 0).await;
-    Host { endpoint, cell, _namespace: namespace }
+fn create_switch(name: &str) -> Option<Namespace> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: creating network namespaces requires root");
+        return None;
+    }
+    let switch = Namespace::create(name);
+    switch.run_ip("link add bridge0 up type bridge mcast_snooping 0");
+    Some(switch)
+}
+
+#[tokio::test]
+async fn multicast_follows_the_route_and_has_no_cell_without_one() {
+    let Some(switch) = create_switch("roaming-switch") else { return };
+    let mut sender = create_host(&switch, 4).await;
+    let mut receiver = Host::start("roaming", 5, Ipv4Addr::UNSPECIFIED).await;
+    receiver.endpoint.radio.send_command(build_subscribe(&[5]));
+    for number in [5, 6] {
+        receiver.add_interface(&switch, number).await;
+        receiver.namespace.run_ip(&format!("route replace default dev wlan{number}"));
+        if number == 6 {
+            receiver.namespace.run_ip("link delete wlan5");
+        }
+        let wait_for_membership = async {
+            while !receiver.namespace.run_ip(&format!("maddress show wlan{number}")).contains("239.255.0.1") {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, wait_for_membership).await.unwrap();
+        receiver.endpoint.expect_events((number == 5).then_some(Event::Cell(CELL))).await;
+        sender.endpoint.transmit_frames(&[5], 1, None).await;
+        receiver.endpoint.expect_events([Event::Frame(4, 0)]).await;
+    }
+    sender.namespace.run_ip("link set wlan4 down");
+    sender.endpoint.expect_events([Event::Cell(None)]).await;
+    receiver.namespace.run_ip("link delete wlan6");
+    receiver.endpoint.expect_events([Event::Cell(None)]).await;
 }
 
 #[tokio::test]
 async fn multicast_delivers_by_subscription_addressee_and_cell_between_namespaces() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: creating network namespaces requires root");
-    }
-    let switch = Namespace::create("switch");
-    switch.run_ip("link add bridge0 up type bridge mcast_snooping 0");
+    let Some(switch) = create_switch("switch") else { return };
     let mut sender = create_host(&switch, 1).await;
     let (mut first, mut second) = (create_host(&switch, 2).await, create_host(&switch, 3).await);
-    let wait_for_ports = async {
-        while switch.run_ip("-details link show").matches("state forwarding").count() < 3 {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(TEST_TIMEOUT, wait_for_ports).await.unwrap();
     first.endpoint.set_subscriptions(&[5]).await;
     second.endpoint.set_subscriptions(&[6]).await;
 

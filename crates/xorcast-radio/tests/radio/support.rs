@@ -56,8 +56,12 @@ pub struct Endpoint {
 impl Endpoint {
     /// Waits until `radio` reports `cell`.
     pub async fn new(radio: Radio, cell: u32) -> Self {
+        Self::with_cell(radio, Some(CellId(cell))).await
+    }
+
+    pub async fn with_cell(radio: Radio, cell: Option<CellId>) -> Self {
         let mut endpoint = Self { radio, events: VecDeque::new() };
-        endpoint.expect_events([Event::Cell(Some(CellId(cell)))]).await;
+        endpoint.expect_events([Event::Cell(cell)]).await;
         endpoint
     }
 
