@@ -15,7 +15,7 @@ impl Field for String {
     const EXPECTED: &'static str = "non-empty text";
 
     fn parse_text(text: &str, _: bool) -> Option<Self> {
-        (!text.is_empty()).then(|| text.to_owned())
+        (!text.is_empty()).then(|| crate::formula::unescape_text(text).to_owned())
     }
 }
 
@@ -31,11 +31,15 @@ impl Field for bool {
     }
 }
 
+/// Accepts a percentage: `7.39%` is 0.0739.
 impl Field for f64 {
     const EXPECTED: &'static str = "a finite number without digit grouping";
     const IS_DECIMAL: bool = true;
 
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
+        if let Some(percentage) = text.strip_suffix('%') {
+            return Self::parse_text(&format!("{}e-2", percentage.trim_end()), allows_decimal_comma);
+        }
         let value: Self = if allows_decimal_comma { text.replace(',', ".").parse() } else { text.parse() }.ok()?;
         value.is_finite().then_some(value)
     }

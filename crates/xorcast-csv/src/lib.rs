@@ -5,7 +5,9 @@
 //! match in any letter case, with a space or a hyphen for an underscore. Every error names the file and the line.
 
 mod field;
+mod formula;
 mod identifier;
+mod line_ending;
 mod totals;
 
 use std::cell::OnceCell;
@@ -13,30 +15,36 @@ use std::fs::File;
 use std::io::{Chain, Cursor, Read};
 use std::path::Path;
 
-use csv::{ReaderBuilder, StringRecord};
+use csv::{ByteRecord, ReaderBuilder, StringRecord};
 use serde::de::DeserializeOwned;
 
 pub use field::Field;
+pub use formula::{escape_text, is_formula};
 pub use identifier::{IdIndex, normalize_id};
+use line_ending::LineFeedReader;
 use totals::TotalsCheck;
 
 /// The header must end within this many bytes of the start of the file.
 pub const MAX_PREAMBLE_BYTES: u64 = 64 * 1024;
+const ENCODING_ADVICE: &str = "in a spreadsheet, save it as \"CSV UTF-8\"";
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CsvError {
     #[error("cannot read {name}: {cause}")]
     Read { name: String, cause: csv::Error },
-    #[error("{name} has no header row with the columns {}; expected a UTF-8 CSV file", columns.join(", "))]
+    #[error("{name} has no header row with the columns {}; expected a UTF-8 CSV file ({ENCODING_ADVICE})", columns.join(", "))]
     MissingColumns { name: String, columns: Vec<String> },
     #[error("{name}, line {line}: {message}")]
     InvalidRow { name: String, line: u64, message: String },
 }
 
+/// The preamble, the rest of the file, and an LF that ends the last row.
+type Input<R> = Chain<Chain<Cursor<Vec<u8>>, LineFeedReader<R>>, &'static [u8]>;
+
 /// Yields the rows below the header, one at a time.
 pub struct CsvReader<R> {
-    reader: csv::Reader<Chain<Cursor<Vec<u8>>, R>>,
+    reader: csv::Reader<Input<R>>,
     row: Row,
     totals_check: Option<TotalsCheck>,
 }
@@ -46,6 +54,8 @@ pub struct CsvReader<R> {
 pub struct Row {
     name: String,
     separator: u8,
+    /// The first line of the row, from 1.
+    line: u64,
     header: StringRecord,
     record: StringRecord,
     /// The file's first number with a decimal comma.
@@ -63,18 +73,18 @@ impl CsvReader<File> {
 
 impl<R: Read> CsvReader<R> {
     /// Reads up to the header. `name` identifies the input in errors; `required_columns` are in snake case.
-    pub fn new(mut input: R, name: &str, required_columns: &[&str]) -> Result<Self, CsvError> {
-        let mut preamble = Vec::new();
+    pub fn new(input: R, name: &str, required_columns: &[&str]) -> Result<Self, CsvError> {
+        let (mut input, mut preamble) = (LineFeedReader::new(input), Vec::new());
         (&mut input)
             .take(MAX_PREAMBLE_BYTES)
             .read_to_end(&mut preamble)
             .map_err(|error| make_read_error(name, error))?;
         let (separator, row_index, header) = find_header(&preamble, required_columns)
             .map_err(|columns| CsvError::MissingColumns { name: name.to_owned(), columns })?;
-        let mut reader = build_reader(Cursor::new(preamble).chain(input), separator);
-        let position = reader.byte_records().nth(row_index).and_then(|record| record.ok()?.position().cloned());
-        let mut row = Row { name: name.to_owned(), separator, header, ..Row::default() };
-        row.record.set_position(position);
+        let mut reader = build_reader(Cursor::new(preamble).chain(input).chain(&b"\n"[..]), separator);
+        let record = reader.byte_records().nth(row_index).and_then(Result::ok).unwrap_or_default();
+        let line = find_first_line(&reader, &record);
+        let row = Row { name: name.to_owned(), separator, line, header, ..Row::default() };
         let is_repeated =
             |column: &&str| !column.is_empty() && row.header.iter().filter(|other| other == column).count() > 1;
         match row.header.iter().find(is_repeated) {
@@ -91,7 +101,17 @@ impl<R: Read> CsvReader<R> {
     /// Returns the next row, or `None` at the end of the input.
     pub fn read_row(&mut self) -> Result<Option<&Row>, CsvError> {
         let row = &mut self.row;
-        while self.reader.read_record(&mut row.record).map_err(|error| make_read_error(&row.name, error))? {
+        loop {
+            let mut record = std::mem::take(&mut row.record).into_byte_record();
+            if !self.reader.read_byte_record(&mut record).map_err(|error| make_read_error(&row.name, error))? {
+                return Ok(None);
+            }
+            row.line = find_first_line(&self.reader, &record);
+            row.record = StringRecord::from_byte_record(record).map_err(|error| {
+                let index = error.utf8_error().field();
+                let text = String::from_utf8_lossy(&error.into_byte_record()[index]).into_owned();
+                row.make_error(format!("the file is not UTF-8, as {text:?} shows; {ENCODING_ADVICE}"))
+            })?;
             if row.record.iter().skip(row.header.len()).any(|field| !field.trim().is_empty()) {
                 let (field_count, column_count) = (row.record.len(), row.header.len());
                 return Err(row.make_error(format!("the row has {field_count} fields; the header has {column_count}")));
@@ -101,7 +121,6 @@ impl<R: Read> CsvReader<R> {
                 return Ok(Some(row));
             }
         }
-        Ok(None)
     }
 
     /// Converts every remaining row with `parse_row`.
@@ -115,6 +134,10 @@ impl<R: Read> CsvReader<R> {
 }
 
 impl Row {
+    pub fn has_column(&self, column: &str) -> bool {
+        self.header.iter().any(|name| name == column)
+    }
+
     /// Returns the field of `column`; empty if the file or the row lacks the column.
     pub fn get_text(&self, column: &str) -> &str {
         self.get_untrimmed_text(column).trim()
@@ -165,9 +188,14 @@ impl Row {
 
     /// Returns an error that names this row's file and line.
     pub fn make_error(&self, message: impl ToString) -> CsvError {
-        let line = self.record.position().map_or(0, csv::Position::line);
-        CsvError::InvalidRow { name: self.name.clone(), line, message: message.to_string() }
+        CsvError::InvalidRow { name: self.name.clone(), line: self.line, message: message.to_string() }
     }
+}
+
+/// `reader` has just read `record`, whose own position is that of the empty lines before it.
+fn find_first_line(reader: &csv::Reader<impl Read>, record: &ByteRecord) -> u64 {
+    let line_count = 1 + record.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
+    reader.position().line().saturating_sub(line_count).max(record.position().map_or(1, csv::Position::line))
 }
 
 fn make_read_error(name: &str, cause: impl Into<csv::Error>) -> CsvError {

@@ -1,6 +1,6 @@
 //! Files as people save them read like a clean file, or fail with the cause.
 
-use xorcast_csv::{CsvError, CsvReader, IdIndex};
+use xorcast_csv::{CsvError, CsvReader, IdIndex, escape_text, is_formula};
 
 fn read_weights(text: &[u8]) -> Result<Vec<(String, f64)>, CsvError> {
     CsvReader::new(text, "weights.csv", &["clip_id", "weight"])?
@@ -15,6 +15,7 @@ fn saved_variants_read_like_the_clean_file() {
         "\u{feff}clip_id,weight\r\ngoal,1.5\r\n進球,2",
         "clip_id,weight\rgoal,1.5\r進球,2\r",
         "Clip ID;WEIGHT\ngoal;1,5\n進球;2\n",
+        "clip_id;weight\ngoal;150%\n進球;200,00\u{a0}%\n",
         "sep=;\nclip_id;weight\ngoal;1.5\n進球;2\n",
         "weight\tnote\tclip-id\n1.5\ta, b\tgoal\n2e0\t\t進球\n",
         "Forecast, week 3\n,\n\n\"clip_id\", weight,,\n goal , 1.5,,\n,,,\n\n\"進球\",2,,,\n",
@@ -34,7 +35,10 @@ fn errors_name_the_cause() {
         (b"clip_id,weight\ngoal,NaN\n", "expected a finite number"),
         (b"clip_id,weight\ngoal,1,5\n", "line 2: the row has 3 fields; the header has 2"),
         (b"clip_id,weight\ngoal,\"1,500\"\n", "without digit grouping"),
-        (b"clip_id,weight\ngo\xe4l,1\n", "invalid utf-8"),
+        (
+            b"clip_id,weight\ngo\xe4l,1\n",
+            "line 2: the file is not UTF-8, as \"go\u{fffd}l\" shows; in a spreadsheet, save",
+        ),
     ];
     for (text, expected) in cases {
         let message = read_weights(text).unwrap_err().to_string();
@@ -75,4 +79,35 @@ fn exact_id_precedes_a_normalized_one_and_an_ambiguous_id_is_not_found() {
     let indexes = IdIndex::from_iter(["a", " a", "caf\u{e9} 1"]);
     let actual = ["a", " a", "a ", " cafe\u{301}\u{a0}1"].map(|id| indexes.find_index(id));
     assert_eq!(actual, [Some(0), Some(1), None, Some(2)]);
+}
+
+#[test]
+fn error_names_the_first_line_of_its_row_with_any_line_ending() {
+    for ending in ["\n", "\r\n", "\r"] {
+        for (text, line) in [
+            ("clip_id,weight\na,x", 2),
+            ("clip_id,weight\na,1\n\n\nb,x\n", 5),
+            ("Title\n\nclip_id,weight,note\na,1,\"two\nlines\"\nb,x,\"two\nlines\"\n", 6),
+            ("\n\nclip_id,weight,weight\n", 3),
+            (&format!("clip_id,weight\n{}b,x\n", "a,1\n".repeat(50_000)), 50_002),
+        ] {
+            let message = read_weights(text.replace('\n', ending).as_bytes()).unwrap_err().to_string();
+            assert!(message.contains(&format!("line {line}:")), "{ending:?}: {message}");
+        }
+    }
+}
+
+#[test]
+fn escaped_text_starts_no_formula_and_reads_back() {
+    for text in ["=1+1", "+1", "-x", "@SUM(A1)", "＝1", "'=1", "''-", "'tis", "a=b"] {
+        let escaped = escape_text(text);
+        assert!(!escaped.starts_with(['=', '+', '-', '@', '＝']), "{escaped}");
+        assert_eq!(read_weights(format!("clip_id,weight\n{escaped},1").as_bytes()).unwrap()[0].0, text);
+    }
+}
+
+#[test]
+fn signed_numbers_and_names_are_not_formulas() {
+    assert_eq!(["=a", " =1", "+1+1", "-2-3", "@SUM(A1)", "-cmd|x!A0"].map(is_formula), [true; 6]);
+    assert_eq!(["-7", "+1.5", "-dQw4_9W", "@club/goal", "'=1", "a=b"].map(is_formula), [false; 6]);
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
-use xorcast_proto::{
-    CellId, Geometry, MAX_CLIP_ID_BYTES, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters,
-};
+use xorcast_proto::{CellId, Geometry, MAX_SOURCE_PIECES, PhoneId, Playback, Rendition, Scheme, VenueParameters};
 
 use crate::error::{WorkloadError, check_range};
 use crate::event::{EVENT_COLUMNS, EventParser};
@@ -303,8 +301,11 @@ fn parse_clip(row: &Row, scenario: &Scenario) -> Result<Clip, CsvError> {
     if id.trim().is_empty() || id.contains(char::is_control) {
         return Err(row.make_error(format!("clip_id is {id:?}; expected non-empty text without control characters")));
     }
-    check_range("the byte length of clip_id", id.len() as f64, 1.0, MAX_CLIP_ID_BYTES as f64)
-        .map_err(|error| row.make_error(error))?;
+    // Result files repeat the ID verbatim, because programs join them with the workload by it.
+    if xorcast_csv::is_formula(&id) {
+        return Err(row.make_error(format!("clip_id is {id:?}, which a spreadsheet evaluates; prefix an apostrophe")));
+    }
+    xorcast_proto::validate_clip_id(&id).map_err(|error| row.make_error(format!("clip_id is {id:?}: {error}")))?;
     let size_bytes = row.parse_field("size_bytes")?;
     Ok(Clip {
         id,
