@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use xorcast_coding::{ManifestError, VerifyingKey};
 use xorcast_proto::{
-    CellId, ContentId, Geometry, Hash, Manifest, OriginRequest, PhoneId, PhoneMessage, RefusalReason, Rendition,
-    ReplicaIndex, RequestSerial, Signed, SourceBytes, Term, to_bytes_per_second,
+    CellId, ContentId, Geometry, Hash, Manifest, MediaType, OriginRequest, PhoneId, PhoneMessage, RefusalReason,
+    Rendition, ReplicaIndex, RequestSerial, Signed, SourceBytes, Term, to_bytes_per_second,
 };
 use xorcast_radio::RadioCommand;
 
@@ -111,6 +111,7 @@ pub struct ClipVersion {
     pub version: u32,
     pub clip_hash: Hash,
     pub size_bytes: u64,
+    pub media_type: MediaType,
 }
 
 #[derive(Clone, Debug)]

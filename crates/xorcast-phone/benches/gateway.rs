@@ -49,7 +49,13 @@ fn read_from_gateway(bencher: Bencher, size_bytes: usize) {
     runtime.spawn(gateway.clone().serve(listener, UnusedSource));
     let buffer = create_buffer(&std::env::temp_dir(), size_bytes as u64).unwrap();
     buffer.write_at(0, &vec![7; size_bytes]).unwrap();
-    let clip = ClipVersion { content: ContentId(1), version: 1, clip_hash: [1; 32], size_bytes: size_bytes as u64 };
+    let clip = ClipVersion {
+        content: ContentId(1),
+        version: 1,
+        clip_hash: [1; 32],
+        size_bytes: size_bytes as u64,
+        media_type: Default::default(),
+    };
     let clip = gateway
         .register_clip(CompletedClip { clip, buffer, source_bytes: SourceBytes::default() }, Rendition::Original);
     measure_requests(bencher, &clip.url, size_bytes);

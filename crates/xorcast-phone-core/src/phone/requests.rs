@@ -9,7 +9,7 @@ use xorcast_coding::verify_manifest;
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, CloseOutcome, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp,
+    MediaType, PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp,
 };
 
 use super::Phone;
@@ -41,6 +41,7 @@ pub(super) struct AcceptedRequest {
     pub serial: RequestSerial,
     pub content: ContentId,
     pub acceptance: Box<Signed<Acceptance>>,
+    media_type: MediaType,
     /// On the phone's clock.
     pub deadline: Timestamp,
     pub final_fetch_at: Timestamp,
@@ -70,7 +71,13 @@ impl AcceptedRequest {
 
     pub fn describe_clip(&self, manifest: &xorcast_proto::Manifest) -> ClipVersion {
         let Acceptance { content, version, .. } = self.acceptance.payload;
-        ClipVersion { content, version, clip_hash: manifest.clip_hash, size_bytes: manifest.size_bytes }
+        ClipVersion {
+            content,
+            version,
+            clip_hash: manifest.clip_hash,
+            size_bytes: manifest.size_bytes,
+            media_type: self.media_type,
+        }
     }
 }
 
@@ -223,6 +230,7 @@ impl Phone {
             serial,
             content,
             acceptance: Box::new(accepted.acceptance.clone()),
+            media_type: accepted.media_type,
             deadline,
             final_fetch_at: deadline,
             is_final_fetch_due: false,

@@ -27,7 +27,13 @@ fn generate_content() -> Vec<u8> {
 fn build_clip() -> CompletedClip {
     let buffer = Arc::new(MemoryBuffer::default());
     buffer.write_at(0, &generate_content()).unwrap();
-    let clip = ClipVersion { content: ContentId(1), version: 3, clip_hash: [0xab; 32], size_bytes: CLIP_BYTES as u64 };
+    let clip = ClipVersion {
+        content: ContentId(1),
+        version: 3,
+        clip_hash: [0xab; 32],
+        size_bytes: CLIP_BYTES as u64,
+        media_type: Default::default(),
+    };
     CompletedClip { clip, buffer, source_bytes: SourceBytes::default() }
 }
 
