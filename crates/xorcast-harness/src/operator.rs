@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use xorcast_api::{ApiClient, Clip, Phase, Publication};
 use xorcast_net::{ClusterSetup, Scope};
 use xorcast_origin_client::Publisher;
-use xorcast_proto::ReplicaIndex;
+use xorcast_proto::{Manifest, Playback, ReplicaIndex, Signed};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Origins poll the phase, and have the new one within this time.
@@ -57,14 +57,23 @@ impl Operator {
         Ok(Self { api, publisher: Publisher::new(config, &token)?, replica_count: config.coordinators.len() })
     }
 
-    /// Stores the clip at the origins. The caller commits the returned publication.
+    /// Stores a file at the origins. The caller commits a publication with the returned manifest.
+    pub async fn upload_file(
+        &self,
+        clip_id: &str,
+        content: Bytes,
+        playback: Option<Playback>,
+    ) -> Result<Signed<Manifest>> {
+        self.publisher
+            .upload_clip(&content.into(), playback.as_ref())
+            .await
+            .with_context(|| format!("cannot upload {clip_id:?}"))
+    }
+
+    /// Stores the clip as one segment. The caller commits the returned publication.
     pub async fn upload_clip(&self, clip: ClipContent) -> Result<Publication> {
         let ClipContent { clip_id, content, forecast_weight } = clip;
-        let manifest = self
-            .publisher
-            .upload_clip(&content.into(), None)
-            .await
-            .with_context(|| format!("cannot upload {clip_id:?}"))?;
+        let manifest = self.upload_file(&clip_id, content, None).await?;
         Ok(Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details: Default::default() })
     }
 

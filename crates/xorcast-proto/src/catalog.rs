@@ -27,7 +27,7 @@ pub enum ClipError {
     InvalidTitle(usize),
     #[error("the poster has {0} bytes; expected an image of 1 to {MAX_POSTER_BYTES} bytes")]
     InvalidPoster(usize),
-    #[error("the low rendition has {low_bytes} bytes; expected fewer than the original's {original_bytes}")]
+    #[error("the low rendition has {low_bytes} bytes; expected at most the original's {original_bytes}")]
     LowRenditionTooLarge { low_bytes: u64, original_bytes: u64 },
     #[error("the clip has been replaced: its version is {actual}, not {expected}")]
     VersionChanged { expected: u32, actual: u32 },
@@ -54,7 +54,11 @@ pub fn validate_title(title: &str) -> Result<(), ClipError> {
 }
 
 pub fn validate_low_rendition(low_bytes: u64, original_bytes: u64) -> Result<(), ClipError> {
-    if low_bytes < original_bytes { Ok(()) } else { Err(ClipError::LowRenditionTooLarge { low_bytes, original_bytes }) }
+    if low_bytes <= original_bytes {
+        Ok(())
+    } else {
+        Err(ClipError::LowRenditionTooLarge { low_bytes, original_bytes })
+    }
 }
 
 /// Returns the error message for `clip_ids`, which are not in the catalog.

@@ -3,23 +3,25 @@
 use std::sync::{Arc, OnceLock};
 
 use xorcast_coding::SigningKey;
-use xorcast_control::Publication;
 use xorcast_origin_core::{ClipPieces, MemoryClip};
-use xorcast_proto::{ContentId, Geometry, Layout, Rendition};
+use xorcast_proto::{ContentId, Geometry, Layout, Manifest, Rendition, Signed};
 use xorcast_workload::{EventKind, Workload};
 
+/// One rendition of a clip version.
 pub(crate) struct Version {
     /// Index into the workload's clips.
     pub clip: usize,
     /// Negative infinity for a version that is published before placement.
     pub publish_time_s: f64,
-    pub publication: Publication,
+    pub rendition: Rendition,
+    pub manifest: Signed<Manifest>,
     pub pieces: Arc<MemoryClip>,
     layout: OnceLock<Layout>,
 }
 
 pub(crate) struct Library {
     /// In order of publishing, which is the order in which the coordinator assigns content IDs from 0.
+    /// A low rendition follows its original.
     pub versions: Vec<Version>,
 }
 
@@ -35,25 +37,22 @@ impl Library {
         }));
         schedule.sort_by(|left, right| left.1.total_cmp(&right.1));
         let mut version_counts = vec![0; workload.clips.len()];
-        let build_version = |(index, publish_time_s): (usize, f64)| {
-            let clip = &workload.clips[index];
-            let byte_count = clip.size_bytes.div_ceil(nominal_geometry.piece_bytes()) * payload_geometry.piece_bytes();
-            version_counts[index] += 1;
-            let content =
-                workload.generate_content(index, version_counts[index], Rendition::Original, byte_count as usize);
-            let mut playback = workload.build_playback(index, Rendition::Original, nominal_geometry);
-            playback.iter_mut().for_each(|playback| playback.extents[0].end = byte_count);
-            let pieces =
-                MemoryClip::new(content, payload_geometry, playback).expect("a scaled workload has valid clip sizes");
-            let publication = Publication {
-                details: Default::default(),
-                clip_id: clip.id.clone(),
-                manifest: key.sign(pieces.get_manifest().clone()),
-                forecast_weight: Some(clip.forecast_weight),
-            };
-            Version { clip: index, publish_time_s, publication, pieces: Arc::new(pieces), layout: OnceLock::new() }
-        };
-        Self { versions: schedule.into_iter().map(build_version).collect() }
+        let mut versions = Vec::new();
+        for (clip, publish_time_s) in schedule {
+            version_counts[clip] += 1;
+            for &rendition in workload.list_renditions() {
+                let piece_count = workload.get_rendition_size(clip, rendition).div_ceil(nominal_geometry.piece_bytes());
+                let byte_count = piece_count * payload_geometry.piece_bytes();
+                let content = workload.generate_content(clip, version_counts[clip], rendition, byte_count as usize);
+                let mut playback = workload.build_playback(clip, rendition, nominal_geometry);
+                playback.iter_mut().for_each(|playback| playback.extents[0].end = byte_count);
+                let pieces = MemoryClip::new(content, payload_geometry, playback);
+                let pieces = Arc::new(pieces.expect("a scaled workload has valid clip sizes"));
+                let manifest = key.sign(pieces.get_manifest().clone());
+                versions.push(Version { clip, publish_time_s, rendition, manifest, pieces, layout: OnceLock::new() });
+            }
+        }
+        Self { versions }
     }
 
     pub fn get_version(&self, content: ContentId) -> &Version {

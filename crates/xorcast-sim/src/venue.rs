@@ -7,7 +7,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use xorcast_coding::format_hash;
-use xorcast_control::{Command, Phase, Response};
+use xorcast_control::{ClipDetails, Command, LowRendition, Phase, Publication, Response};
 use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
     EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
@@ -18,6 +18,7 @@ use crate::SimulationError;
 use crate::cell::Cell;
 use crate::context::{Context, to_seconds, to_timestamp};
 use crate::coordinator::Coordinator;
+use crate::library::Version;
 use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage};
 use crate::origins::Origins;
 use crate::phone::{ClientRequest, PhoneNode, count_held_pieces};
@@ -44,8 +45,8 @@ pub(crate) struct Venue<'a> {
     next_event_index: usize,
     /// Events of the last window that take effect at its end.
     deferred_events: Vec<EventKind>,
-    /// The library's versions that have been published.
-    versions: Vec<(ContentId, VersionRecord)>,
+    /// The library's versions that have been published, indexed by content ID.
+    versions: Vec<VersionRecord>,
     request_count: usize,
     finished_requests: Vec<ClientRequest>,
     frame_writer: Option<RecordWriter<FrameRecord>>,
@@ -95,20 +96,29 @@ impl<'a> Venue<'a> {
 
     fn publish_due_versions(&mut self) -> Result<(), SimulationError> {
         let (context, now_s) = (self.context, to_seconds(self.now));
-        let unpublished = context.library.versions[self.versions.len()..].iter();
-        for version in unpublished.take_while(|version| version.publish_time_s <= now_s) {
-            let response = self.apply_command(&Command::Publish(vec![version.publication.clone()]))?;
-            let Response::Published(published) = response else { unreachable!("{response:?} does not answer Publish") };
-            let record = VersionRecord {
-                clip_id: version.publication.clip_id.clone(),
-                version: published[0].version,
-                size_bytes: context.workload.clips[version.clip].size_bytes,
-                hash: format_hash(&version.publication.manifest.payload.clip_hash),
-                published_at_s: version.publish_time_s.is_finite().then_some(now_s),
-                rendition: Default::default(),
+        let workload = context.workload;
+        let unpublished = context.library.versions[self.versions.len()..].chunks(workload.list_renditions().len());
+        for renditions in unpublished.take_while(|renditions| renditions[0].publish_time_s <= now_s) {
+            let (original, clip) = (&renditions[0], &workload.clips[renditions[0].clip]);
+            let describe_low =
+                |low: &Version| LowRendition { manifest: low.manifest.clone(), media_type: Default::default() };
+            let publication = Publication {
+                clip_id: clip.id.clone(),
+                manifest: original.manifest.clone(),
+                forecast_weight: Some(clip.forecast_weight),
+                details: ClipDetails { low_rendition: renditions.get(1).map(describe_low), ..Default::default() },
             };
+            let response = self.apply_command(&Command::Publish(vec![publication]))?;
+            let Response::Published(published) = response else { unreachable!("{response:?} does not answer Publish") };
             assert_eq!(published[0].content.0 as usize, self.versions.len(), "content IDs index the library");
-            self.versions.push((published[0].content, record));
+            self.versions.extend(renditions.iter().map(|file| VersionRecord {
+                clip_id: clip.id.clone(),
+                version: published[0].version,
+                size_bytes: workload.get_rendition_size(file.clip, file.rendition),
+                hash: format_hash(&file.manifest.payload.clip_hash),
+                published_at_s: file.publish_time_s.is_finite().then_some(now_s),
+                rendition: file.rendition,
+            }));
         }
         Ok(())
     }
@@ -120,7 +130,7 @@ impl<'a> Venue<'a> {
             let mut allocation = allocation.clone();
             for clip in &mut allocation.clips {
                 let version = context.library.get_version(clip.layout.content);
-                clip.encoding_hash = xorcast_coding::hash_encoding(&version.publication.manifest.payload);
+                clip.encoding_hash = xorcast_coding::hash_encoding(&version.manifest.payload);
             }
             update.replace_allocation(allocation);
         }
@@ -288,7 +298,7 @@ impl<'a> Venue<'a> {
         write_records(directory, labels, &acks)?;
         write_records(directory, labels, &placements.collect::<Vec<_>>())?;
         write_records(directory, labels, &egress.collect::<Vec<_>>())?;
-        write_records(directory, labels, &self.versions.into_iter().map(|(_, record)| record).collect::<Vec<_>>())?;
+        write_records(directory, labels, &self.versions)?;
         write_records(
             directory,
             labels,
@@ -302,8 +312,8 @@ impl<'a> Venue<'a> {
         let mut counters = std::mem::take(&mut self.coordinator.counters);
         self.cells.iter_mut().for_each(|cell| counters.merge(cell.take_counters()));
         let mut origin_bytes_by_clip = BTreeMap::new();
-        for (content, record) in &self.versions {
-            if let Some(byte_count) = self.origins.bytes_by_content.get(content) {
+        for (content, record) in (0..).map(ContentId).zip(&self.versions) {
+            if let Some(byte_count) = self.origins.bytes_by_content.get(&content) {
                 *origin_bytes_by_clip.entry(record.clip_id.clone()).or_default() += byte_count;
             }
         }

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
-use xorcast_api::Publication;
+use xorcast_api::{ClipDetails, LowRendition, Publication};
 use xorcast_coding::{format_hash, hash_bytes};
-use xorcast_proto::Rendition;
+use xorcast_proto::{Geometry, Manifest, Rendition, Signed};
 use xorcast_workload::{EventKind, VersionRecord, Workload};
 
 use super::clock::MatchClock;
+use crate::Operator;
 use crate::operator::POLL_INTERVAL;
-use crate::{ClipContent, Operator};
 
 const CONCURRENT_UPLOADS: usize = 8;
 const CLIPS_PER_COMMIT: usize = 100;
@@ -23,6 +23,7 @@ const RETRY_TIMEOUT_S: f64 = 300.0;
 pub struct Editor {
     pub workload: Arc<Workload>,
     pub operator: Operator,
+    pub geometry: Geometry,
 }
 
 impl Editor {
@@ -31,10 +32,10 @@ impl Editor {
         let uploads = futures_util::stream::iter(list_library_clips(&self.workload));
         let mut uploads = uploads.map(|clip| self.upload_version(clip, 1)).buffered(CONCURRENT_UPLOADS);
         let (mut publications, mut records) = (Vec::new(), Vec::new());
-        while let Some((publication, record)) = uploads.try_next().await? {
+        while let Some((publication, renditions)) = uploads.try_next().await? {
             publications.push(publication);
-            records.push(record);
-            report_progress(records.len());
+            records.extend(renditions);
+            report_progress(publications.len());
         }
         for batch in publications.chunks(CLIPS_PER_COMMIT) {
             self.operator.api.publish_clips(batch).await?;
@@ -69,40 +70,52 @@ impl Editor {
         for (version, time_s) in (first_version..).zip(times_s) {
             clock.sleep_until(time_s).await;
             // The workload can have crashed the quorum or every origin.
-            let record = loop {
+            let renditions = loop {
                 match self.publish_version(clip, version).await {
                     Err(_) if clock.get_time_s() < time_s + RETRY_TIMEOUT_S => tokio::time::sleep(POLL_INTERVAL).await,
                     result => break result?,
                 }
             };
-            records.push(VersionRecord { published_at_s: Some(clock.get_time_s()), ..record });
+            let published_at_s = Some(clock.get_time_s());
+            records.extend(renditions.into_iter().map(|record| VersionRecord { published_at_s, ..record }));
         }
         Ok(records)
     }
 
-    async fn publish_version(&self, clip: usize, version: u32) -> Result<VersionRecord> {
-        let (publication, record) = self.upload_version(clip, version).await?;
+    async fn publish_version(&self, clip: usize, version: u32) -> Result<Vec<VersionRecord>> {
+        let (publication, records) = self.upload_version(clip, version).await?;
         self.operator.api.publish_clips(&[publication]).await?;
-        Ok(record)
+        Ok(records)
     }
 
-    async fn upload_version(&self, clip: usize, version: u32) -> Result<(Publication, VersionRecord)> {
-        let workload = self.workload.clone();
-        let xorcast_workload::Clip { id: clip_id, size_bytes, forecast_weight, .. } = workload.clips[clip].clone();
+    /// Returns a record for each rendition.
+    async fn upload_version(&self, clip: usize, version: u32) -> Result<(Publication, Vec<VersionRecord>)> {
+        let uploads =
+            self.workload.list_renditions().iter().map(|&rendition| self.upload_file(clip, version, rendition));
+        let (mut manifests, records): (Vec<_>, Vec<_>) = try_join_all(uploads).await?.into_iter().unzip();
+        let manifest = manifests.remove(0);
+        let low_rendition = manifests.pop().map(|manifest| LowRendition { manifest, media_type: Default::default() });
+        let xorcast_workload::Clip { id: clip_id, forecast_weight, .. } = self.workload.clips[clip].clone();
+        let details = ClipDetails { low_rendition, ..ClipDetails::default() };
+        Ok((Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details }, records))
+    }
+
+    async fn upload_file(
+        &self,
+        clip: usize,
+        version: u32,
+        rendition: Rendition,
+    ) -> Result<(Signed<Manifest>, VersionRecord)> {
+        let (workload, clip_id) = (self.workload.clone(), self.workload.clips[clip].id.clone());
+        let (size_bytes, playback) =
+            (workload.get_rendition_size(clip, rendition), workload.build_playback(clip, rendition, self.geometry));
         let (hash, content) = tokio::task::spawn_blocking(move || {
-            let content = workload.generate_content(clip, version, Rendition::Original, size_bytes as usize);
+            let content = workload.generate_content(clip, version, rendition, size_bytes as usize);
             (format_hash(&hash_bytes(&content)), content.into())
         })
         .await?;
-        let record = VersionRecord {
-            clip_id: clip_id.clone(),
-            version,
-            size_bytes,
-            hash,
-            published_at_s: None,
-            rendition: Rendition::Original,
-        };
-        Ok((self.operator.upload_clip(ClipContent { clip_id, content, forecast_weight }).await?, record))
+        let manifest = self.operator.upload_file(&clip_id, content, playback).await?;
+        Ok((manifest, VersionRecord { clip_id, version, size_bytes, hash, published_at_s: None, rendition }))
     }
 }
 

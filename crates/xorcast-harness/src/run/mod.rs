@@ -185,7 +185,8 @@ impl Run {
     }
 
     fn create_editor(&self) -> Editor {
-        Editor { workload: self.workload.clone(), operator: self.cluster.operator.clone() }
+        let geometry = self.cluster.setup.config.venue.geometry;
+        Editor { workload: self.workload.clone(), operator: self.cluster.operator.clone(), geometry }
     }
 
     async fn publish_library(&mut self) -> Result<()> {

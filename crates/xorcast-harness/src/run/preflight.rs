@@ -68,7 +68,7 @@ fn estimate_disk_bytes(workload: &Workload, share: &HostShare) -> f64 {
     let get_cache_bytes = |&phone: &usize| (workload.phones[phone].storage_bytes as f64).min(library_bytes);
     share.phones.keys().map(get_cache_bytes).sum::<f64>()
         + requested_bytes * DOWNLOAD_EXPANSION
-        + version_bytes * ORIGIN_EXPANSION * share.origin_count as f64
+        + version_bytes * (1.0 + workload.scenario.low_rendition_ratio) * ORIGIN_EXPANSION * share.origin_count as f64
         + SERVER_BYTES * (share.coordinator_count + share.origin_count) as f64
 }
 
