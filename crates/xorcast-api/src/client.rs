@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
@@ -20,8 +20,11 @@ use crate::types::*;
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Timeout of a request that a replica answers from memory. It detects a paused replica.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A new connection needs three round trips, so the timeout doubles each time that it expires.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(16);
+/// Limit on the wait for a response from a replica that answers probes. It covers the largest body at 1 Mbit/s.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -48,6 +51,7 @@ pub struct ApiClient {
     base_urls: Arc<[String]>,
     token: Arc<str>,
     preferred_index: Arc<AtomicUsize>,
+    probe_timeout_s: Arc<AtomicU64>,
     retry_timeout: Duration,
 }
 
@@ -59,6 +63,7 @@ impl ApiClient {
             base_urls: base_urls.into(),
             token: token.trim().into(),
             preferred_index: Arc::default(),
+            probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
         }
     }
@@ -81,8 +86,16 @@ impl ApiClient {
 
     /// Returns the status of `replica`, ready or not, after one attempt with a timeout of 1 s.
     pub async fn get_replica_status(&self, replica: ReplicaIndex) -> Result<Status, ApiError> {
+        self.get_replica_status_within(replica, MIN_PROBE_TIMEOUT).await
+    }
+
+    pub async fn get_replica_status_within(
+        &self,
+        replica: ReplicaIndex,
+        timeout: Duration,
+    ) -> Result<Status, ApiError> {
         let request = self.build_request(usize::from(replica.0), Method::GET, "/v1/replica-status");
-        Ok(send_once(request.timeout(PROBE_TIMEOUT)).await?.json().await?)
+        Ok(send_once(request.timeout(timeout)).await?.json().await?)
     }
 
     pub async fn get_origin_policy(&self) -> Result<OriginPolicy, ApiError> {
@@ -163,13 +176,17 @@ impl ApiClient {
 
     /// Returns a backup that includes every write acknowledged before the call.
     pub async fn download_backup(&self) -> Result<Vec<u8>, ApiError> {
-        Ok(self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?.bytes().await?.into())
+        let response = self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?;
+        tokio::select! {
+            bytes = response.bytes() => Ok(bytes?.into()),
+            error = self.wait_until_unresponsive(self.preferred_index.load(Ordering::Relaxed), MAX_PROBE_TIMEOUT) => Err(error),
+        }
     }
 
     /// Asks `replica` for its vote on an origin's cap lease, in one attempt with a timeout of 1 s.
     pub async fn request_origin_lease(&self, replica: ReplicaIndex, body: &impl Serialize) -> Result<bool, ApiError> {
         let request = self.build_request(usize::from(replica.0), Method::POST, "/v1/origin-lease").json(body);
-        Ok(send_once(request.timeout(PROBE_TIMEOUT)).await?.json().await?)
+        Ok(send_once(request.timeout(MIN_PROBE_TIMEOUT)).await?.json().await?)
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
@@ -197,10 +214,7 @@ impl ApiClient {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
             for index in (0..self.base_urls.len()).map(|offset| (first_index + offset) % self.base_urls.len()) {
                 let request = add_body(self.build_request(index, method.clone(), path)).timeout(REQUEST_TIMEOUT);
-                let result = tokio::select! {
-                    result = send_once(request) => result,
-                    error = self.wait_until_unresponsive(index) => Err(error),
-                };
+                let result = self.send_with_probes(index, request).await;
                 match result {
                     Err(ApiError::Unavailable { causes }) => all_causes.extend(causes),
                     result => {
@@ -216,13 +230,24 @@ impl ApiClient {
         }
     }
 
-    /// Probes a replica while a request is in flight, to distinguish a slow request from a paused replica.
-    async fn wait_until_unresponsive(&self, index: usize) -> ApiError {
+    /// Probes a replica while `request` is in flight, to distinguish a slow request from a paused replica.
+    async fn send_with_probes(&self, index: usize, request: RequestBuilder) -> Result<Response, ApiError> {
+        let (start_time, timeout) = (Instant::now(), Duration::from_secs(self.probe_timeout_s.load(Ordering::Relaxed)));
+        let (result, next_timeout) = tokio::select! {
+            result = send_once(request) => {
+                let is_fast = result.is_ok() && start_time.elapsed() < MIN_PROBE_TIMEOUT / 4;
+                (result, if is_fast { MIN_PROBE_TIMEOUT } else { timeout })
+            }
+            error = self.wait_until_unresponsive(index, timeout) => (Err(error), MAX_PROBE_TIMEOUT.min(2 * timeout)),
+        };
+        self.probe_timeout_s.store(next_timeout.as_secs(), Ordering::Relaxed);
+        result
+    }
+
+    async fn wait_until_unresponsive(&self, index: usize, timeout: Duration) -> ApiError {
         loop {
-            tokio::time::sleep(PROBE_TIMEOUT / 4).await;
-            if let Err(error) =
-                send_once(self.build_request(index, Method::GET, "/healthz").timeout(PROBE_TIMEOUT)).await
-            {
+            tokio::time::sleep(MIN_PROBE_TIMEOUT / 4).await;
+            if let Err(error) = send_once(self.build_request(index, Method::GET, "/healthz").timeout(timeout)).await {
                 return error;
             }
         }

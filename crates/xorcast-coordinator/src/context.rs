@@ -10,12 +10,12 @@ use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, TokenError};
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
-use crate::leadership::PeerLink;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::order_log::OrderLog;
+use crate::peer_link::PeerLink;
 use crate::peers::Peers;
-use crate::phone_server::PhoneTable;
+use crate::phone_table::PhoneTable;
 use crate::raft::{Proposer, RaftNode};
 use crate::venue::SharedVenue;
 

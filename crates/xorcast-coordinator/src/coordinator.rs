@@ -16,7 +16,6 @@ use xorcast_net::{
     Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, get_timestamp,
 };
 use xorcast_origin_core::LeaseVoter;
-use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, ReplicaIndex};
 
 use crate::api::serve_api;
@@ -111,7 +110,7 @@ impl Coordinator {
                 signing_key: secrets.signing_key.clone(),
             }),
             venue: Arc::default(),
-            raft: RaftNode::open(&data_directory, get_cluster_identity(&config), peers.clone())?,
+            raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,
             proposer,
             phones: Default::default(),
             phones_polled_at: Mutex::default(),
@@ -183,11 +182,6 @@ impl Coordinator {
         }
         Ok(())
     }
-}
-
-pub fn get_cluster_identity(config: &ClusterConfig) -> ClusterIdentity {
-    let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
-    ClusterIdentity { key_hash, replica_count: config.coordinators.len() }
 }
 
 fn warn_about_file_limit(config: &ClusterConfig, replica: ReplicaIndex) {

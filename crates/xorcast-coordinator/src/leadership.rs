@@ -5,32 +5,11 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
-use xorcast_control::Heartbeat;
 use xorcast_net::get_timestamp;
+use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
-use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use crate::context::Context;
-
-/// The heartbeat connections to and from one peer.
-#[derive(Default)]
-pub struct PeerLink {
-    /// The newest heartbeat for the peer.
-    pub heartbeat: watch::Sender<Option<Heartbeat>>,
-    pub activity: Mutex<LinkActivity>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct LinkActivity {
-    /// The last message on the peer's connection.
-    pub received_at: Timestamp,
-    /// The last receipt on this replica's connection.
-    pub confirmed_at: Timestamp,
-    /// The peer's working links according to that receipt; 0 if the peer is not ready.
-    pub peer_link_count: usize,
-}
 
 pub fn count_working_links(context: &Context) -> usize {
     let (now, activities) = (get_timestamp(), context.links.iter().map(|link| *link.activity.lock()));

@@ -8,17 +8,16 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use xorcast_control::{Session, SessionId};
 use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp};
-use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
+use xorcast_proto::{PhoneId, PhoneMessage};
 
 use crate::context::Context;
+use crate::phone_table::Connection;
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -32,44 +31,6 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 const POLL_TIME_INTERVAL: Duration = Duration::from_millis(25);
-
-struct Connection {
-    session: SessionId,
-    claims: Claims,
-    sender: MessageSender,
-}
-
-#[derive(Default)]
-pub struct PhoneTable(RwLock<FxHashMap<PhoneId, Connection>>);
-
-impl PhoneTable {
-    /// Queues `message`, or drops it if `phone` is not connected.
-    pub fn send_message(&self, phone: PhoneId, message: &CoordinatorMessage) {
-        if let Some(connection) = self.0.read().get(&phone) {
-            connection.sender.send(message);
-        }
-    }
-
-    pub fn count_phones(&self) -> usize {
-        self.0.read().len()
-    }
-
-    /// Keeps the connection that was accepted later, and closes the other.
-    fn insert_connection(&self, phone: PhoneId, connection: Connection) -> bool {
-        let mut connections = self.0.write();
-        let is_newest = connections.get(&phone).is_none_or(|current| current.session < connection.session);
-        let obsolete = if is_newest { connections.insert(phone, connection) } else { Some(connection) };
-        obsolete.inspect(|connection| connection.sender.close());
-        is_newest
-    }
-
-    fn remove_connection(&self, phone: PhoneId, session: SessionId) {
-        let mut connections = self.0.write();
-        if connections.get(&phone).is_some_and(|connection| connection.session == session) {
-            connections.remove(&phone);
-        }
-    }
-}
 
 /// Accepts phones once the replica is ready; until then they wait in the listen backlog.
 /// Handshakes run on `handshake_runtime`, so that a burst of them does not delay orders and opt-outs.
@@ -176,10 +137,10 @@ async fn close_unauthorized_connections(context: Arc<Context>) {
     loop {
         tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
         let (now, revoked_ids) = (get_timestamp(), context.venue.read_state().get_revoked_token_ids().clone());
-        for Connection { claims, sender, .. } in context.phones.0.read().values() {
+        context.phones.visit_connections(|Connection { claims, sender, .. }| {
             if claims.expires_at <= now || revoked_ids.contains(&claims.id) {
                 sender.close();
             }
-        }
+        });
     }
 }

@@ -10,15 +10,14 @@ use std::path::Path;
 use xorcast_control::Command;
 use xorcast_net::{ClusterConfig, get_timestamp};
 
-use crate::coordinator::get_cluster_identity;
-use crate::raft::{self, Proposer};
+use crate::raft::{self, ClusterIdentity, Proposer};
 use crate::venue::SharedVenue;
 
 const MARKER_FILE: &str = "restored";
 
 /// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
 pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
-    raft::restore_backup(backup.into(), data_directory, get_cluster_identity(config), SharedVenue::default()).await?;
+    raft::restore_backup(backup.into(), data_directory, ClusterIdentity::new(config), SharedVenue::default()).await?;
     File::create(data_directory.join(MARKER_FILE))?;
     File::open(data_directory)?.sync_all()
 }

@@ -19,7 +19,7 @@ use crate::{
 /// At this many TLS handshakes in progress, further connections wait in the listen backlog.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
 
-/// A listener for `axum::serve` that runs TLS handshakes concurrently.
+/// A listener for [`crate::serve_http`] that runs TLS handshakes concurrently.
 pub struct HttpsListener {
     listener: TcpListener,
     tls: TlsAcceptor,
@@ -72,6 +72,9 @@ impl axum::serve::Listener for HttpsListener {
             tokio::select! {
                 Ok(()) = self.revisions.changed() => {}
                 (stream, address) = accept_connection(&self.listener), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
+                    // Ends the connection of a client that does not read its response.
+                    #[cfg(any(target_os = "linux", target_os = "android"))]
+                    drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(2 * crate::HTTP_BODY_TIMEOUT)));
                     let peer = HttpsEndpoint { address, prior_revision: self.backlog_revision };
                     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream));
                     self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
@@ -137,6 +140,7 @@ pub fn create_https_client_builder(
         .https_only(true)
         .no_proxy()
         .connect_timeout(HANDSHAKE_TIMEOUT)
+        .pool_idle_timeout(crate::HTTP_HEADER_TIMEOUT / 2)
         .default_headers(headers))
 }
 

@@ -140,3 +140,15 @@ async fn https_server_checks_the_token_scope() {
     }
     assert!(build_loopback_client().get(format!("http://{address}/")).send().await.is_err());
 }
+
+/// The bytes are the first message of release 0.1.0, and the answer that it decodes as `Rejection::ProtocolVersion`.
+#[tokio::test]
+async fn client_with_protocol_version_1_is_told_both_versions() {
+    let setup = start_echo_server();
+    let tls = build_client_tls(&setup.config.trust, ServerRole::Coordinator, None).unwrap();
+    let stream = setup.config.coordinators[0].phone_address.connect().await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
+    let mut stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
+    write_message(&mut stream, &[1u8, 0]).await.unwrap();
+    assert_eq!(read_message::<[u8; 4]>(&mut stream, 16).await.unwrap(), [1, 0, 1, 2]);
+}

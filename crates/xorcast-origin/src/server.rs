@@ -10,7 +10,7 @@ use xorcast_api::ApiClient;
 use xorcast_coding::SigningKey;
 use xorcast_net::{
     Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
-    create_https_client_builder,
+    create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::{OriginConfig, Voter};
 use xorcast_proto::ReplicaIndex;
@@ -79,7 +79,7 @@ pub(crate) struct Context {
 /// A running origin. Dropping it aborts its tasks.
 pub struct OriginServer {
     tasks: JoinSet<()>,
-    http_task: JoinSet<std::io::Result<()>>,
+    http_task: JoinSet<()>,
     http_shutdown: oneshot::Sender<()>,
 }
 
@@ -145,8 +145,8 @@ impl OriginServer {
         tasks.spawn(maintain_store(context.clone(), create_api_client(base_urls), is_caught_up));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let http_server = axum::serve(http_listener, http::build_router(context));
-        http_task.spawn(http_server.with_graceful_shutdown(async { _ = shutdown_signal.await }).into_future());
+        http_task
+            .spawn(serve_http(http_listener, http::build_router(context), drop, async { _ = shutdown_signal.await }));
         Ok(Self { tasks, http_task, http_shutdown })
     }
 

@@ -8,13 +8,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use axum::extract::connect_info::Connected;
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
-use axum::serve::IncomingStream;
 use xorcast_control::{Command, Response};
-use xorcast_net::HttpsListener;
+use xorcast_net::HttpsEndpoint;
 
 use super::error::HttpError;
 use super::{ContextState, wait_for_commit};
@@ -24,9 +22,9 @@ use crate::context::Context;
 #[derive(Clone)]
 pub struct BaseRevision(Arc<AtomicU64>);
 
-impl Connected<IncomingStream<'_, HttpsListener>> for BaseRevision {
-    fn connect_info(stream: IncomingStream<'_, HttpsListener>) -> Self {
-        Self(Arc::new(stream.remote_addr().prior_revision.into()))
+impl BaseRevision {
+    pub fn new(client: HttpsEndpoint) -> Self {
+        Self(Arc::new(client.prior_revision.into()))
     }
 }
 

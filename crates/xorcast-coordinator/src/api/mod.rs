@@ -20,7 +20,7 @@ use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
 use xorcast_api::MAX_BODY_BYTES;
 use xorcast_control::VenueState;
-use xorcast_net::HttpsListener;
+use xorcast_net::{HttpsListener, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
 use self::committer::{BaseRevision, advance_base_revision};
@@ -35,9 +35,8 @@ type JsonResult<T> = Result<axum::Json<T>, HttpError>;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
-    let service = build_router(context.clone()).into_make_service_with_connect_info::<BaseRevision>();
     tokio::select! {
-        result = axum::serve(listener, service) => result?,
+        () = serve_http(listener, build_router(context.clone()), BaseRevision::new, std::future::pending()) => {}
         result = dashboard::sample_cluster(&context) => return result,
     }
     Err(io::Error::other("the HTTP server has stopped"))

@@ -1,5 +1,6 @@
 //! Replicates an [`Application`] with openraft.
 
+mod appender;
 mod backup;
 mod network;
 mod proposer;
@@ -15,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use appender::Appender;
 pub use backup::restore_backup;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
@@ -47,6 +49,7 @@ pub struct RaftNode<A: Application> {
     peers: Peers,
     directory: PathBuf,
     log_store: LogStore,
+    appender: Appender,
     /// Set once the floors of [`recovery`] are known.
     raft: OnceLock<Raft<A>>,
     /// Present until this replica's log has reached it.
@@ -59,6 +62,7 @@ impl<A: Application> RaftNode<A> {
         Ok(Self {
             peers,
             directory: directory.to_owned(),
+            appender: Appender::new(log_store.clone()),
             log_store,
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
@@ -99,8 +103,9 @@ impl<A: Application> RaftNode<A> {
         tokio::select! {
             error = wait_for_failure(raft) => Err(error),
             Err(error) = self.finish_recovery(raft, floor.last_log_id) => Err(error),
-            () = proposals.commit_batches(raft, &self.peers, response_slot) => Err(io::Error::other("the proposer has stopped")),
+            () = proposals.commit_batches(self, raft, response_slot) => Err(io::Error::other("the proposer has stopped")),
             result = trigger_snapshots => result,
+            error = self.purge_large_entries(raft) => Err(error),
         }
     }
 
@@ -123,6 +128,20 @@ impl<A: Application> RaftNode<A> {
         _ = raft.trigger().transfer_leader(successor.0.into()).await;
         let (waiter, node_id) = (raft.wait(Some(LEADER_TRANSFER_TIMEOUT)), self.get_node_id());
         _ = waiter.metrics(|metrics| metrics.current_leader.is_some_and(|id| id != node_id), "new leader").await;
+    }
+
+    /// Raft keeps a number of entries from before each snapshot for lagging followers. This also limits their size.
+    async fn purge_large_entries(&self, raft: &Raft<A>) -> io::Error {
+        let (waiter, mut snapshot) = (raft.wait(None), None);
+        loop {
+            match waiter.metrics(|metrics| metrics.snapshot != snapshot, "new snapshot").await {
+                Ok(metrics) => snapshot = metrics.snapshot,
+                Err(_) => return wait_for_failure(raft).await,
+            }
+            if let Some(index) = snapshot.and_then(|log_id| self.log_store.find_purge_index(log_id.index)) {
+                _ = raft.trigger().purge_log(index).await;
+            }
+        }
     }
 
     /// Enables campaigning once the log has reached `log_floor`.

@@ -13,9 +13,10 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ReplicaIndex, Timestamp};
+use xorcast_proto::ReplicaIndex;
 
-use super::types::{Batch, Snapshot, SnapshotMeta, TypeConfig, Vote, count_payload_bytes};
+use super::appender::BatchOffer;
+use super::types::{Snapshot, SnapshotMeta, TypeConfig, Vote, count_payload_bytes};
 use crate::peers::{Channel, Connection, Peers};
 
 /// Timeout of a request without log data.
@@ -34,7 +35,7 @@ pub enum Request {
     Vote(VoteRequest<TypeConfig>),
     InstallSnapshot { vote: Vote, meta: SnapshotMeta, data: Bytes },
     TransferLeader(TransferLeaderRequest<TypeConfig>),
-    Propose { batch: Batch, expires_at: Timestamp },
+    Propose(BatchOffer),
 }
 
 impl Request {
@@ -44,7 +45,7 @@ impl Request {
                 request.entries.iter().map(count_payload_bytes).sum()
             }
             Self::InstallSnapshot { data, .. } => data.len(),
-            Self::Propose { batch, .. } => batch.count_bytes(),
+            Self::Propose(offer) => offer.batch.count_bytes(),
             _ => return CONTROL_TIMEOUT,
         };
         WRITE_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)

@@ -1,9 +1,10 @@
-//! Batches this replica's commands and repeats each batch at the current leader until it is applied locally.
+//! Batches this replica's commands and offers each batch to every new leader until it is applied locally.
 //!
 //! One batch is in flight, so commands are applied in the order of their submission, and batches grow with the load.
 //! A response comes from this replica's own state machine, so the submitter then reads its own write.
 //! Commands expire, so one that failed during an outage cannot override later ones when the outage ends.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,14 +13,14 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use xorcast_net::{generate_random_bytes, get_timestamp};
+use xorcast_proto::ReplicaIndex;
 use xorcast_proto::wire::encode_message;
-use xorcast_proto::{ReplicaIndex, Timestamp};
 
-use super::Raft;
+use super::appender::BatchOffer;
 use super::network::{PeerClient, Request};
 use super::storage::{FORMAT_VERSION, ResponseSlot};
 use super::types::{Application, Batch};
-use crate::peers::Peers;
+use super::{Raft, RaftNode};
 
 /// A batch ends with the command that exceeds this size.
 const MAX_BATCH_BYTES: usize = 240 << 10;
@@ -86,8 +87,8 @@ impl<A: Application> Proposer<A> {
 impl<A: Application> ProposalQueue<A> {
     pub(super) async fn commit_batches(
         mut self,
+        node: &RaftNode<A>,
         raft: &Raft<A>,
-        peers: &Peers,
         response_slot: ResponseSlot<A::Response>,
     ) {
         let proposer_id = u64::from_le_bytes(generate_random_bytes());
@@ -113,12 +114,12 @@ impl<A: Application> ProposalQueue<A> {
                 }
             }
 
-            let expires_at = get_timestamp() + BATCH_LIFETIME;
-            let (sender, mut receiver) = oneshot::channel();
+            let (expires_at, applied_index) = (get_timestamp() + BATCH_LIFETIME, node.get_status().applied_log_index);
+            let (sender, receiver) = oneshot::channel();
             *response_slot.lock() = Some(((proposer_id, serial), sender));
             let responses = tokio::select! {
-                () = replicate_batch(raft, peers, &batch, expires_at) => receiver.await,
-                responses = &mut receiver => responses,
+                never = replicate_batch(node, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
+                responses = receiver => responses,
             };
             let mut responses = responses.unwrap_or_default().into_iter();
             completions.into_iter().for_each(|completion| completion(responses.next()));
@@ -127,46 +128,49 @@ impl<A: Application> ProposalQueue<A> {
     }
 }
 
-/// Commits `batch` on the leader. An expired batch is committed without its commands, which notifies its proposer.
-pub(super) async fn append_batch<A: Application>(
-    raft: &Raft<A>,
-    mut batch: Batch,
-    expires_at: Timestamp,
-) -> io::Result<()> {
-    let overdue_s = get_timestamp().seconds_since(expires_at);
-    let discarded_count = if overdue_s > 0.0 { batch.commands.drain(..).count() } else { 0 };
-    raft.client_write(batch).await.map_err(io::Error::other)?;
-    if discarded_count > 0 {
-        tracing::warn!(discarded_count, overdue_s, "discarded expired commands; without an outage, check the clocks");
-    }
-    Ok(())
-}
-
-/// Returns when a leader has confirmed the commit. A change of leader abandons the attempt in progress, so a paused
-/// leader delays the batch only until the election.
-async fn replicate_batch<A: Application>(raft: &Raft<A>, peers: &Peers, batch: &Batch, expires_at: Timestamp) {
+/// Offers the batch to each leader until that has it, and never returns. A new leader abandons the attempt in progress,
+/// so a paused one delays the batch only until the election.
+async fn replicate_batch<A: Application>(node: &RaftNode<A>, raft: &Raft<A>, offer: BatchOffer) -> Infallible {
     let mut server_metrics = raft.server_metrics();
     loop {
-        let leader = server_metrics.borrow_and_update().current_leader.map(|node_id| ReplicaIndex(node_id as u8));
-        let attempt = async {
-            let is_committed = match leader {
-                None => false,
-                Some(leader) if leader == peers.own_index => {
-                    append_batch(raft, batch.clone(), expires_at).await.is_ok()
+        let (leader, vote) = {
+            let metrics = server_metrics.borrow_and_update();
+            (metrics.current_leader, metrics.vote)
+        };
+        let offer_to_leader = async {
+            if let Some(leader) = leader.map(|node_id| ReplicaIndex(node_id as u8)) {
+                while send_offer(node, raft, leader, offer.clone()).await.is_err() {
+                    tokio::time::sleep(RETRY_INTERVAL).await;
                 }
-                Some(leader) => {
-                    let request = Request::Propose { batch: batch.clone(), expires_at };
-                    PeerClient::new(peers, leader).send_request::<()>(request).await.is_ok()
-                }
-            };
-            if !is_committed {
-                tokio::time::sleep(RETRY_INTERVAL).await;
             }
-            is_committed
+            std::future::pending().await
+        };
+        // The metrics also change at every contact with the leader.
+        let wait_for_other_leader = async {
+            while server_metrics.changed().await.is_ok() {
+                let metrics = server_metrics.borrow_watched();
+                if (metrics.current_leader, metrics.vote) != (leader, vote) {
+                    return;
+                }
+            }
+            std::future::pending().await
         };
         tokio::select! {
-            is_committed = attempt => if is_committed { return },
-            Ok(()) = server_metrics.changed() => {}
+            () = offer_to_leader => {}
+            () = wait_for_other_leader => {}
         }
+    }
+}
+
+async fn send_offer<A: Application>(
+    node: &RaftNode<A>,
+    raft: &Raft<A>,
+    leader: ReplicaIndex,
+    offer: BatchOffer,
+) -> io::Result<()> {
+    if leader == node.peers.own_index {
+        node.appender.append_batch(raft, offer).await
+    } else {
+        PeerClient::new(&node.peers, leader).send_request(Request::Propose(offer)).await
     }
 }

@@ -10,7 +10,6 @@ use xorcast_net::{MessageReader, MessageWriter};
 
 use super::RaftNode;
 use super::network::Request;
-use super::proposer::append_batch;
 use super::types::{Application, Snapshot};
 use crate::peers::receive_from_peer;
 
@@ -53,8 +52,8 @@ impl<A: Application> RaftNode<A> {
             (Request::TransferLeader(request), Some(raft)) => {
                 enqueue_response(writer, raft.handle_transfer_leader(request).await);
             }
-            (Request::Propose { batch, expires_at }, Some(raft)) => {
-                enqueue_response(writer, append_batch(raft, batch, expires_at).await)
+            (Request::Propose(offer), Some(raft)) => {
+                enqueue_response(writer, self.appender.append_batch(raft, offer).await)
             }
         }
     }

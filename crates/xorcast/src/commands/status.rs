@@ -1,11 +1,16 @@
 //! `xorcast status`
 
+use std::time::Duration;
+
 use serde::Serialize;
 use tokio::task::JoinSet;
 use xorcast_api::{ApiClient, ApiError, Status};
 use xorcast_proto::ReplicaIndex;
 
 use crate::api_command::{ApiArguments, format_table};
+
+/// A new connection takes three round trips.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +45,7 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
 async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
     let fetch_status = |replica| {
         let client = client.clone();
-        async move { (replica, client.get_replica_status(replica).await) }
+        async move { (replica, client.get_replica_status_within(replica, STATUS_TIMEOUT).await) }
     };
     let mut results = JoinSet::from_iter((0..replica_count as u8).map(ReplicaIndex).map(fetch_status)).join_all().await;
     results.sort_by_key(|(replica, _)| *replica);

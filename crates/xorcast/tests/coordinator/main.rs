@@ -5,6 +5,7 @@ mod http_api;
 mod phone_connections;
 mod recovery;
 mod scripted_phone;
+mod slow_transfers;
 
 use std::time::Duration;
 

@@ -7,6 +7,8 @@ mod match_week;
 mod phone;
 mod placement_durability;
 mod run_command;
+mod shell;
+mod upgrade;
 mod video_playback;
 
 use std::sync::LazyLock;

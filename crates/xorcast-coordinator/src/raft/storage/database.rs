@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use redb::{ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xorcast_net::ClusterConfig;
 use xorcast_proto::Hash;
 use xorcast_proto::wire::{decode_message, encode_message};
 
@@ -37,6 +38,11 @@ pub struct ClusterIdentity {
 }
 
 impl ClusterIdentity {
+    pub fn new(config: &ClusterConfig) -> Self {
+        let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
+        Self { key_hash, replica_count: config.coordinators.len() }
+    }
+
     pub fn check_replica_count(&self, stored_count: usize) -> Result<(), String> {
         match self.replica_count {
             count if count == stored_count => Ok(()),

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -23,6 +23,8 @@ use crate::threads::JoinOnDrop;
 const MAX_QUEUED_MUTATIONS: usize = 256;
 /// A replication request ends with the entry that exceeds this size.
 const MAX_REPLICATION_BYTES: usize = 2 << 20;
+/// Limit on the commands that stay in the log although the snapshot covers them.
+const MAX_RETAINED_BYTES: usize = 24 << 20;
 
 type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -56,6 +58,22 @@ impl LogStore {
         let content = self.content.lock();
         let last_entry = content.entries.values().next_back();
         LogPosition { vote: content.vote, last_log_id: last_entry.map(|entry| entry.log_id).or(content.last_purged) }
+    }
+
+    /// Returns whether an entry from `first_index` on holds the batch with this proposer ID and serial.
+    pub fn has_batch(&self, first_index: u64, key: (u64, u64)) -> bool {
+        self.content.lock().entries.range(first_index..).any(|(_, entry)| {
+            matches!(&entry.payload, EntryPayload::Normal(batch) if (batch.proposer_id, batch.serial) == key)
+        })
+    }
+
+    /// Returns the index up to which a purge keeps the entries before `snapshot_index` within their size limit.
+    pub fn find_purge_index(&self, snapshot_index: u64) -> Option<u64> {
+        let mut byte_count = 0;
+        self.content.lock().entries.range(..=snapshot_index).rev().find_map(|(&index, entry)| {
+            byte_count += count_payload_bytes(entry);
+            (byte_count > MAX_RETAINED_BYTES).then_some(index)
+        })
     }
 
     /// Records that the log has every write that this replica ever acknowledged.

@@ -1,0 +1,117 @@
+//! Opens the files of a cluster that release 0.1.0 filled. `scripts/create-upgrade-fixture` wrote the archive.
+
+use std::fs;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use xorcast_net::Token;
+use xorcast_phone::{Phone, PhoneOptions};
+use xorcast_proto::CellId;
+
+use crate::shell::{assign_free_ports, run_script};
+
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/upgrade/0.1.0.tar.gz");
+
+/// Starts every node, and saves the catalogs before the phones can change them.
+const START_CLUSTER: &str = r#"
+    for index in 0 1 2; do xorcast coordinator --index $index & replica_pids[index]=$!; done
+    xorcast origin &
+    xorcast radio &
+    xorcast token recover > secrets/operator.token
+    call_api() { curl -fsS --cacert ca.pem -H "Authorization: Bearer $(cat ${2:-secrets/operator.token})" "$1"; }
+    until xorcast status > /dev/null && call_api $origin_url/readyz; do sleep 0.2; done
+    save_catalogs() {
+        for index in 0 1 2; do until call_api ${replica_urls[index]}/v1/clips > $1-$index.json; do sleep 0.2; done; done
+    }
+    save_catalogs catalog
+    for phone in 1 2; do
+        xorcast phone --token-file phone-$phone.token --data-directory phone-$phone --quota-bytes 1000000 \
+            < /dev/null > phone-$phone.events &
+    done
+    for phone in 1 2; do until grep -qs '"is_complete":true' phone-$phone.events; do sleep 0.2; done; done
+    watch_clip() { curl -fsS --retry 5 "$(grep -om1 'http://[^"]*' phone-$1.events)/clips/$2" | cmp - clips/$2.bin; }
+"#;
+
+fn extract_archive() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    run_script(directory.path(), &format!("tar --extract --file '{ARCHIVE_PATH}'"));
+    directory
+}
+
+fn run_cluster_script(directory: &TempDir, script: &str) {
+    let config = assign_free_ports(directory.path());
+    let replica_urls: Vec<_> = config.coordinators.iter().map(|node| node.api_address.format_url("")).collect();
+    let variables = format!(
+        "replica_urls=({}); origin_url={}",
+        replica_urls.join(" "),
+        config.origins[0].http_address.format_url("")
+    );
+    run_script(directory.path(), &format!("{variables}\n{START_CLUSTER}\n{script}\nkill $(jobs -pr); wait"));
+}
+
+/// Checks that each replica's catalog has every field of the one that the release printed.
+fn check_catalogs(directory: &TempDir, prefix: &str, expected_file: &str) {
+    let read_clips =
+        |file: &str| serde_json::from_slice::<Vec<Value>>(&fs::read(directory.path().join(file)).unwrap()).unwrap();
+    let expected_clips = read_clips(expected_file);
+    for index in 0..3 {
+        let clips = read_clips(&format!("{prefix}-{index}.json"));
+        assert_eq!(clips.len(), expected_clips.len());
+        for (clip, expected) in clips.iter().zip(&expected_clips) {
+            expected.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&clip[key], value, "{key}"));
+        }
+    }
+}
+
+/// Replica 0 has a snapshot, and the others have only a log.
+#[tokio::test]
+async fn cluster_restarts_without_downloading_a_piece() {
+    let _permit = crate::acquire_cluster_permit().await;
+    let directory = extract_archive();
+    let script = r#"
+        xorcast seats list | grep A-2
+        xorcast status | grep -E 'Peering: +off'
+        call_api ${replica_urls[0]}/v1/status revoked.token 2>&1 | grep 401
+        xorcast phase live
+        watch_clip 1 lineup
+        watch_clip 2 preview
+        call_api $origin_url/metrics | grep -x 'xorcast_origin_free_fill_bytes_total 0'
+
+        # The migrated logs open again, and an empty replica copies one.
+        kill ${replica_pids[@]}; wait ${replica_pids[@]}
+        rm -r coordinator-2
+        for index in 0 1 2; do xorcast coordinator --index $index & done
+        save_catalogs second-catalog
+    "#;
+    run_cluster_script(&directory, script);
+    check_catalogs(&directory, "catalog", "clips.json");
+    check_catalogs(&directory, "second-catalog", "clips.json");
+}
+
+/// The phones have evicted `interview`, so its pieces come from the origin's store.
+#[tokio::test]
+async fn backup_restores() {
+    let _permit = crate::acquire_cluster_permit().await;
+    let directory = extract_archive();
+    run_script(directory.path(), "rm -r coordinator-?; xorcast restore venue.backup --data-directory coordinator-1");
+    run_cluster_script(&directory, "xorcast phase live; watch_clip 2 interview");
+    check_catalogs(&directory, "catalog", "clips-of-backup.json");
+}
+
+#[tokio::test]
+async fn tutorial_of_the_release_runs_unchanged() {
+    let page = fs::read_to_string(extract_archive().path().join("match-week.md")).unwrap();
+    crate::match_week::check_tutorial(&page).await;
+}
+
+#[tokio::test]
+async fn phones_keep_their_consent() {
+    let directory = extract_archive();
+    let config = assign_free_ports(directory.path());
+    for (name, expected) in [("phone-1", true), ("phone-2", false)] {
+        let path = directory.path().join(name);
+        let token = Token::load(&path.with_extension("token")).unwrap();
+        let phone = Phone::start(PhoneOptions::new(config.clone(), token, path, CellId(0), 1_000_000)).await.unwrap();
+        assert_eq!(phone.get_status().has_consent, expected);
+    }
+}
