@@ -35,6 +35,10 @@ impl ReplayArguments {
 /// Prints `report`, and returns an error if it has a violation.
 pub fn print_report(report: &Report) -> anyhow::Result<()> {
     println!("{report}");
+    require_pass(report)
+}
+
+pub fn require_pass(report: &Report) -> anyhow::Result<()> {
     anyhow::ensure!(report.has_passed(), "a check has failed");
     Ok(())
 }

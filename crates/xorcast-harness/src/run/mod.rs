@@ -163,17 +163,26 @@ impl Run {
 
     /// Runs all stages and writes the result files. Returns the report, or `None` for one host of several,
     /// whose results go to [`merge_results`]. On a single host, all processes are still running afterwards.
-    pub async fn execute(&mut self) -> Result<Option<Report>> {
+    /// `show_report` gets the report even if a process has failed during the replay, which is an error.
+    pub async fn execute_and_show(&mut self, show_report: impl FnOnce(&Report)) -> Result<Option<Report>> {
         self.publish_library().await?;
         self.statistics.end_stage(Stage::Publishing, &self.cluster);
         self.fill_phones().await?;
         self.statistics.end_stage(Stage::Placement, &self.cluster);
         let clock = self.start_match().await?;
-        let exits = self.replay_events(clock).await?;
+        let mut exits = self.replay_events(clock).await?;
         self.statistics.end_stage(Stage::Halftime, &self.cluster);
-        let report = self.write_results(clock).await?;
+        let report = self.write_results(clock, &mut exits).await?;
+        if let Some(report) = &report {
+            show_report(report);
+        }
         let description = format!("the results were written, but {} process(es) failed; the first", exits.len());
         exits.into_iter().next().map_or(Ok(report), |error| Err(error.context(description)))
+    }
+
+    /// Like [`Self::execute_and_show`], without output.
+    pub async fn execute(&mut self) -> Result<Option<Report>> {
+        self.execute_and_show(|_| {}).await
     }
 
     /// Returns the gateway URL of a running phone that has requested nothing.
@@ -305,7 +314,7 @@ impl Run {
         Ok(exits)
     }
 
-    async fn write_results(&mut self, clock: MatchClock) -> Result<Option<Report>> {
+    async fn write_results(&mut self, clock: MatchClock, exits: &mut Vec<anyhow::Error>) -> Result<Option<Report>> {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
         let labels = &self.workload.phone_labels;
@@ -313,7 +322,11 @@ impl Run {
         self.statistics.max_replay_delay_s =
             self.crowd.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
         self.statistics.time_zero_unix_s = clock.zero_unix_s;
-        self.statistics.cells = self.cluster.connect_radios().await?.get_statistics().await?;
+        let read_statistics = async { anyhow::Ok(self.cluster.connect_radios().await?.get_statistics().await?) };
+        match read_statistics.await {
+            Ok(cells) => self.statistics.cells = cells,
+            Err(error) => exits.push(error.context("cannot read the radios' counters")),
+        }
         faults::end_faults(&mut self.cluster).await?;
         let api = self.cluster.operator.api.clone();
         if self.options.host.is_some() {

@@ -8,11 +8,11 @@ use xorcast_proto::Scheme;
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
 
 use crate::harness_command::{HarnessArguments, run_with_progress};
-use crate::replay_command::print_report;
+use crate::replay_command::require_pass;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Keep the venue running after halftime, until Ctrl-C, and print a curl command to try.
+    /// Keep the venue running after halftime, even after a failure, until Ctrl-C, and print a curl command to try.
     #[arg(long)]
     keep_running: bool,
     /// Placement and delivery scheme: origin, unicast, multicast, grouped, random or coded.
@@ -42,17 +42,22 @@ pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments)
         let mut run = Run::start(workload, options).await?;
         let dashboard = xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), 0).await?;
         println!("Dashboard: {}\n", dashboard.get_url());
-        let report = run.execute().await?.context("a run on one host returns a report")?;
-        println!();
-        print_report(&report)?;
+        let result = run.execute_and_show(|report| println!("\n{report}")).await;
+        let result = result.and_then(|report| require_pass(&report.context("a run on one host returns a report")?));
         if keep_running {
             let shutdown = xorcast_net::wait_for_shutdown_signal();
-            let gateway_url = run.find_gateway_url().context("no phone is running")?;
-            println!("\nThe venue keeps running until Ctrl-C. Request a clip through one phone:\n");
-            println!("  curl --fail --output clip.bin {gateway_url}/clips/{clip_id}");
+            if let Err(error) = &result {
+                eprintln!("error: {error:#}");
+            }
+            println!("\nThe venue keeps running until Ctrl-C.");
+            if let Some(gateway_url) = run.find_gateway_url() {
+                println!(
+                    "Request a clip through one phone:\n\n  curl --fail --output clip.bin {gateway_url}/clips/{clip_id}"
+                );
+            }
             shutdown.await;
         }
-        Ok(())
+        result
     })
 }
 

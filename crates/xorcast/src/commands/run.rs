@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use xorcast_harness::{HostOptions, Run, RunOptions};
 
 use crate::harness_command::{HarnessArguments, run_with_progress};
-use crate::replay_command::{ReplayArguments, print_report};
+use crate::replay_command::{ReplayArguments, require_pass};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,8 +41,8 @@ pub fn run(Arguments { replay, harness, host }: Arguments) -> anyhow::Result<()>
         ..harness.build_options(Some(replay.output.clone()))?
     };
     run_with_progress(options.progress.subscribe(), async {
-        match Run::start(workload, options).await?.execute().await? {
-            Some(report) => print_report(&report)?,
+        match Run::start(workload, options).await?.execute_and_show(|report| println!("{report}")).await? {
+            Some(report) => require_pass(&report)?,
             None => println!("Wrote {}. Join all hosts' results with `xorcast merge`.", replay.output.display()),
         }
         Ok(())
