@@ -1,16 +1,14 @@
 //! Clients of the origins: fetches during delivery, fills during placement, and publishing.
 
 mod content;
+mod error;
 mod fetch;
 mod fill;
 pub mod protocol;
-mod publisher;
-mod selection;
 mod transfer;
 
 pub use content::*;
+pub use error::*;
 pub use fetch::*;
 pub use fill::*;
-pub use publisher::*;
-pub use selection::*;
 pub use transfer::*;

@@ -17,8 +17,8 @@ pub const MAX_TOTAL_POSTER_BYTES: usize = 40_000_000;
 pub enum ClipError {
     #[error("the clip ID has {0} bytes; an ID must have 1 to {MAX_CLIP_ID_BYTES} bytes and no control characters")]
     InvalidId(usize),
-    #[error("the clip ID is or has the path segment \".\" or \"..\", which URLs cannot contain")]
-    DotSegmentInId,
+    #[error("the clip ID is \".\" or \"..\", which a URL cannot have as a path segment")]
+    DotSegmentId,
     #[error("the clip ID occurs more than once")]
     DuplicateId,
     #[error("the forecast weight is {0}; expected 0 to {MAX_FORECAST_WEIGHT:e}")]
@@ -35,13 +35,12 @@ pub enum ClipError {
     OtherFile,
 }
 
-/// Checks the ID of a new clip.
 pub fn validate_clip_id(clip_id: &str) -> Result<(), ClipError> {
     if !(1..=MAX_CLIP_ID_BYTES).contains(&clip_id.len()) || clip_id.contains(char::is_control) {
         return Err(ClipError::InvalidId(clip_id.len()));
     }
-    let has_dot_segment = clip_id.split('/').any(|segment| matches!(segment, "." | ".."));
-    if has_dot_segment { Err(ClipError::DotSegmentInId) } else { Ok(()) }
+    // Percent-encoding protects every other ID from URL normalization.
+    if matches!(clip_id, "." | "..") { Err(ClipError::DotSegmentId) } else { Ok(()) }
 }
 
 pub fn validate_weight(weight: f64) -> Result<(), ClipError> {

@@ -75,7 +75,7 @@ impl Catalog {
     }
 
     pub(super) fn publish_clips(&mut self, publications: &[Publication]) -> Result<Vec<ClipVersion>, CommandError> {
-        validate_clips(publications, |clip| &clip.clip_id, |clip| self.validate_publication(clip))?;
+        validate_clips(publications, |clip| &clip.clip_id, validate_publication)?;
         let clip_count = self.list_current().count();
         let new_count = publications.iter().filter(|clip| self.get_current(&clip.clip_id).is_none()).count();
         if clip_count + new_count > MAX_CLIP_COUNT {
@@ -220,15 +220,6 @@ impl Catalog {
         if unknown_ids.is_empty() { Ok(()) } else { Err(CommandError::UnknownClips(unknown_ids)) }
     }
 
-    fn validate_publication(&self, publication: &Publication) -> Result<(), ClipError> {
-        // An earlier release accepted more IDs, whose clips can still be replaced.
-        if self.get_current(&publication.clip_id).is_none() {
-            validate_clip_id(&publication.clip_id)?;
-        }
-        publication.forecast_weight.map_or(Ok(()), validate_weight)?;
-        validate_details(&publication.details, &publication.manifest.payload)
-    }
-
     fn validate_update(&self, update: &ClipUpdate) -> Result<(), ClipError> {
         let current = &self.get_current(&update.clip_id).expect("the caller has checked the clip").version;
         if current.version != update.version {
@@ -253,6 +244,12 @@ impl Catalog {
             _ => Ok(()),
         }
     }
+}
+
+fn validate_publication(publication: &Publication) -> Result<(), ClipError> {
+    validate_clip_id(&publication.clip_id)?;
+    publication.forecast_weight.map_or(Ok(()), validate_weight)?;
+    validate_details(&publication.details, &publication.manifest.payload)
 }
 
 fn validate_details(details: &ClipDetails, original: &Manifest) -> Result<(), ClipError> {

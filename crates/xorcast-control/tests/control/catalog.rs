@@ -41,7 +41,7 @@ fn invalid_command_changes_nothing_and_names_the_cause() {
         (create_batch("c", Some(f64::NAN)), "is NaN"),
         (create_batch("c", Some(-1.0)), "is -1"),
         (create_batch("..", None), "path segment"),
-        (create_batch("a/./b", None), "path segment"),
+        (create_batch(".", None), "path segment"),
         (create_update("a", 2, ClipDetails::default()), "its version is 1, not 2"),
         (create_update("a", 1, ClipDetails { title: Some("a\nb".into()), ..Default::default() }), "the title"),
         (create_update("a", 1, create_poster(MAX_POSTER_BYTES + 1)), "the poster has 65537 bytes"),

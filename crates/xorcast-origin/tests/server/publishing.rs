@@ -4,33 +4,8 @@ use bytes::Bytes;
 use xorcast_coding::hash_bytes;
 use xorcast_net::Scope;
 use xorcast_origin_client::protocol::format_clip_path;
-use xorcast_origin_client::{ClipContent, ClipUpload};
 
 use crate::cluster::*;
-
-#[tokio::test]
-async fn invalid_clips_are_named_before_any_upload() {
-    let publisher = Cluster::start(1).await.create_publisher();
-    let create_upload = |clip_id: &str, size_bytes, weight| ClipUpload {
-        clip_id: clip_id.to_owned(),
-        content: ClipContent::Bytes(vec![0; size_bytes].into()),
-        playback: None,
-        forecast_weight: Some(weight),
-    };
-    for (upload, expected_message) in [
-        (create_upload("b", 0, 1.0), "clip \"b\": the clip is empty"),
-        (create_upload("b", 12_582_913, 1.0), "the clip has 12582913 bytes; the venue's limit is 12582912"),
-        (create_upload("b", 1, f64::NAN), "the forecast weight is NaN; expected a positive number"),
-        (create_upload("a", 1, 1.0), "clip \"a\": the clip ID occurs twice"),
-        (create_upload("", 1, 1.0), "the clip ID has 0 bytes; expected 1 to 255"),
-        (create_upload(&"é".repeat(128), 1, 1.0), "the clip ID has 256 bytes; expected 1 to 255"),
-    ] {
-        let message = publisher.validate_clips(&[create_upload("a", 1, 1.0), upload]).unwrap_err().to_string();
-        assert!(message.ends_with(expected_message), "{message}");
-    }
-    let valid = [create_upload("../<b>ゴール</b>", 1, 0.1), create_upload("largest", 12_582_912, 1.0)];
-    assert_eq!(publisher.validate_clips(&valid).unwrap(), 12_582_913);
-}
 
 #[tokio::test]
 async fn largest_clip_is_served() {

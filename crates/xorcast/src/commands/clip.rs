@@ -1,12 +1,15 @@
 //! `xorcast clip`
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
-use xorcast_api::{ApiClient, Clip, Forecast};
-use xorcast_csv::IdIndex;
-use xorcast_origin_client::{ClipContent, ClipUpload, Publisher, apply_forecast, read_forecast, select_clips};
+use xorcast_api::{Clip, Forecast};
+use xorcast_editor::{
+    Draft, Editor, EditorError, Selection, parse_duration, read_forecast, select_new_clips, select_stored_clips,
+};
+use xorcast_proto::validate_weight;
 
 use crate::api_command::{ApiArguments, block_on, format_table};
 
@@ -21,11 +24,44 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Publish files and directories, all or none. A file with the ID of an existing clip becomes its new version.
-    Publish(PublishArguments),
+    Publish {
+        /// Files, or directories with their subdirectories. Hidden and CSV files in directories are skipped.
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
+        /// The ID of a single clip [default: the file's path within the directory, without the extension]
+        #[arg(long, allow_hyphen_values = true)]
+        id: Option<String>,
+        /// Expected popularity, on any scale from 0 [default: the clip's last weight, or the catalog's mean]
+        #[arg(long, allow_negative_numbers = true, value_parser = parse_weight_option)]
+        weight: Option<f64>,
+        #[command(flatten)]
+        options: FileOptions,
+    },
     /// List the catalog with each clip's placement.
     List,
     /// Publish a new version of an existing clip.
-    Replace { clip_id: String, file: PathBuf },
+    Replace {
+        clip_id: String,
+        file: PathBuf,
+        #[command(flatten)]
+        options: FileOptions,
+    },
+    /// Give stored versions a title, a poster or a low rendition.
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["title", "poster", "low_rendition", "csv"]))]
+    Update {
+        /// The one clip to change [default: every clip that the directories or the CSV file name]
+        clip_id: Option<String>,
+        #[command(flatten)]
+        details: DetailOptions,
+    },
+    /// Divide stored clips into segments, so that they play before their download ends. Phones download them again.
+    Segment {
+        /// [default: every clip without a duration]
+        clip_ids: Vec<String>,
+        /// The duration of files that state none.
+        #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_duration_option)]
+        duration: Option<Duration>,
+    },
     /// Refuse new requests for clips, and purge them from phones.
     TakeDown {
         #[arg(required = true)]
@@ -37,123 +73,185 @@ enum Action {
         #[arg(required_unless_present = "id", conflicts_with_all = ["id", "weight"])]
         file: Option<PathBuf>,
         /// The clip to change, instead of a file.
-        #[arg(long, requires = "weight")]
+        #[arg(long, requires = "weight", allow_hyphen_values = true)]
         id: Option<String>,
         /// That clip's new weight.
-        #[arg(long, allow_negative_numbers = true)]
+        #[arg(long, allow_negative_numbers = true, value_parser = parse_weight_option)]
         weight: Option<f64>,
     },
 }
 
 #[derive(clap::Args)]
-struct PublishArguments {
-    /// Files, or directories with their subdirectories. Hidden and CSV files in directories are skipped.
-    #[arg(required = true)]
-    paths: Vec<PathBuf>,
-    /// The ID of a single clip [default: the file's path within the directory, without the extension]
+struct DetailOptions {
+    /// The title of a single clip.
+    #[arg(long, allow_hyphen_values = true)]
+    title: Option<String>,
+    /// An image for a single clip, or a directory of images that are named like their clips.
+    #[arg(long, value_name = "PATH")]
+    poster: Option<PathBuf>,
+    /// A smaller file of the same duration for a single clip, or a directory of files that are named like their clips.
+    #[arg(long, value_name = "PATH")]
+    low_rendition: Option<PathBuf>,
+    /// A CSV file with clip_id and any of forecast_weight, title, poster, low_rendition and duration_s.
+    /// It overrides the other options.
+    #[arg(long, visible_alias = "forecast", value_name = "FILE")]
+    csv: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct FileOptions {
+    #[command(flatten)]
+    details: DetailOptions,
+    /// The duration of files that state none. MP4 and MOV files state theirs.
+    #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_duration_option)]
+    duration: Option<Duration>,
+    /// Let a file replace another kind of content, such as an image that replaces a video.
     #[arg(long)]
-    id: Option<String>,
-    /// Expected popularity, on any positive scale [default: the clip's current weight, or the catalog's mean]
-    #[arg(long, allow_negative_numbers = true)]
-    weight: Option<f64>,
-    /// A CSV file with the columns clip_id and forecast_weight. It overrides --weight.
-    #[arg(long, value_name = "FILE")]
-    forecast: Option<PathBuf>,
+    allow_type_change: bool,
+}
+
+impl DetailOptions {
+    fn build_selection(self, clip_id: Option<String>) -> Selection {
+        let Self { title, poster, low_rendition, csv } = self;
+        Selection { clip_id, title, poster, low_rendition, table: csv, ..Selection::default() }
+    }
+}
+
+fn parse_weight_option(text: &str) -> anyhow::Result<f64> {
+    let weight = text.parse()?;
+    Ok(validate_weight(weight).map(|()| weight)?)
+}
+
+fn parse_duration_option(text: &str) -> anyhow::Result<Duration> {
+    parse_duration(text.parse()?).map_err(anyhow::Error::msg)
 }
 
 pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
-    let list_clips = || api.call_api(async |client| client.list_clips().await);
-    match action {
-        Action::Publish(arguments) => publish_clips(&api, build_uploads(arguments)?),
-        Action::List => api.print_result(&list_clips()?, |clips| format_catalog(clips)),
-        Action::Replace { clip_id, file } => {
-            let is_listed = list_clips()?.iter().any(|clip| clip.clip_id == clip_id);
+    let (config, token) = api.load_credentials()?;
+    block_on(run_action(&api, &Editor::new(&config, &token)?, action))?
+}
+
+async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyhow::Result<()> {
+    let clips = match action {
+        Action::Publish { paths, id, weight, options } => publish_files(editor, &paths, id, weight, options).await?,
+        Action::List => editor.api.list_clips().await?,
+        Action::Replace { clip_id, file, options } => {
+            let is_listed = editor.api.list_clips().await?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
-            publish_clips(
-                &api,
-                vec![ClipUpload { clip_id, content: ClipContent::File(file), playback: None, forecast_weight: None }],
-            )
+            ensure!(!file.is_dir(), "{} is a directory; expected a file", file.display());
+            publish_files(editor, &[file], Some(clip_id), None, options).await?
         }
+        Action::Update { clip_id, details } => {
+            let drafts = select_stored_clips(&editor.api.list_clips().await?, &details.build_selection(clip_id))?;
+            ensure!(!drafts.is_empty(), "the options give no selected clip a title, a poster or a low rendition");
+            if drafts.iter().any(|draft| draft.forecast_weight.is_some() || draft.duration.is_some()) {
+                eprintln!(
+                    "warning: `clip update` changes no weight or duration; `clip forecast` and `clip segment` do"
+                );
+            }
+            commit_drafts(editor, drafts, false).await?
+        }
+        Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { clip_ids } => {
-            api.call_api(async |client| client.take_down_clips(&clip_ids).await)?;
-            api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [escape_id(id)])))
+            editor.api.take_down_clips(&clip_ids).await?;
+            return api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [id.clone()])));
         }
         Action::Forecast { file, id, weight } => {
-            let mut forecast = match file {
-                Some(path) => read_forecast(&path)?,
+            let forecast = match file {
+                Some(path) => read_forecast(&path, &editor.api.list_clips().await?)?,
                 None => Vec::from_iter(
                     id.zip(weight).map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }),
                 ),
             };
-            let clips = list_clips()?;
-            let indexes: IdIndex = clips.iter().map(|clip| &clip.clip_id).collect();
-            for Forecast { clip_id, .. } in &mut forecast {
-                if let Some(index) = indexes.find_index(clip_id) {
-                    clip_id.clone_from(&clips[index].clip_id);
-                }
-            }
-            api.call_api(async |client| client.set_forecast(&forecast).await)?;
-            let format_row = |entry: &Forecast| [escape_id(&entry.clip_id), format_weight(entry.forecast_weight)];
-            api.print_result(&forecast, |forecast| format_table(["CLIP", "WEIGHT"], forecast.iter().map(format_row)))
+            editor.api.set_forecast(&forecast).await?;
+            let format_row = |entry: &Forecast| [entry.clip_id.clone(), format_weight(entry.forecast_weight)];
+            return api
+                .print_result(&forecast, |forecast| format_table(["CLIP", "WEIGHT"], forecast.iter().map(format_row)));
         }
-    }
-}
-
-fn build_uploads(
-    PublishArguments { paths, id, weight, forecast }: PublishArguments,
-) -> anyhow::Result<Vec<ClipUpload>> {
-    let mut clips = Vec::new();
-    for path in &paths {
-        clips.extend(select_clips(path)?.into_iter().map(|clip| ClipUpload { forecast_weight: weight, ..clip }));
-    }
-    if let Some(clip_id) = id {
-        ensure!(clips.len() == 1, "--id names one clip, but the paths hold {} files", clips.len());
-        clips[0].clip_id = clip_id;
-    }
-    if let Some(path) = forecast {
-        apply_forecast(&mut clips, read_forecast(&path)?)?;
-        for clip in clips.iter().filter(|clip| clip.forecast_weight.is_none()) {
-            eprintln!("warning: {} has no row for {:?}, which gets the default weight", path.display(), clip.clip_id);
-        }
-    }
-    Ok(clips)
-}
-
-fn publish_clips(api: &ApiArguments, uploads: Vec<ClipUpload>) -> anyhow::Result<()> {
-    let (config, token) = api.load_credentials()?;
-    let (publisher, client) = (Publisher::new(&config, &token)?, ApiClient::for_cluster(&config, &token)?);
-    let progress = ProgressBar::new(publisher.validate_clips(&uploads)?)
-        .with_style(ProgressStyle::with_template(
-            "Uploading {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left",
-        )?)
-        .with_finish(ProgressFinish::AndClear);
-    progress.tick();
-    let clips = block_on(publisher.publish_clips(&client, uploads, move |size_bytes| progress.inc(size_bytes)))??;
-    for (address, cause) in publisher.list_failed_origins() {
-        eprintln!("warning: origin {address} missed the upload ({cause}); it copies the clips when it recovers");
-    }
+    };
+    print_warnings(&editor.list_origin_warnings());
     api.print_result(&clips, |clips| format_catalog(clips))
+}
+
+async fn publish_files(
+    editor: &Editor,
+    paths: &[PathBuf],
+    clip_id: Option<String>,
+    forecast_weight: Option<f64>,
+    FileOptions { details, duration, allow_type_change }: FileOptions,
+) -> anyhow::Result<Vec<Clip>> {
+    let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
+    let drafts = select_new_clips(paths, &selection)?;
+    if let Some(path) = selection.table.filter(|_| drafts.iter().any(|draft| draft.forecast_weight.is_some())) {
+        for draft in drafts.iter().filter(|draft| draft.forecast_weight.is_none()) {
+            eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);
+        }
+    }
+    commit_drafts(editor, drafts, allow_type_change).await
+}
+
+async fn commit_drafts(editor: &Editor, drafts: Vec<Draft>, allows_type_change: bool) -> anyhow::Result<Vec<Clip>> {
+    let batch = editor.check_drafts(drafts, allows_type_change).await?;
+    print_warnings(&batch.warnings);
+    let progress = create_progress_bar("Uploading", batch.count_upload_bytes())?;
+    Ok(editor.commit_batch(batch, |size_bytes| progress.inc(size_bytes)).await?)
+}
+
+async fn segment_clips(
+    editor: &Editor,
+    clip_ids: Vec<String>,
+    duration: Option<Duration>,
+) -> anyhow::Result<Vec<Clip>> {
+    let mut clips = editor.api.list_clips().await?;
+    let is_unknown = |clip_id: &&String| clips.iter().all(|clip| clip.clip_id != **clip_id);
+    let unknown_ids: Vec<_> = clip_ids.iter().filter(is_unknown).cloned().collect();
+    ensure!(unknown_ids.is_empty(), EditorError::UnknownClips(unknown_ids));
+    clips.retain(|clip| if clip_ids.is_empty() { clip.duration_s.is_none() } else { clip_ids.contains(&clip.clip_id) });
+    let progress = create_progress_bar("Segmenting", clips.iter().map(|clip| clip.size_bytes).sum())?;
+    let segmentation = editor.segment_clips(&clips, duration, |size_bytes| progress.inc(size_bytes)).await?;
+    progress.finish_and_clear();
+    print_warnings(&segmentation.warnings);
+    eprintln!("{} of {} examined clips have new segments.", segmentation.clips.len(), clips.len());
+    Ok(segmentation.clips)
+}
+
+fn create_progress_bar(verb: &'static str, total_bytes: u64) -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left")?;
+    let progress = ProgressBar::new(total_bytes).with_style(style).with_finish(ProgressFinish::AndClear);
+    progress.set_message(verb);
+    Ok(progress)
+}
+
+fn print_warnings(warnings: &[String]) {
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
 
 fn format_catalog(clips: &[Clip]) -> String {
     let format_row = |clip: &Clip| {
+        let [duration, low_rendition, poster, title] = [
+            clip.duration_s.map(|duration_s| format!("{duration_s:.1} s")),
+            clip.low_rendition.as_ref().map(|low| DecimalBytes(low.size_bytes).to_string()),
+            clip.poster_bytes.map(|size_bytes| DecimalBytes(size_bytes as u64).to_string()),
+            clip.title.clone(),
+        ]
+        .map(|text| text.unwrap_or_else(|| "-".to_owned()));
         [
-            escape_id(&clip.clip_id),
+            clip.clip_id.clone(),
             clip.version.to_string(),
             DecimalBytes(clip.size_bytes).to_string(),
             format_weight(clip.forecast_weight),
             format!("{:.1}%", 100.0 * clip.stored_fraction),
             clip.holder_count.to_string(),
+            duration,
+            low_rendition,
+            poster,
+            title,
         ]
     };
-    format_table(["CLIP", "VERSION", "SIZE", "WEIGHT", "PER PHONE", "PLACED ON"], clips.iter().map(format_row))
+    let header = ["CLIP", "VERSION", "SIZE", "WEIGHT", "PER PHONE", "PLACED ON", "DURATION", "LOW", "POSTER", "TITLE"];
+    format_table(header, clips.iter().map(format_row))
 }
 
 fn format_weight(weight: f64) -> String {
     (weight as f32).to_string()
-}
-
-/// Keeps control characters from acting on the terminal.
-fn escape_id(clip_id: &str) -> String {
-    if clip_id.contains(char::is_control) { format!("{clip_id:?}") } else { clip_id.to_owned() }
 }

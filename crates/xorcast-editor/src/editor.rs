@@ -1,0 +1,193 @@
+//! The steps that use the coordinator and the origins.
+
+use std::time::Duration;
+
+use futures_util::stream::{self, StreamExt, TryStreamExt};
+use tempfile::NamedTempFile;
+use xorcast_api::{ApiClient, Clip, ClipDetails, ClipUpdate, LowRendition, Phase, Publication};
+use xorcast_net::{ClusterConfig, ConfigError, Token};
+use xorcast_origin_client::{PublishError, Publisher};
+use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Signed};
+
+use crate::batch::CheckedClip;
+use crate::media_file::{FileSummary, MediaFile};
+use crate::{Batch, Draft, DraftError, EditorError};
+
+const MAX_CONCURRENT_UPLOADS: usize = 4;
+/// Clips per commit of [`Editor::segment_clips`]. Their manifests fit in one request.
+const SEGMENTED_CLIPS_PER_COMMIT: usize = 1000;
+
+pub struct Editor {
+    pub api: ApiClient,
+    publisher: Publisher,
+    geometry: Geometry,
+}
+
+/// The result of [`Editor::segment_clips`].
+#[derive(Debug, Default)]
+pub struct Segmentation {
+    /// The clips that have new segments.
+    pub clips: Vec<Clip>,
+    pub warnings: Vec<String>,
+}
+
+impl Editor {
+    /// `token` needs the editor's or the operator's scope.
+    pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
+        let (api, publisher) = (ApiClient::for_cluster(config, token)?, Publisher::new(config, token)?);
+        Ok(Self { api, publisher, geometry: config.venue.geometry })
+    }
+
+    /// Changes nothing. Either all `drafts` have a `file`, or none has.
+    /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
+    pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
+        let mut batch = Batch::new(drafts, self.api.list_clips().await?, self.geometry)?;
+        let mut unsegmented_count = 0;
+        for clip in &mut batch.clips {
+            let (Some(file), Some(current)) = (&mut clip.original, &clip.current) else { continue };
+            let is_unchanged = file.summary.size_bytes == current.size_bytes
+                && file.get_content().compute_hash().await.map_err(EditorError::for_clip(&clip.clip_id))?
+                    == current.clip_hash;
+            if is_unchanged {
+                unsegmented_count += usize::from(
+                    file.playback.is_some() && file.summary.duration != FileSummary::from(current).duration,
+                );
+                // The version keeps its pieces, so the origins need no other encoding of the file.
+                file.playback.take_if(|_| current.duration_s.is_none());
+                continue;
+            }
+            if !allows_type_change {
+                let stored = self.summarize_stored_file(current, file).await?;
+                file.check_replacement(stored).map_err(EditorError::for_clip(&clip.clip_id))?;
+            }
+            if current.low_rendition.is_some() && clip.low_rendition.is_none() {
+                batch.warnings.push(format!("the new version of {:?} has no low rendition", clip.clip_id));
+            }
+        }
+        if unsegmented_count > 0 {
+            batch.warnings.push(format!(
+                "{unsegmented_count} unchanged clips keep their stored duration and segments; `clip segment` renews them"
+            ));
+        }
+        Ok(batch)
+    }
+
+    /// Uploads the files, and commits all clips or none. `on_upload` gets each uploaded file's size in bytes.
+    pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
+        let uploads = stream::iter(batch.clips).map(async |mut clip| {
+            let manifest = self.upload_files(&mut clip, &on_upload).await;
+            manifest.map_err(EditorError::for_clip(&clip.clip_id.clone())).map(|manifest| (clip, manifest))
+        });
+        let (mut publications, mut updates) = (Vec::new(), Vec::new());
+        for (clip, manifest) in uploads.buffered(MAX_CONCURRENT_UPLOADS).try_collect::<Vec<_>>().await? {
+            let CheckedClip { clip_id, current, forecast_weight, details, .. } = clip;
+            match manifest {
+                Some(manifest) => publications.push(Publication { clip_id, manifest, forecast_weight, details }),
+                None => updates.extend(current.map(|current| build_update(&current, None, details))),
+            }
+        }
+        assert!(publications.is_empty() || updates.is_empty(), "either all drafts have a file, or none has");
+        Ok(match updates.is_empty() {
+            true => self.api.publish_clips(&publications).await?,
+            false => self.api.update_clips(&updates).await?,
+        })
+    }
+
+    /// Downloads each of `clips` from an origin, and stores its media type and segments. Version numbers do not change.
+    /// `duration` is for files that state none. `on_download` gets each downloaded file's size in bytes.
+    pub async fn segment_clips(
+        &self,
+        clips: &[Clip],
+        duration: Option<Duration>,
+        on_download: impl Fn(u64),
+    ) -> Result<Segmentation, EditorError> {
+        if self.api.get_status().await?.phase == Phase::Live {
+            return Err(EditorError::MatchIsLive);
+        }
+        let mut result = Segmentation::default();
+        for clips in clips.chunks(SEGMENTED_CLIPS_PER_COMMIT) {
+            let updates = stream::iter(clips).map(async |clip| {
+                let temporary_file = self.download_clip(clip).await?;
+                on_download(clip.size_bytes);
+                Ok::<_, EditorError>((clip, self.segment_file(clip, &temporary_file, duration).await))
+            });
+            let mut valid_updates = Vec::new();
+            for (clip, update) in updates.buffered(MAX_CONCURRENT_UPLOADS).try_collect::<Vec<_>>().await? {
+                match update {
+                    Ok(update) => valid_updates.push(update),
+                    Err(DraftError::Media { cause, .. }) => {
+                        result.warnings.push(format!("clip {:?} is unchanged, because {cause}", clip.clip_id));
+                    }
+                    Err(cause) => return Err(EditorError::for_clip(&clip.clip_id)(cause)),
+                }
+            }
+            let is_changed = |updated: &Clip| clips.iter().all(|clip| clip.content != updated.content);
+            result.clips.extend(self.api.update_clips(&valid_updates).await?.into_iter().filter(is_changed));
+        }
+        Ok(result)
+    }
+
+    /// Returns a warning for each origin whose last upload failed.
+    pub fn list_origin_warnings(&self) -> Vec<String> {
+        let format_warning = |(address, cause)| {
+            format!("origin {address} missed the upload ({cause}); it copies the clips when it recovers")
+        };
+        self.publisher.list_failed_origins().into_iter().map(format_warning).collect()
+    }
+
+    /// Returns the original's manifest, and adds the low rendition's to the clip's details.
+    async fn upload_files(
+        &self,
+        clip: &mut CheckedClip,
+        on_upload: &impl Fn(u64),
+    ) -> Result<Option<Signed<Manifest>>, PublishError> {
+        let upload_file = async |file: &MediaFile| {
+            file.upload_content(&self.publisher).await.inspect(|_| on_upload(file.summary.size_bytes))
+        };
+        if let Some(file) = &clip.low_rendition {
+            let manifest = upload_file(file).await?;
+            clip.details.low_rendition = Some(LowRendition { manifest, media_type: file.summary.media_type });
+        }
+        match &clip.original {
+            Some(file) => upload_file(file).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn segment_file(
+        &self,
+        clip: &Clip,
+        temporary_file: &NamedTempFile,
+        duration: Option<Duration>,
+    ) -> Result<ClipUpdate, DraftError> {
+        let file =
+            MediaFile::probe(temporary_file.path(), self.geometry, duration.or(FileSummary::from(clip).duration))?;
+        let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
+        let details = ClipDetails {
+            media_type: Some(file.summary.media_type).filter(|&media_type| media_type != MediaType::Opaque),
+            named_type: clip.named_type.or(Some(MediaType::Opaque)),
+            ..ClipDetails::default()
+        };
+        Ok(build_update(clip, manifest, details))
+    }
+
+    /// A clip that was published without a type is most likely a video. Before anything else replaces it, it is read.
+    async fn summarize_stored_file(&self, clip: &Clip, replacement: &MediaFile) -> Result<FileSummary, EditorError> {
+        if clip.named_type.is_some() || replacement.summary.media_type.get_kind() == MediaKind::Video {
+            return Ok(clip.into());
+        }
+        // A damaged file may be replaced by anything.
+        let stored = MediaFile::probe(self.download_clip(clip).await?.path(), self.geometry, None);
+        Ok(stored.map_or(clip.into(), |stored| stored.summary))
+    }
+
+    async fn download_clip(&self, clip: &Clip) -> Result<NamedTempFile, EditorError> {
+        let file = NamedTempFile::new().map_err(EditorError::TemporaryFile)?;
+        self.publisher.download_clip(clip, file.path()).await.map_err(EditorError::for_clip(&clip.clip_id))?;
+        Ok(file)
+    }
+}
+
+fn build_update(clip: &Clip, manifest: Option<Signed<Manifest>>, details: ClipDetails) -> ClipUpdate {
+    ClipUpdate { clip_id: clip.clip_id.clone(), version: clip.version, manifest, details }
+}

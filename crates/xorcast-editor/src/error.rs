@@ -1,0 +1,86 @@
+//! Each message names the cause, and the remedy where there is one.
+
+use std::path::PathBuf;
+
+use xorcast_api::{ApiError, MAX_BODY_BYTES};
+use xorcast_coding::ManifestError;
+use xorcast_csv::CsvError;
+use xorcast_media::MediaError;
+use xorcast_origin_client::PublishError;
+use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MediaType, format_unknown_clips};
+
+#[derive(Debug, thiserror::Error)]
+pub enum EditorError {
+    #[error("clip {clip_id:?}: {cause}")]
+    Clip { clip_id: String, cause: Box<DraftError> },
+    #[error("{0}")]
+    Walk(walkdir::Error),
+    #[error("{} has no files to publish", .0.display())]
+    NoFiles(PathBuf),
+    #[error("the name of {} is not UTF-8, so it cannot be a clip ID", .0.display())]
+    InvalidName(PathBuf),
+    #[error("{} and {} would both belong to clip {clip_id:?}; rename one of them", paths[0].display(), paths[1].display())]
+    DuplicateId { clip_id: String, paths: [PathBuf; 2] },
+    #[error("{option} is for one clip, but the paths hold {file_count} files")]
+    NotOneClip { option: &'static str, file_count: usize },
+    #[error("{0} is for one clip; name its ID")]
+    MissingClipId(&'static str),
+    #[error("{} names clips that are not among the files to publish: {}", path.display(), format_ids(.clip_ids))]
+    UnselectedClips { path: PathBuf, clip_ids: Vec<String> },
+    #[error("{}", format_unknown_clips(.0))]
+    UnknownClips(Vec<String>),
+    #[error("{} has no rows below its header", .0.display())]
+    EmptyTable(PathBuf),
+    #[error("{} has none of the columns {}", .0.display(), crate::table::VALUE_COLUMNS.join(", "))]
+    NoValueColumn(PathBuf),
+    #[error("the catalog would have {0} clips; the limit is {MAX_CLIP_COUNT}")]
+    CatalogFull(usize),
+    #[error(
+        "the posters would have more than the limit of {MAX_TOTAL_POSTER_BYTES} bytes in total; use smaller images"
+    )]
+    PostersTooLarge,
+    #[error(
+        "the manifests and posters need about {0} bytes, and one commit holds {MAX_BODY_BYTES}; name fewer clips at a time"
+    )]
+    BatchTooLarge(usize),
+    #[error("the match is live, and phones would lose their pieces; run the command in another phase")]
+    MatchIsLive,
+    #[error("cannot create a temporary file: {0}")]
+    TemporaryFile(std::io::Error),
+    #[error(transparent)]
+    Csv(#[from] CsvError),
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+/// What is wrong with one clip.
+#[derive(Debug, thiserror::Error)]
+pub enum DraftError {
+    #[error(transparent)]
+    Invalid(#[from] ClipError),
+    #[error("{cause} ({})", path.display())]
+    Size { path: PathBuf, cause: ManifestError },
+    #[error("cannot read {}: {cause}", path.display())]
+    Media { path: PathBuf, cause: MediaError },
+    #[error("cannot use {} as a poster: {cause}; expected a JPEG, PNG, WebP or GIF image", path.display())]
+    Poster { path: PathBuf, cause: image::ImageError },
+    #[error("{} is {new}, but the current version is {current}; choose another ID, or pass --allow-type-change", path.display())]
+    TypeChange { path: PathBuf, current: String, new: String },
+    #[error("its low rendition {} is {low}, but the original is {original}", path.display())]
+    LowRenditionType { path: PathBuf, original: MediaType, low: MediaType },
+    #[error("its low rendition {} lasts {low_s:.1} s, but the original lasts {original_s:.1} s", path.display())]
+    LowRenditionDuration { path: PathBuf, original_s: f64, low_s: f64 },
+    #[error(transparent)]
+    Transfer(#[from] PublishError),
+}
+
+impl EditorError {
+    /// Returns a function that adds `clip_id` to an error.
+    pub(crate) fn for_clip<E: Into<DraftError>>(clip_id: &str) -> impl Fn(E) -> Self {
+        move |cause| Self::Clip { clip_id: clip_id.to_owned(), cause: Box::new(cause.into()) }
+    }
+}
+
+fn format_ids(clip_ids: &[String]) -> String {
+    clip_ids.iter().map(|clip_id| format!("{clip_id:?}")).collect::<Vec<_>>().join(", ")
+}

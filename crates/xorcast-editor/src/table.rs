@@ -1,0 +1,69 @@
+//! The editor's CSV file: one row per clip.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use xorcast_api::{Clip, Forecast};
+use xorcast_csv::{CsvError, CsvReader, IdIndex, Row};
+use xorcast_proto::{validate_title, validate_weight};
+
+use crate::{Draft, EditorError, parse_duration};
+
+pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster", "low_rendition", "duration_s"];
+
+/// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
+pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
+    let mut has_value_column = false;
+    let drafts = read_table(path, &["clip_id"], |row| {
+        has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
+        let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| path.with_file_name(name)));
+        // A spreadsheet wraps a long title with line breaks.
+        let title: Option<String> = row.parse_field("title")?;
+        let title = title.map(|title| title.replace(['\n', '\t'], " "));
+        title.as_deref().map_or(Ok(()), validate_title).map_err(|error| row.make_error(error))?;
+        let duration = row.parse_field::<Option<f64>>("duration_s")?.map(parse_duration).transpose();
+        let has_weight = !row.get_text("forecast_weight").is_empty();
+        Ok(Draft {
+            low_rendition: parse_path("low_rendition")?,
+            poster: parse_path("poster")?,
+            title,
+            forecast_weight: has_weight.then(|| parse_weight(row)).transpose()?,
+            duration: duration.map_err(|error| row.make_error(error))?,
+            ..Draft::default()
+        })
+    })?;
+    if has_value_column { Ok(drafts) } else { Err(EditorError::NoValueColumn(path.to_owned())) }
+}
+
+/// Reads the columns `clip_id` and `forecast_weight`. The result has the IDs as `catalog` spells them.
+pub fn read_forecast(path: &Path, catalog: &[Clip]) -> Result<Vec<Forecast>, EditorError> {
+    let parse_row = |row: &Row| Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() });
+    let indexes: IdIndex = catalog.iter().map(|clip| &clip.clip_id).collect();
+    let build_forecast = |Draft { clip_id, forecast_weight, .. }| Forecast {
+        clip_id: indexes.find_index(&clip_id).map_or(clip_id, |index| catalog[index].clip_id.clone()),
+        forecast_weight: forecast_weight.unwrap_or_default(),
+    };
+    Ok(read_table(path, &["clip_id", "forecast_weight"], parse_row)?.into_iter().map(build_forecast).collect())
+}
+
+/// Adds the ID to each result of `parse_row`. A row may repeat an earlier one.
+fn read_table(
+    path: &Path,
+    required_columns: &[&str],
+    mut parse_row: impl FnMut(&Row) -> Result<Draft, CsvError>,
+) -> Result<Vec<Draft>, EditorError> {
+    let mut drafts = BTreeMap::new();
+    CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight").map_rows(|row| {
+        let draft = Draft { clip_id: row.parse_field("clip_id")?, ..parse_row(row)? };
+        match drafts.insert(draft.clip_id.clone(), draft.clone()).filter(|earlier| *earlier != draft) {
+            Some(_) => Err(row.make_error(format!("an earlier row gives clip {:?} other values", draft.clip_id))),
+            None => Ok(()),
+        }
+    })?;
+    if drafts.is_empty() { Err(EditorError::EmptyTable(path.to_owned())) } else { Ok(drafts.into_values().collect()) }
+}
+
+fn parse_weight(row: &Row) -> Result<f64, CsvError> {
+    let weight = row.parse_field("forecast_weight")?;
+    validate_weight(weight).map(|()| weight).map_err(|error| row.make_error(error))
+}

@@ -1,0 +1,17 @@
+//! The failures of an editor's uploads and downloads.
+
+use std::path::PathBuf;
+
+use xorcast_coding::ManifestError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PublishError {
+    #[error("cannot read {}: {cause}", path.display())]
+    Read { path: PathBuf, cause: std::io::Error },
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    #[error("no origin stored the clip: {}", causes.join("; "))]
+    Upload { causes: Vec<String> },
+    #[error("no origin sent the clip: {}", causes.join("; "))]
+    Download { causes: Vec<String> },
+}
