@@ -4,6 +4,7 @@
 //! one type is never valid for another.
 
 use ed25519_dalek::Signer;
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xorcast_proto::{Acceptance, FillGrant, Grant, Manifest, PieceListDigest, Signed, wire};
 
@@ -73,7 +74,7 @@ impl SigningKey {
     }
 
     pub fn verifying_key(&self) -> VerifyingKey {
-        VerifyingKey(self.0.verifying_key())
+        VerifyingKey { current: self.0.verifying_key(), previous: None }
     }
 
     pub fn sign<T: Signable>(&self, payload: T) -> Signed<T> {
@@ -82,25 +83,43 @@ impl SigningKey {
     }
 }
 
-/// A public key. It serializes as hexadecimal text.
+/// A public key, and during a rotation the one that it replaces.
+/// It serializes as hexadecimal text, in which a comma precedes the previous key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct VerifyingKey(ed25519_dalek::VerifyingKey);
+pub struct VerifyingKey {
+    current: ed25519_dalek::VerifyingKey,
+    previous: Option<[u8; 32]>,
+}
 
 impl VerifyingKey {
     pub fn from_bytes(bytes: [u8; 32]) -> Result<Self, SignatureError> {
-        ed25519_dalek::VerifyingKey::from_bytes(&bytes).map(Self).map_err(|_| SignatureError::InvalidKey)
+        let current = ed25519_dalek::VerifyingKey::from_bytes(&bytes).map_err(|_| SignatureError::InvalidKey)?;
+        Ok(Self { current, previous: None })
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.current.to_bytes()
     }
 
-    /// Returns the payload if this key signed it.
+    pub fn with_previous_key(self, previous: Self) -> Self {
+        Self { previous: Some(previous.to_bytes()), ..self }
+    }
+
+    pub fn without_previous_key(self) -> Self {
+        Self { previous: None, ..self }
+    }
+
+    pub fn accepts_signer(&self, signer: &SigningKey) -> bool {
+        [Some(self.to_bytes()), self.previous].contains(&Some(signer.verifying_key().to_bytes()))
+    }
+
+    /// Returns the payload if this key or the previous one signed it.
     pub fn verify<'a, T: Signable>(&self, signed: &'a Signed<T>) -> Result<&'a T, SignatureError> {
         let signature = ed25519_dalek::Signature::from_components(signed.signature[0], signed.signature[1]);
-        match self.0.verify_strict(&encode_signed_message(&signed.payload), &signature) {
-            Ok(()) => Ok(&signed.payload),
-            Err(_) => Err(SignatureError::InvalidSignature { domain: T::DOMAIN }),
+        match (self.current.verify_strict(&encode_signed_message(&signed.payload), &signature), self.previous) {
+            (Ok(()), _) => Ok(&signed.payload),
+            (Err(_), Some(previous)) => Self::from_bytes(previous)?.verify(signed),
+            (Err(_), None) => Err(SignatureError::InvalidSignature { domain: T::DOMAIN }),
         }
     }
 }
@@ -123,12 +142,20 @@ impl<'de> Deserialize<'de> for SigningKey {
 
 impl Serialize for VerifyingKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(self.to_bytes(), serializer)
+        let keys: Vec<_> = std::iter::once(self.to_bytes()).chain(self.previous).map(hex::encode).collect();
+        keys.join(",").serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for VerifyingKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::from_bytes(hex::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        let parse_key = |text: &str| {
+            Self::from_bytes(hex::FromHex::from_hex(text).map_err(D::Error::custom)?).map_err(D::Error::custom)
+        };
+        let text = String::deserialize(deserializer)?;
+        match text.split_once(',') {
+            Some((current, previous)) => Ok(parse_key(current)?.with_previous_key(parse_key(previous)?)),
+            None => parse_key(&text),
+        }
     }
 }

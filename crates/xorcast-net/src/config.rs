@@ -1,6 +1,9 @@
 //! The cluster configuration. It holds no secret, so every node and every phone can have a copy.
 
+use std::fs::{File, Permissions};
+use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{CellId, ReplicaIndex, VenueParameters, list_successors};
 
-use crate::{Address, InvalidSetting, validate_config};
+use crate::{Address, InvalidSetting, ServerRole, validate_config};
 
 /// File name of the cluster configuration within the directory that `xorcast init` creates.
 pub const CONFIG_FILE: &str = "cluster.toml";
@@ -17,6 +20,9 @@ pub const CONFIG_FILE: &str = "cluster.toml";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
+    /// Counts the changes that the cluster has committed. Every node follows the highest revision that it learns of.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u64,
     /// Makes phones add `venue.control_rtt_ms` to their connections. For tests on a network without that latency.
     #[serde(default)]
     pub emulate_control_rtt: bool,
@@ -67,13 +73,16 @@ pub struct RadioConfig {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TrustAnchors {
+    /// Set by the first rotation; see [`ClusterConfig::get_cluster_id`].
+    #[serde(default)]
+    pub cluster_id: Option<String>,
     /// Verifies what origins sign: manifests and piece hashes.
     pub origin_key: VerifyingKey,
     /// Verifies what coordinators sign: acceptances and grants.
     pub coordinator_key: VerifyingKey,
     /// Verifies tokens.
     pub token_key: VerifyingKey,
-    /// The certificate of the cluster's certificate authority, in PEM.
+    /// The certificate of the cluster's certificate authority, in PEM. During a rotation, the previous one follows.
     pub ca_certificate: String,
 }
 
@@ -89,6 +98,12 @@ pub enum ConfigError {
     Setting(#[from] InvalidSetting),
     #[error("invalid certificate or private key: {0}")]
     Tls(String),
+    #[error("the configuration differs from the cluster's: {0}; get the cluster's with `xorcast config pull`")]
+    Disagreement(String),
+    #[error(
+        "this server has moved to {0} in a later configuration; to run it here, copy that configuration to this host"
+    )]
+    Moved(Address),
 }
 
 impl ConfigError {
@@ -116,9 +131,39 @@ impl ClusterConfig {
         format_toml(self)
     }
 
-    /// Writes the configuration to `path`, replacing any file there.
+    /// Writes the configuration to `path`, replacing any file there atomically.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        std::fs::write(path, self.to_toml()).map_err(ConfigError::from_io(path))
+        replace_file(path, &self.to_toml(), 0o644)
+    }
+
+    /// Lists the HTTPS addresses of the servers of `role`. A radio has none.
+    pub fn list_http_addresses(&self, role: ServerRole) -> Vec<&Address> {
+        match role {
+            ServerRole::Coordinator => self.coordinators.iter().map(|node| &node.api_address).collect(),
+            ServerRole::Origin => self.origins.iter().map(|node| &node.http_address).collect(),
+            ServerRole::Radio => Vec::new(),
+        }
+    }
+
+    /// Lists the addresses on which server `index` of `role` listens.
+    pub fn list_addresses(&self, role: ServerRole, index: usize) -> Vec<&Address> {
+        let addresses = match role {
+            ServerRole::Coordinator => self
+                .coordinators
+                .get(index)
+                .map(|node| vec![&node.api_address, &node.phone_address, &node.peer_address]),
+            ServerRole::Origin => self.origins.get(index).map(|node| vec![&node.http_address, &node.fetch_address]),
+            ServerRole::Radio => self.radios.get(index).map(|node| vec![&node.address]),
+        };
+        addresses.unwrap_or_default()
+    }
+
+    /// Fails if `latest` gives the server other addresses. Its old process must not act under its index any more.
+    pub fn check_server_addresses(&self, latest: &Self, role: ServerRole, index: usize) -> Result<(), ConfigError> {
+        match latest.list_addresses(role, index) {
+            addresses if addresses.is_empty() || addresses == self.list_addresses(role, index) => Ok(()),
+            addresses => Err(ConfigError::Moved(addresses[0].clone())),
+        }
     }
 
     pub fn find_radio(&self, cell: CellId) -> Option<&RadioConfig> {
@@ -134,6 +179,24 @@ impl ClusterConfig {
     pub fn get_emulated_rtt(&self) -> Duration {
         if self.emulate_control_rtt { self.venue.control_rtt() } else { Duration::ZERO }
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+/// Replaces the file at `path`, or the target of that link, atomically and durably.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    let write_file = || {
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let directory = path.parent().unwrap_or(&path);
+        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(ConfigError::from_io(path))
 }
 
 pub(crate) fn format_toml<T: Serialize>(value: &T) -> String {

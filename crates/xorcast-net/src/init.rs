@@ -1,6 +1,5 @@
 //! Generation of a new cluster's configuration, keys, certificates and tokens.
 
-use std::collections::BTreeSet;
 use std::fs::{DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::net::Ipv4Addr;
@@ -9,17 +8,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair};
 use tokio::net::TcpSocket;
 use xorcast_coding::SigningKey;
 use xorcast_proto::VenueParameters;
 
+use crate::certificates::{generate_authority, issue_certificates};
 use crate::{
     Address, CONFIG_FILE, Claims, ClusterConfig, ConfigError, CoordinatorConfig, CoordinatorSecrets, OriginConfig,
-    OriginSecrets, RadioConfig, RadioSecrets, Scope, SecretFile, ServerRole, TlsIdentity, Token, TrustAnchors,
-    format_toml, validate_config,
+    OriginSecrets, RadioConfig, RadioSecrets, Scope, SecretFile, TlsIdentity, Token, TrustAnchors, format_toml,
+    load_toml, replace_file, validate_config,
 };
 
+/// File name of the authority's certificate, beside the cluster configuration.
+pub const CA_FILE: &str = "ca.pem";
 /// Lifetime of the tokens that [`ClusterSetup`] issues.
 pub const INITIAL_TOKEN_LIFETIME: Duration = Duration::from_hours(365 * 24);
 
@@ -83,36 +84,35 @@ pub struct ClusterSetup {
     pub coordinator: CoordinatorSecrets,
     pub origin: OriginSecrets,
     pub radio: RadioSecrets,
+    /// `None` if its file is absent. Release 0.1.0 did not keep it.
+    pub authority: Option<TlsIdentity>,
 }
 
 impl ClusterSetup {
-    /// Generates new keys. The certificate authority's private key is discarded after it has signed each role.
+    /// Generates new keys.
     pub fn generate(venue: VenueParameters, topology: Topology) -> Result<Self, ConfigError> {
         let Topology { coordinators, origins, radios } = topology;
         let authority = generate_authority().map_err(ConfigError::from_tls)?;
-        let api_addresses = coordinators.iter().map(|node| &node.api_address);
+        let [coordinator_tls, origin_tls, radio_tls] = issue_certificates(&authority, &coordinators, &origins)?;
         let coordinator = CoordinatorSecrets {
             signing_key: SigningKey::generate(),
             token_key: SigningKey::generate(),
-            tls: generate_identity(&authority, ServerRole::Coordinator, api_addresses)
-                .map_err(ConfigError::from_tls)?,
+            tls: coordinator_tls,
         };
-        let http_addresses = origins.iter().map(|node| &node.http_address);
         let origin = OriginSecrets {
             signing_key: SigningKey::generate(),
             token: Token::issue(Claims::new(Scope::Origin, 10 * INITIAL_TOKEN_LIFETIME), &coordinator.token_key),
-            tls: generate_identity(&authority, ServerRole::Origin, http_addresses).map_err(ConfigError::from_tls)?,
-        };
-        let radio = RadioSecrets {
-            tls: generate_identity(&authority, ServerRole::Radio, std::iter::empty()).map_err(ConfigError::from_tls)?,
+            tls: origin_tls,
         };
         let trust = TrustAnchors {
+            cluster_id: None,
             origin_key: origin.signing_key.verifying_key(),
             coordinator_key: coordinator.signing_key.verifying_key(),
             token_key: coordinator.token_key.verifying_key(),
-            ca_certificate: authority.pem(),
+            ca_certificate: authority.certificate.clone(),
         };
         let config = ClusterConfig {
+            revision: 0,
             emulate_control_rtt: false,
             replicas_per_phone: None,
             venue,
@@ -122,7 +122,7 @@ impl ClusterSetup {
             trust,
         };
         validate_config(&config)?;
-        Ok(Self { config, coordinator, origin, radio })
+        Ok(Self { config, coordinator, origin, radio: RadioSecrets { tls: radio_tls }, authority: Some(authority) })
     }
 
     /// Reads the configuration at `config_path` and the secrets beside it.
@@ -131,7 +131,26 @@ impl ClusterSetup {
         let coordinator = CoordinatorSecrets::load(&SecretFile::Coordinator.get_path(config_path), &config)?;
         let origin = OriginSecrets::load(&SecretFile::Origin.get_path(config_path), &config)?;
         let radio = RadioSecrets::load(&SecretFile::Radio.get_path(config_path))?;
-        Ok(Self { config, coordinator, origin, radio })
+        let authority_path = SecretFile::Authority.get_path(config_path);
+        let authority = authority_path.exists().then(|| load_toml(&authority_path, |_| Ok(()))).transpose()?;
+        Ok(Self { config, coordinator, origin, radio, authority })
+    }
+
+    /// Replaces the TLS identities in the servers' secret files beside `config_path` with new ones from `authority`.
+    pub fn reissue_certificates(&mut self, authority: &TlsIdentity, config_path: &Path) -> Result<(), ConfigError> {
+        [self.coordinator.tls, self.origin.tls, self.radio.tls] =
+            issue_certificates(authority, &self.config.coordinators, &self.config.origins)?;
+        self.format_server_secrets()
+            .iter()
+            .try_for_each(|(file, text)| replace_file(&file.get_path(config_path), text, 0o600))
+    }
+
+    fn format_server_secrets(&self) -> [(SecretFile, String); 3] {
+        [
+            (SecretFile::Coordinator, format_toml(&self.coordinator)),
+            (SecretFile::Origin, format_toml(&self.origin)),
+            (SecretFile::Radio, format_toml(&self.radio)),
+        ]
     }
 
     pub fn issue_token(&self, scope: Scope) -> Token {
@@ -143,14 +162,12 @@ impl ClusterSetup {
         let config_path = directory.join(CONFIG_FILE);
         std::fs::create_dir_all(directory).map_err(ConfigError::from_io(directory))?;
         create_file(&config_path, &self.config.to_toml(), 0o644)?;
-        create_file(&directory.join("ca.pem"), &self.config.trust.ca_certificate, 0o644)?;
-        for (file, text) in [
-            (SecretFile::Coordinator, format_toml(&self.coordinator)),
-            (SecretFile::Origin, format_toml(&self.origin)),
-            (SecretFile::Radio, format_toml(&self.radio)),
+        create_file(&directory.join(CA_FILE), &self.config.trust.ca_certificate, 0o644)?;
+        let authority = self.authority.as_ref().map(|authority| (SecretFile::Authority, format_toml(authority)));
+        for (file, text) in self.format_server_secrets().into_iter().chain(authority).chain([
             (SecretFile::OperatorToken, format!("{}\n", self.issue_token(Scope::Operator).as_str())),
             (SecretFile::EditorToken, format!("{}\n", self.issue_token(Scope::Editor).as_str())),
-        ] {
+        ]) {
             create_file(&file.get_path(&config_path), &text, 0o600)?;
         }
         Ok(config_path)
@@ -165,36 +182,4 @@ fn create_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
         file.sync_all()
     };
     write_file().map_err(ConfigError::from_io(path))
-}
-
-/// ring has assembly code for P-256 but not for rcgen's default, P-384. Browsers do not accept Ed25519.
-fn generate_tls_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
-}
-
-fn generate_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
-    let mut parameters = CertificateParams::default();
-    parameters.distinguished_name.push(DnType::CommonName, "xorcast CA");
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(parameters, generate_tls_key()?)
-}
-
-/// The certificate also names the hosts of `addresses`, for browsers and curl.
-fn generate_identity<'a>(
-    authority: &CertifiedIssuer<'_, KeyPair>,
-    role: ServerRole,
-    addresses: impl Iterator<Item = &'a Address>,
-) -> Result<TlsIdentity, rcgen::Error> {
-    let mut names: BTreeSet<String> = addresses.map(|address| address.host.clone()).collect();
-    names.insert(role.get_dns_name().to_owned());
-    let mut parameters = CertificateParams::new(Vec::from_iter(names))?;
-    parameters.distinguished_name.push(DnType::CommonName, role.get_dns_name());
-    parameters.use_authority_key_identifier_extension = true;
-    parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
-    if role == ServerRole::Coordinator {
-        parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
-    }
-    let key = generate_tls_key()?;
-    Ok(TlsIdentity { certificate: parameters.signed_by(&key, authority)?.pem(), private_key: key.serialize_pem() })
 }

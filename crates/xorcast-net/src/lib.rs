@@ -2,7 +2,9 @@
 
 mod address;
 mod backoff;
+mod certificates;
 mod config;
+mod config_revision;
 mod connection;
 mod delay;
 mod framing;
@@ -11,8 +13,10 @@ mod http_server;
 mod init;
 mod process;
 mod record_log;
+mod renewal;
 mod route;
 mod secrets;
+mod survey;
 mod tls;
 mod token;
 mod validation;
@@ -30,6 +34,7 @@ pub use process::*;
 pub use record_log::*;
 pub use route::*;
 pub use secrets::*;
+pub use survey::*;
 pub use tls::*;
 pub use token::*;
 pub use validation::*;

@@ -1,6 +1,7 @@
 //! The process's clock, signals and limits.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,18 +15,35 @@ const UPTIME_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(any(target_os = "android", target_os = "linux")))]
 const UPTIME_CLOCK: ClockId = ClockId::Monotonic;
 
-static CLOCK_ORIGIN: LazyLock<(Duration, Timestamp)> =
-    LazyLock::new(|| (get_uptime(), Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()));
+/// The timestamp at an uptime of 0.
+static CLOCK_ORIGIN_US: LazyLock<AtomicI64> = LazyLock::new(|| {
+    let system_time_us = get_system_time_us();
+    AtomicI64::new(system_time_us - get_uptime_us())
+});
 
-fn get_uptime() -> Duration {
-    clock_gettime(UPTIME_CLOCK).try_into().expect("the uptime is not negative")
+fn get_uptime_us() -> i64 {
+    Duration::try_from(clock_gettime(UPTIME_CLOCK)).expect("the uptime is not negative").as_micros() as i64
+}
+
+fn get_system_time_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 /// Returns the system time at the first call plus the time since, including device sleep. It follows slews but not
-/// steps of the system clock, so it never decreases.
+/// steps of the system clock, so only [`step_clock`] decreases it.
 pub fn get_timestamp() -> Timestamp {
-    let (uptime, timestamp) = *CLOCK_ORIGIN;
-    timestamp + (get_uptime() - uptime)
+    Timestamp((CLOCK_ORIGIN_US.load(Ordering::Relaxed) + get_uptime_us()).max(0) as u64)
+}
+
+/// Returns the seconds by which the system clock is ahead of [`get_timestamp`]. A preemption does not count.
+pub fn measure_system_clock_offset() -> f64 {
+    let (earlier_us, system_time_us, later_us) = (get_timestamp().0, get_system_time_us(), get_timestamp().0);
+    (system_time_us - system_time_us.max(earlier_us as i64).min(later_us as i64)) as f64 / 1e6
+}
+
+/// Adds `offset_s` to all later timestamps. No state machine of this process may be running.
+pub fn step_clock(offset_s: f64) {
+    CLOCK_ORIGIN_US.fetch_add((offset_s * 1e6) as i64, Ordering::Relaxed);
 }
 
 /// Returns the instant at which [`get_timestamp`] reaches `timestamp`, if the device stays awake.

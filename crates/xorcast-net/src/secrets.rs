@@ -13,17 +13,23 @@ pub enum SecretFile {
     Coordinator,
     Origin,
     Radio,
+    /// The certificate authority. No server needs it.
+    Authority,
     OperatorToken,
     EditorToken,
 }
 
 impl SecretFile {
+    pub const ALL: [Self; 6] =
+        [Self::Coordinator, Self::Origin, Self::Radio, Self::Authority, Self::OperatorToken, Self::EditorToken];
+
     /// Returns the default path: in the directory `secrets` beside the cluster configuration.
     pub fn get_path(self, config_path: &Path) -> PathBuf {
         config_path.with_file_name("secrets").join(match self {
             Self::Coordinator => "coordinator.toml",
             Self::Origin => "origin.toml",
             Self::Radio => "radio.toml",
+            Self::Authority => "authority.toml",
             Self::OperatorToken => "operator.token",
             Self::EditorToken => "editor.token",
         })
@@ -76,10 +82,12 @@ impl RadioSecrets {
 impl CoordinatorSecrets {
     /// Reads the file at `path` and checks that it belongs to the cluster of `config`.
     pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
-        load_toml(path, |secrets: &Self| {
-            check_key_pair("signing_key", &secrets.signing_key, &config.trust.coordinator_key)?;
-            check_key_pair("token_key", &secrets.token_key, &config.trust.token_key)
-        })
+        load_toml(path, |secrets: &Self| secrets.check_keys(config))
+    }
+
+    pub fn check_keys(&self, config: &ClusterConfig) -> Result<(), InvalidSetting> {
+        check_key_pair("signing_key", &self.signing_key, &config.trust.coordinator_key)?;
+        check_key_pair("token_key", &self.token_key, &config.trust.token_key)
     }
 }
 
@@ -88,12 +96,16 @@ impl OriginSecrets {
     pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
         load_toml(path, |secrets: &Self| {
             check_setting(secrets.token.read_unverified_claims().is_ok(), "token", "malformed", "an origin token")?;
-            check_key_pair("signing_key", &secrets.signing_key, &config.trust.origin_key)
+            secrets.check_keys(config)
         })
+    }
+
+    pub fn check_keys(&self, config: &ClusterConfig) -> Result<(), InvalidSetting> {
+        check_key_pair("signing_key", &self.signing_key, &config.trust.origin_key)
     }
 }
 
 fn check_key_pair(key: &str, secret: &SigningKey, public: &VerifyingKey) -> Result<(), InvalidSetting> {
     let expected = "the key that matches `trust` in the cluster configuration";
-    check_setting(secret.verifying_key() == *public, key, "the key of another cluster", expected)
+    check_setting(public.accepts_signer(secret), key, "the key of another cluster, or a retired one", expected)
 }

@@ -4,6 +4,7 @@
 //! change address without new certificates, and an origin's key cannot impersonate a coordinator.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -11,6 +12,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
 
 use crate::{ConfigError, TlsIdentity, TrustAnchors};
@@ -53,7 +55,9 @@ fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, ConfigError> 
 
 fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> {
     let mut roots = RootCertStore::empty();
-    roots.add(parse_certificate(&trust.ca_certificate)?).map_err(ConfigError::from_tls)?;
+    for certificate in CertificateDer::pem_slice_iter(trust.ca_certificate.as_bytes()) {
+        roots.add(certificate.map_err(ConfigError::from_tls)?).map_err(ConfigError::from_tls)?;
+    }
     Ok(Arc::new(roots))
 }
 
@@ -74,7 +78,7 @@ pub fn build_client_tls(
     let inner = WebPkiServerVerifier::builder_with_provider(parse_roots(trust)?, provider.clone())
         .build()
         .map_err(ConfigError::from_tls)?;
-    let builder = ClientConfig::builder_with_provider(provider)
+    let builder = ClientConfig::builder_with_details(provider, Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(ConfigError::from_tls)?
         .dangerous()
@@ -101,13 +105,24 @@ pub fn build_server_tls(
         None => WebPkiClientVerifier::no_client_auth(),
     };
     let (chain, key) = parse_identity(identity)?;
-    let mut config = ServerConfig::builder_with_provider(provider)
+    let mut config = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|builder| builder.with_client_cert_verifier(client_verifier).with_single_cert(chain, key))
         .map_err(ConfigError::from_tls)?;
     // Phones reconnect mostly after a server's restart, when its session cache is empty.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
+}
+
+/// The cluster's certificates do not expire, so they are verified at one time within their validity.
+/// A node then connects whatever its clock says, even in 1970.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1 << 31)))
+    }
 }
 
 /// The standard verifier, applied to the role's name.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use xorcast_coding::parse_hash;
 use xorcast_proto::{MAX_SYMBOL_BYTES, VenueParameters};
 
 use crate::ClusterConfig;
@@ -66,6 +67,8 @@ pub fn validate_config(config: &ClusterConfig) -> Result<(), InvalidSetting> {
     {
         check_setting((1..=max).contains(&count), key, format_args!("a list of {count}"), format_args!("1 to {max}"))?;
     }
+    let cluster_id = config.get_cluster_id();
+    check_setting(parse_hash(&cluster_id).is_some(), "trust.cluster_id", &cluster_id, "64 hexadecimal digits")?;
     if let Some(count) = config.replicas_per_phone {
         let is_valid = (2..=config.coordinators.len()).contains(&count);
         check_setting(is_valid, "replicas_per_phone", count, "2 to the number of coordinators")?;

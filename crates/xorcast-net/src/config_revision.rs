@@ -1,0 +1,92 @@
+//! Revisions of the cluster configuration: how they may differ, and the copy that a node keeps of the latest.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use toml::Value;
+use xorcast_coding::{format_hash, hash_bytes};
+use xorcast_proto::wire::encode_message;
+
+use crate::{ClusterConfig, ConfigError, InvalidSetting, check_setting};
+
+/// File name of a node's copy within its data directory.
+const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
+
+impl ClusterConfig {
+    /// Returns the hash of the cluster's first coordinator key, in hexadecimal. A rotation does not change it.
+    pub fn get_cluster_id(&self) -> String {
+        let hash_key = || format_hash(&hash_bytes(&encode_message(&self.trust.coordinator_key)));
+        self.trust.cluster_id.clone().unwrap_or_else(hash_key)
+    }
+
+    /// Describes the settings on which nodes must agree and that differ in `other`, or returns `None`.
+    /// Addresses are not compared, because a node can reach another through a proxy.
+    pub fn describe_differences(&self, other: &Self, other_name: &str) -> Option<String> {
+        let (own_settings, other_settings) = (self.list_shared_settings(), other.list_shared_settings());
+        let describe_setting = |(key, own_value): (&String, &String)| match &other_settings[key] {
+            other_value if other_value == own_value => None,
+            _ if key.starts_with("trust.") => Some(format!("`{key}` is another one in {other_name}")),
+            other_value => Some(format!("`{key}` is {own_value}, but {other_value} in {other_name}")),
+        };
+        let differences: Vec<_> = own_settings.iter().filter_map(describe_setting).collect();
+        (!differences.is_empty()).then(|| differences.join("; "))
+    }
+
+    fn list_shared_settings(&self) -> BTreeMap<String, String> {
+        let mut settings = BTreeMap::from([
+            ("coordinators".to_owned(), format!("a list of {}", self.coordinators.len())),
+            ("origins".to_owned(), format!("a list of {}", self.origins.len())),
+        ]);
+        let trust = crate::TrustAnchors { cluster_id: Some(self.get_cluster_id()), ..self.trust.clone() };
+        let mut values =
+            vec![("venue".to_owned(), Value::try_from(&self.venue)), ("trust".into(), Value::try_from(trust))];
+        while let Some((key, value)) = values.pop() {
+            match value.expect("configuration types are representable in TOML") {
+                Value::Table(table) => {
+                    values.extend(table.into_iter().map(|(name, value)| (format!("{key}.{name}"), Ok(value))))
+                }
+                value => drop(settings.insert(key, value.to_string())),
+            }
+        }
+        settings
+    }
+
+    /// Checks that a running cluster can change from this configuration to `next`.
+    pub fn validate_successor(&self, next: &Self) -> Result<(), InvalidSetting> {
+        let (cluster_id, next_id) = (self.get_cluster_id(), next.get_cluster_id());
+        check_setting(next_id == cluster_id, "trust", "that of another cluster", "that of this cluster")?;
+        let [geometry, next_geometry] = [self, next].map(|config| format!("{:?}", config.venue.geometry));
+        let expected = format_args!("{geometry}, because stored pieces depend on it");
+        check_setting(next_geometry == geometry, "venue.geometry", &next_geometry, expected)?;
+        let (count, next_count) = (self.coordinators.len(), next.coordinators.len());
+        let expected = format_args!("{count}, because the number of replicas is fixed");
+        check_setting(next_count == count, "coordinators", format_args!("a list of {next_count}"), expected)?;
+        let (count, next_count) = (self.origins.len(), next.origins.len());
+        let expected = format_args!("at least {count}, because an origin can move but not leave");
+        check_setting(next_count >= count, "origins", format_args!("a list of {next_count}"), expected)?;
+        let (count, next_count) = (self.venue.cell_count, next.venue.cell_count);
+        let expected = format_args!("at least {count}, because seats and tickets name the cells");
+        check_setting(next_count >= count, "venue.cell_count", next_count, expected)
+    }
+
+    pub fn is_superseded_by(&self, other: &Self) -> bool {
+        other.revision > self.revision && self.validate_successor(other).is_ok()
+    }
+
+    /// Returns the copy in `data_directory` if that is a later revision, and otherwise this configuration.
+    pub fn load_latest(&self, data_directory: &Path) -> Self {
+        let path = data_directory.join(LATEST_CONFIG_FILE);
+        let load_copy =
+            || Self::load(&path).inspect_err(|error| tracing::warn!(%error, "ignoring the stored configuration"));
+        path.exists()
+            .then(load_copy)
+            .and_then(Result::ok)
+            .filter(|copy| self.is_superseded_by(copy))
+            .unwrap_or_else(|| self.clone())
+    }
+
+    /// Stores the copy that [`Self::load_latest`] reads.
+    pub fn save_latest(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        self.save(&data_directory.join(LATEST_CONFIG_FILE))
+    }
+}

@@ -1,0 +1,231 @@
+//! What each server reports about itself, and what its peers conclude from that about configurations and clocks.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use reqwest::Client;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use xorcast_proto::Timestamp;
+
+use crate::{
+    Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, measure_system_clock_offset,
+};
+
+/// The path of a [`NodeReport`]. It needs no token, because a report holds nothing secret.
+pub const NODE_REPORT_PATH: &str = "/v1/node";
+/// The clocks of coordinators and origins must agree within this many seconds.
+pub const MAX_CLOCK_OFFSET_S: f64 = 0.1;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A server that has not answered for this long is down, and is not just applying a configuration.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
+const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Phones get this long to reconnect to one server before the next restarts.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The program's version.
+    pub version: String,
+    /// The revision of the configuration that is in effect.
+    pub config_revision: u64,
+    /// The latest configuration that the server knows, in TOML.
+    pub latest_config: String,
+    pub timestamp: Timestamp,
+    /// The system clock minus `timestamp`.
+    pub system_clock_offset_s: f64,
+    /// The server is a replica whose clock agreed with the others at the last comparison.
+    pub is_clock_confirmed: bool,
+}
+
+impl NodeReport {
+    pub fn new(config_revision: u64, latest_config: &ClusterConfig) -> Self {
+        Self {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            config_revision,
+            latest_config: latest_config.to_toml(),
+            timestamp: get_timestamp(),
+            system_clock_offset_s: measure_system_clock_offset(),
+            is_clock_confirmed: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeSample {
+    pub report: NodeReport,
+    pub config: Arc<ClusterConfig>,
+    /// The server's timestamp minus this process's.
+    pub clock_offset_s: f64,
+    /// Upper bound on the error of `clock_offset_s`: half the round trip.
+    pub clock_error_s: f64,
+}
+
+impl NodeSample {
+    pub async fn fetch(client: &Client, address: &Address) -> Option<Self> {
+        let sent_at = get_timestamp();
+        let response = client.get(address.format_url(NODE_REPORT_PATH)).timeout(REQUEST_TIMEOUT).send().await.ok()?;
+        let clock_error_s = get_timestamp().seconds_since(sent_at) / 2.0;
+        let report: NodeReport = response.json().await.ok()?;
+        let config = Arc::new(ClusterConfig::parse(&report.latest_config).ok()?);
+        Some(Self {
+            clock_offset_s: report.timestamp.seconds_since(sent_at) - clock_error_s,
+            clock_error_s,
+            config,
+            report,
+        })
+    }
+
+    /// Returns whether the server's clock is certainly not `offset_s` ahead of this process's, within the limit.
+    pub fn excludes_clock_offset(&self, offset_s: f64) -> bool {
+        (self.clock_offset_s - offset_s).abs() > MAX_CLOCK_OFFSET_S + self.clock_error_s
+    }
+}
+
+/// The latest sample of each server of one role. `None` if the server did not answer.
+#[derive(Clone, Debug, Default)]
+pub struct Survey(pub Vec<Option<NodeSample>>);
+
+impl Survey {
+    pub fn list_samples(&self) -> impl Iterator<Item = (usize, &NodeSample)> + Clone {
+        self.0.iter().enumerate().filter_map(|(index, sample)| Some((index, sample.as_ref()?)))
+    }
+
+    pub fn find_later_config(&self, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+        let configs = self.list_samples().map(|(_, sample)| &sample.config);
+        configs.filter(|other| config.is_superseded_by(other)).max_by_key(|other| other.revision).cloned()
+    }
+
+    /// Describes each replica that has other settings under the revision of `config`.
+    pub fn list_disagreements(&self, config: &ClusterConfig) -> Vec<String> {
+        let samples = self.list_samples().filter(|(_, sample)| sample.config.revision == config.revision);
+        samples
+            .filter_map(|(index, sample)| config.describe_differences(&sample.config, &format!("replica {index}")))
+            .collect()
+    }
+
+    /// Fails if a majority of the replicas disagree with `config`.
+    pub fn check_agreement(&self, config: &ClusterConfig) -> Result<(), ConfigError> {
+        let mut disagreements = self.list_disagreements(config);
+        match disagreements.len() > self.0.len() / 2 {
+            true => Err(ConfigError::Disagreement(disagreements.swap_remove(0))),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the replica whose clock counts as right: the one that agrees with the most others. A tie goes to a
+    /// confirmed clock, and then to the lowest index. Requires the samples of a majority.
+    pub fn find_reference_clock(&self) -> Option<(usize, &NodeSample)> {
+        let samples = self.list_samples();
+        let rank_sample = |&(index, sample): &(usize, &NodeSample)| {
+            let is_different = |(_, other): &(_, &NodeSample)| {
+                (other.clock_offset_s - sample.clock_offset_s).abs()
+                    > MAX_CLOCK_OFFSET_S + other.clock_error_s + sample.clock_error_s
+            };
+            (samples.clone().filter(is_different).count(), !sample.report.is_clock_confirmed, index)
+        };
+        samples.clone().min_by_key(rank_sample).filter(|_| samples.clone().count() > self.0.len() / 2)
+    }
+
+    /// Returns the survey with the servers' system clocks instead of their timestamps.
+    pub fn to_system_clocks(&self) -> Self {
+        let mut survey = self.clone();
+        survey.0.iter_mut().flatten().for_each(|sample| sample.clock_offset_s += sample.report.system_clock_offset_s);
+        survey
+    }
+}
+
+/// Samples every server of a role, each at its own pace, until it is dropped.
+pub struct Surveyor {
+    pub surveys: watch::Receiver<Survey>,
+    _tasks: JoinSet<()>,
+}
+
+impl Surveyor {
+    pub fn spawn(config: &ClusterConfig, role: ServerRole) -> Result<Self, ConfigError> {
+        let (client, addresses) = (build_https_client(config, role, None)?, config.list_http_addresses(role));
+        let (sender, surveys) = watch::channel(Survey(vec![None; addresses.len()]));
+        let sample_server = |(index, address): (usize, &Address)| {
+            let (client, address, sender) = (client.clone(), address.clone(), sender.clone());
+            async move {
+                loop {
+                    let sample = NodeSample::fetch(&client, &address).await;
+                    let interval = if sample.is_some() { SAMPLE_INTERVAL } else { RETRY_INTERVAL };
+                    sender.send_modify(|survey| survey.0[index] = sample);
+                    sleep(interval).await;
+                }
+            }
+        };
+        Ok(Self { surveys, _tasks: addresses.into_iter().enumerate().map(sample_server).collect() })
+    }
+}
+
+/// Waits until the server is ready and has at least `config_revision`. Returns `false` if it is down or stays unready.
+pub async fn wait_for_server(client: &Client, address: &Address, config_revision: u64) -> bool {
+    let (start_time, mut answer_time) = (Instant::now(), Instant::now());
+    while answer_time.elapsed() < RESTART_TIMEOUT && start_time.elapsed() < READINESS_TIMEOUT {
+        if let Some(sample) = NodeSample::fetch(client, address).await {
+            answer_time = Instant::now();
+            let readiness = client.get(address.format_url("/readyz")).timeout(REQUEST_TIMEOUT).send();
+            if sample.report.config_revision >= config_revision
+                && readiness.await.is_ok_and(|response| response.status().is_success())
+            {
+                return true;
+            }
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+    false
+}
+
+/// Waits until server `own_index` of `role` can restart with `config`: the servers of a role do so in index order.
+pub async fn wait_for_restart_turn(
+    config: &ClusterConfig,
+    role: ServerRole,
+    own_index: usize,
+) -> Result<(), ConfigError> {
+    let client = build_https_client(config, role, None)?;
+    for (index, address) in config.list_http_addresses(role).into_iter().enumerate() {
+        if index > own_index {
+            wait_for_server(&client, address, 0).await;
+        } else if index < own_index
+            && wait_for_server(&client, address, config.revision).await
+            && index + 1 == own_index
+        {
+            sleep(RECONNECTION_DELAY).await;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::VenueParameters;
+
+    use super::*;
+    use crate::{ClusterSetup, Topology};
+
+    /// Each replica has a clock offset, and whether its clock is confirmed.
+    fn find_reference(clocks: [Option<(f64, bool)>; 3]) -> Option<usize> {
+        let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
+        let config = Arc::new(ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config);
+        let create_sample = |(clock_offset_s, is_clock_confirmed)| {
+            let report = NodeReport { is_clock_confirmed, ..NodeReport::new(0, &config) };
+            NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 }
+        };
+        Survey(clocks.map(|clock| clock.map(create_sample)).into()).find_reference_clock().map(|(index, _)| index)
+    }
+
+    #[test]
+    fn reference_clock_is_that_of_the_majority_and_survives_a_failure() {
+        assert_eq!(find_reference([Some((-10.0, true)), Some((0.0, false)), Some((0.05, false))]), Some(1));
+        assert_eq!(find_reference([Some((-10.0, false)), Some((0.0, true)), None]), Some(1));
+        assert_eq!(find_reference([Some((-10.0, false)), Some((0.0, false)), None]), Some(0));
+        assert_eq!(find_reference([Some((-10.0, true)), None, None]), None);
+    }
+}
