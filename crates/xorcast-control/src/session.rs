@@ -1,6 +1,8 @@
 //! One phone's connection to one replica: validates each message, and routes it to the machine that handles it.
 
-use xorcast_proto::{CellId, Holding, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES, PhoneId, PhoneMessage, VenueParameters};
+use xorcast_proto::{
+    CellId, FillReport, Holding, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES, PhoneId, PhoneMessage, VenueParameters,
+};
 
 use crate::{CellInput, MAX_CLIP_COUNT, Output, ReplicaInput, SessionId};
 
@@ -85,6 +87,13 @@ impl Session {
             }
             PhoneMessage::Resume { progress, .. } | PhoneMessage::Progress(progress) => {
                 check_limit("deficit", progress.sum_deficits() as usize, MAX_SOURCE_PIECES as usize)
+            }
+            PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders }) => {
+                check_limit("the content count", contents.len(), MAX_REPORTED_HOLDINGS)?;
+                check_limit("the sender count", wrong_senders.len(), MAX_REPORTED_SENDERS)
+            }
+            PhoneMessage::Fill(FillReport::Missing { pieces, .. }) => {
+                check_limit("the missing piece count", pieces.len(), MAX_PIECE_COUNT)
             }
             PhoneMessage::ReportSenders { senders, .. } => {
                 check_limit("the sender count", senders.len(), MAX_REPORTED_SENDERS)

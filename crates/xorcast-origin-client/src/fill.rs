@@ -17,7 +17,8 @@ use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, Server
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
 use crate::protocol::{
-    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, FillPart, format_fill_grant, format_parts_path, get_max_fill_pieces,
+    FILL_GRANT_HEADER, FILL_SIGNATURE_BYTES, FillPart, FillResource, format_fill_grant, format_resource_path,
+    get_max_fill_pieces,
 };
 
 /// A download fails after this long without a byte.
@@ -96,12 +97,60 @@ impl FillClient {
         let mut result = self.request_parts(parts, grant).await;
         for _ in 1..self.addresses.len() {
             if result.is_err() {
-                self.origin_index = (self.origin_index + 1) % self.addresses.len();
-                self.connection = None;
+                self.select_next_origin();
                 result = self.request_parts(parts, grant).await;
             }
         }
         result
+    }
+
+    /// Returns those pieces of `parts` whose bytes in `data` do not match the origin's signed hashes. The limits of
+    /// [`Self::download_parts`] apply. If all match, the origin sends only a signature.
+    pub async fn find_wrong_pieces(
+        &mut self,
+        parts: &[FillPart<'_>],
+        data: &[u8],
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<Vec<PieceIndex>, FillError> {
+        let mut verifier = FillVerifier::new(self.geometry, parts);
+        verifier.digests = digest_pieces(&verifier.list_inputs(data));
+        let mut result = self.compare_digests(parts, &verifier, grant).await;
+        for _ in 1..self.addresses.len() {
+            if result.is_err() {
+                self.select_next_origin();
+                result = self.compare_digests(parts, &verifier, grant).await;
+            }
+        }
+        result
+    }
+
+    fn select_next_origin(&mut self) {
+        self.origin_index = (self.origin_index + 1) % self.addresses.len();
+        self.connection = None;
+    }
+
+    fn build_verification_error(&self) -> FillError {
+        FillError::VerificationFailed { address: self.addresses[self.origin_index].clone() }
+    }
+
+    async fn compare_digests(
+        &mut self,
+        parts: &[FillPart<'_>],
+        verifier: &FillVerifier<'_>,
+        grant: Option<&Signed<FillGrant>>,
+    ) -> Result<Vec<PieceIndex>, FillError> {
+        let body = self.request_body(parts, FillResource::Signature, grant, FILL_SIGNATURE_BYTES, |_| {}).await?;
+        if verifier.is_signed(&self.origin_key, &body, &verifier.digests) {
+            return Ok(Vec::new());
+        }
+        let body_bytes = FILL_SIGNATURE_BYTES + verifier.pieces.len() * size_of::<Hash>();
+        let body = self.request_body(parts, FillResource::Digests, grant, body_bytes, |_| {}).await?;
+        let (digests, _) = body.get(FILL_SIGNATURE_BYTES..).unwrap_or_default().as_chunks();
+        if !verifier.is_signed(&self.origin_key, &body, digests) {
+            return Err(self.build_verification_error());
+        }
+        let is_wrong = |&index: &usize| verifier.digests[index] != digests[index];
+        Ok((0..digests.len()).filter(is_wrong).map(|index| verifier.pieces[index].1).collect())
     }
 
     async fn request_parts(
@@ -109,12 +158,25 @@ impl FillClient {
         parts: &[FillPart<'_>],
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Bytes, FillError> {
-        let address = self.addresses[self.origin_index].clone();
         let mut verifier = FillVerifier::new(self.geometry, parts);
-        match self.get_response(&address, format_parts_path(parts), grant, &mut verifier).await {
-            Ok((StatusCode::OK, body)) => {
-                verifier.verify_body(&self.origin_key, body.into()).ok_or(FillError::VerificationFailed { address })
-            }
+        let body_bytes = verifier.count_body_bytes();
+        let hash_pieces = |body_prefix: &[u8]| verifier.hash_new_pieces(body_prefix);
+        let body = self.request_body(parts, FillResource::Pieces, grant, body_bytes, hash_pieces).await?;
+        verifier.verify_body(&self.origin_key, body.into()).ok_or_else(|| self.build_verification_error())
+    }
+
+    /// Passes each longer prefix of the body to `inspect_prefix`.
+    async fn request_body(
+        &mut self,
+        parts: &[FillPart<'_>],
+        resource: FillResource,
+        grant: Option<&Signed<FillGrant>>,
+        expected_bytes: usize,
+        inspect_prefix: impl FnMut(&[u8]),
+    ) -> Result<Vec<u8>, FillError> {
+        let (address, path) = (self.addresses[self.origin_index].clone(), format_resource_path(parts, resource));
+        match self.get_response(&address, path, grant, expected_bytes, inspect_prefix).await {
+            Ok((StatusCode::OK, body)) => Ok(body),
             Ok((status, body)) => {
                 let message =
                     serde_json::from_slice(&body).map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
@@ -129,7 +191,8 @@ impl FillClient {
         address: &Address,
         path: String,
         grant: Option<&Signed<FillGrant>>,
-        verifier: &mut FillVerifier<'_>,
+        expected_bytes: usize,
+        mut inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<(StatusCode, Vec<u8>), TransportError> {
         let mut request = Request::get(path)
             .header(header::HOST, address.to_string())
@@ -139,14 +202,13 @@ impl FillClient {
         }
         let mut connection = timeout(HANDSHAKE_TIMEOUT, self.take_connection(address)).await??;
         let mut response = timeout(READ_TIMEOUT, connection.send_request(request.body(Empty::new())?)).await??;
-        let expected_bytes = verifier.count_body_bytes();
         let mut body = Vec::with_capacity(expected_bytes);
         while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
             body.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if body.len() > expected_bytes.max(MAX_ERROR_BODY_BYTES) {
                 return Err(format!("the response exceeds the expected {expected_bytes} bytes").into());
             }
-            verifier.hash_new_pieces(&body);
+            inspect_prefix(&body);
         }
         self.connection = Some(connection);
         Ok((response.status(), body))
@@ -187,14 +249,29 @@ impl<'a> FillVerifier<'a> {
         FILL_SIGNATURE_BYTES + self.pieces.len() * self.piece_bytes
     }
 
+    /// `data` starts with the first piece that has no digest yet.
+    fn list_inputs<'b>(&self, data: &'b [u8]) -> Vec<PieceInput<'b>>
+    where
+        'a: 'b,
+    {
+        let pieces = self.pieces[self.digests.len()..].iter().zip(data.chunks_exact(self.piece_bytes));
+        pieces.map(|(&(encoding_hash, piece), bytes)| PieceInput { encoding_hash, piece, bytes }).collect()
+    }
+
+    /// Returns whether `digests` has one element per piece, and `body` starts with the origin's signature over them.
+    fn is_signed(&self, origin_key: &VerifyingKey, body: &[u8], digests: &[Hash]) -> bool {
+        let (Some(&(encoding_hash, _)), Some(&signature)) = (self.pieces.first(), body.as_chunks().0.first_chunk())
+        else {
+            return false;
+        };
+        let payload = digest_piece_list(encoding_hash, digests);
+        digests.len() == self.pieces.len() && origin_key.verify(&Signed { payload, signature }).is_ok()
+    }
+
     /// `body_prefix` extends that of the previous call.
     fn hash_new_pieces(&mut self, body_prefix: &[u8]) {
         let data = body_prefix.get(FILL_SIGNATURE_BYTES + self.digests.len() * self.piece_bytes..).unwrap_or_default();
-        let mut inputs: Vec<_> = self.pieces[self.digests.len()..]
-            .iter()
-            .zip(data.chunks_exact(self.piece_bytes))
-            .map(|(&(encoding_hash, piece), bytes)| PieceInput { encoding_hash, piece, bytes })
-            .collect();
+        let mut inputs = self.list_inputs(data);
         if body_prefix.len() < self.count_body_bytes() {
             inputs.truncate(inputs.len() - inputs.len() % DIGEST_GROUP_LENGTH);
         }
@@ -206,9 +283,7 @@ impl<'a> FillVerifier<'a> {
             return None;
         }
         self.hash_new_pieces(&body);
-        let payload = digest_piece_list(self.pieces.first()?.0, &self.digests);
-        origin_key.verify(&Signed { payload, signature: *body.as_chunks().0.first_chunk()? }).ok()?;
-        Some(body.slice(FILL_SIGNATURE_BYTES..))
+        self.is_signed(origin_key, &body, &self.digests).then(|| body.slice(FILL_SIGNATURE_BYTES..))
     }
 }
 

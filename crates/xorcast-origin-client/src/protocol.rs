@@ -34,6 +34,28 @@ pub struct FillPart<'a> {
     pub pieces: &'a [PieceIndex],
 }
 
+/// What follows the signature in a fill response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FillResource {
+    Pieces,
+    /// Nothing. The phone has received the pieces from the radio.
+    Signature,
+    /// The digest of each piece, for a phone whose pieces do not match the signature.
+    Digests,
+}
+
+impl FillResource {
+    pub const ALL: [Self; 3] = [Self::Pieces, Self::Signature, Self::Digests];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Pieces => "pieces",
+            Self::Signature => "signature",
+            Self::Digests => "digests",
+        }
+    }
+}
+
 /// Returns the limit on the pieces of one fill request.
 pub fn get_max_fill_pieces(geometry: Geometry) -> usize {
     (MAX_FILL_BYTES / geometry.piece_bytes()).clamp(1, MAX_FILL_PIECES) as usize
@@ -65,12 +87,16 @@ pub fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
 
 /// The response depends only on this path, so a cache can keep it forever.
 pub fn format_parts_path(parts: &[FillPart]) -> String {
+    format_resource_path(parts, FillResource::Pieces)
+}
+
+pub fn format_resource_path(parts: &[FillPart], resource: FillResource) -> String {
     let format_list = |part: &FillPart| {
         URL_SAFE_NO_PAD.encode(part.pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
     };
     let (hashes, lists): (Vec<_>, Vec<_>) =
         parts.iter().map(|part| (format_hash(part.encoding_hash), format_list(part))).unzip();
-    format!("/v1/clips/{}/pieces/{}", hashes.join(FILL_PART_SEPARATOR), lists.join(FILL_PART_SEPARATOR))
+    format!("/v1/clips/{}/{}/{}", hashes.join(FILL_PART_SEPARATOR), resource.as_str(), lists.join(FILL_PART_SEPARATOR))
 }
 
 /// Parses one piece list of [`format_parts_path`].

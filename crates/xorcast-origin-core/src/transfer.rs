@@ -85,8 +85,10 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     /// Hashes are due at once: they are small, and a lying sender wastes airtime and origin pieces until they arrive.
+    /// So is a fill that is only a signature.
     pub fn get_deadline(&self) -> Timestamp {
-        let is_for_hashes = self.selection.as_ref().is_some_and(|selection| selection.hash_key.is_some());
+        let is_signature = self.unsent_units.end == self.header_units;
+        let is_for_hashes = self.selection.as_ref().map_or(is_signature, |selection| selection.hash_key.is_some());
         if is_for_hashes { Timestamp::default() } else { self.permission.deadline }
     }
 

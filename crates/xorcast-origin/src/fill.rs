@@ -1,4 +1,4 @@
-//! Fills: pieces for placement, preceded by a signature over their hashes.
+//! Fills: a signature over the hashes of pieces for placement, followed by the pieces, by their hashes, or by nothing.
 //!
 //! In the placement phase any phone can download without limit. Otherwise a fill needs a grant, and its body is paced
 //! under the cap at the lowest priority.
@@ -14,7 +14,7 @@ use futures_util::stream::{self, StreamExt};
 use xorcast_api::Phase;
 use xorcast_coding::digest_piece_list;
 use xorcast_origin_client::protocol::{
-    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, MAX_FILL_PARTS, get_max_fill_pieces,
+    FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillResource, MAX_FILL_PARTS, get_max_fill_pieces,
     parse_fill_grant, parse_piece_list,
 };
 use xorcast_origin_core::{ClipPieces, OriginOutput, VerifiedFill, verify_fill};
@@ -31,11 +31,14 @@ const HTTP_HEADER_BYTES: usize = 200;
 /// A free fill is copied out of the store in chunks of about this size, so a slow phone holds little memory.
 const FREE_CHUNK_BYTES: usize = 64 << 10;
 
-pub async fn get_pieces(
+pub async fn get_fill(
     State(context): State<Arc<Context>>,
-    Path((encoding_hashes, piece_lists)): Path<(String, String)>,
+    Path((encoding_hashes, resource_name, piece_lists)): Path<(String, String, String)>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
+    let resource = FillResource::ALL.into_iter().find(|resource| resource.as_str() == resource_name);
+    let resource = resource
+        .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "expected pieces, signature or digests after the hash"))?;
     let capped_fill = authorize_fill(&context, &headers)?;
     let parts = parse_parts(&encoding_hashes, &piece_lists, get_max_fill_pieces(context.config.venue.geometry))?;
     let (mut clips, mut pieces) = (Vec::new(), Vec::new());
@@ -50,8 +53,10 @@ pub async fn get_pieces(
     let digests: Vec<_> = pieces.iter().map(|&(clip_index, piece)| clips[clip_index].get_piece_digest(piece)).collect();
     // The statement names the first clip, and each digest covers the hash of its own clip.
     let signature = context.signing_key.sign(digest_piece_list(&parts[0].0, &digests)).signature;
-    let mut reader =
-        BodyReader { clips, pieces: pieces.into_iter(), buffer: signature.as_flattened().to_vec(), offset: 0 };
+    let sent_digests = if resource == FillResource::Digests { digests.as_flattened() } else { &[] };
+    pieces.retain(|_| resource == FillResource::Pieces);
+    let buffer = [signature.as_flattened(), sent_digests].concat();
+    let mut reader = BodyReader { clips, pieces: pieces.into_iter(), buffer, offset: 0 };
     // Damage in the first chunk becomes a status code. Later damage aborts the body.
     reader.fill_buffer(FREE_CHUNK_BYTES)?;
     let headers = [

@@ -27,7 +27,7 @@ const MAX_JSON_BYTES: usize = 1024;
 pub fn build_router(context: Arc<Context>) -> Router {
     Router::new()
         .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
-        .route("/v1/clips/{hash}/pieces/{piece_list}", get(fill::get_pieces))
+        .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(LEASE_PATH, post(answer_lease_request))
         .route("/healthz", get(|| async { "ok\n" }))

@@ -1,18 +1,25 @@
 //! The placement state machine against a model of its disk, its network and the coordinator.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, PlacementOutput};
+use xorcast_phone_core::{Buffer, MemoryBuffer};
 use xorcast_placement::{count_cache_bytes, list_pieces};
 use xorcast_proto::{
-    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillGrant, Holding, Layout, PhoneId,
+    Assignment, AssignmentEntry, CellId, ContentId, CoordinatorMessage, FillGrant, Geometry, Holding, Layout, PhoneId,
     PhoneMessage, PieceIndex, ReplicaIndex, Role, Signed, SubsetFamily, Timestamp,
 };
 
 const ROLE: Role = Role(3);
 const PIECE_BYTES: u64 = 1000;
+const GEOMETRY: Geometry = Geometry { symbol_bytes: 2, stripe_count: 2 };
 const AMPLE_QUOTA_BYTES: u64 = 1 << 30;
+
+fn create_buffer(_: u64) -> std::io::Result<Arc<dyn Buffer>> {
+    Ok(Arc::new(MemoryBuffer::default()))
+}
 
 fn build_entry(content: ContentId, piece_count: u32) -> AssignmentEntry {
     let family = SubsetFamily::Balanced { role_count: 10 };
@@ -50,11 +57,18 @@ struct Model {
 impl Model {
     fn new(assigned: &[(u32, u32)], fill_fraction: f64) -> Self {
         let (ticket_cell, quota_bytes) = (CellId(0), AMPLE_QUOTA_BYTES);
-        let config = PlacementConfig { ticket_cell, quota_bytes, piece_bytes: PIECE_BYTES, fill_fraction, seed: 1 };
+        let config = PlacementConfig {
+            ticket_cell,
+            quota_bytes,
+            piece_bytes: PIECE_BYTES,
+            payload_geometry: GEOMETRY,
+            fill_fraction,
+            seed: 1,
+        };
         let mut model = Self {
             now: Timestamp(1_000_000),
             config,
-            placement: Placement::new(config, []),
+            placement: Placement::new(config, [], Box::new(create_buffer)),
             stored: BTreeMap::new(),
             damaged: BTreeSet::new(),
             download: None,
@@ -81,7 +95,7 @@ impl Model {
 
     /// Requests of the previous run stay in flight.
     fn restart_phone(&mut self) {
-        self.placement = Placement::new(self.config, self.list_holdings());
+        self.placement = Placement::new(self.config, self.list_holdings(), Box::new(create_buffer));
         (0..3).for_each(|index| self.placement.set_replica_connected(ReplicaIndex(index), true));
         self.download = None;
         self.responses.clear();
@@ -111,6 +125,7 @@ impl Model {
                     lengths.into_iter().for_each(|(content, length)| self.evict_pieces(content, length))
                 }
                 PlacementOutput::Recorded { sequence, .. } => assert!(sequence <= self.recorded_sequence),
+                PlacementOutput::Store(..) | PlacementOutput::Radio(_) => panic!("the phone has no radio link"),
             }
         }
     }
@@ -165,6 +180,7 @@ impl Model {
         Assignment {
             retired_contents: Vec::new(),
             role: ROLE,
+            first_live_content: None,
             revision: self.revision,
             report_sequence: self.recorded_sequence,
             entries: self.assigned.iter().map(|(&content, &length)| build_entry(content, length)).collect(),

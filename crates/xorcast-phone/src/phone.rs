@@ -138,9 +138,15 @@ impl Phone {
         self.driver.gateway.allow_origin(origin)
     }
 
-    /// Lets the phone download its assignment, for example while it charges on Wi-Fi. Off at each start.
+    /// Lets the phone store its assignment, for example while it charges on Wi-Fi. During a live match, the pieces
+    /// come over the radio if the phone has a link. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) {
         self.driver.update_placement(|placement, _| placement.set_fill_allowed(is_allowed));
+    }
+
+    /// Changes [`PhoneOptions::fill_fraction`], within 0 to 1.
+    pub(crate) fn set_fill_fraction(&self, fill_fraction: f64) {
+        self.driver.update_placement(|placement, now| placement.set_fill_fraction(now, fill_fraction.clamp(0.0, 1.0)));
     }
 
     /// A smaller quota takes effect when a coordinator majority has recorded the evictions.

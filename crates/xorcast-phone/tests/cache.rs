@@ -159,6 +159,7 @@ fn pieces_of_another_role_or_cluster_conflict() {
         entries,
         retired_contents: Vec::new(),
         fill_grant: None,
+        first_live_content: None,
     };
     assert_eq!(cache.find_conflicts(&assignment), [ContentId(2)]);
     assert_eq!(cache.find_conflicts(&Assignment { role: Role(0), ..assignment }), [ContentId(1), ContentId(2)]);

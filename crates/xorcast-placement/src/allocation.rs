@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Layout, Rendition, VenueParameters};
 
+use crate::low_rendition::allocate_low_renditions;
 use crate::revision::{DownloadLedger, Revision};
-use crate::{RankedCatalog, optimize_policy};
+use crate::{AllocationPolicy, RankedCatalog, optimize_policy};
 
 /// [`ClipAllocation::millipiece_count`] of one piece.
 pub const MILLIPIECES_PER_PIECE: u32 = 1000;
@@ -47,7 +48,7 @@ pub struct Allocation {
     pub typical_quota_bytes: u64,
     /// Whether storage beyond a clip's redundancy has no use except for cache hits, as in the schemes without XOR.
     pub prefers_whole_clips: bool,
-    /// Every clip of the input, by descending priority. A top-up appends its clips.
+    /// Every clip of the input, by descending priority, and the low renditions last. A top-up appends its clips.
     pub clips: Vec<ClipAllocation>,
     /// Millionths of a phone's storage that stay empty, because filling them would exceed a download limit.
     pub(crate) unallocated_millionths: u32,
@@ -74,19 +75,29 @@ impl Allocation {
 /// matches together download less than 20% of the quota, or twice the replaced share of the catalog if that is more.
 /// If the allocation has whole clips, that holds only for the typical quota: other phones keep the best clips that fit.
 pub fn allocate(parameters: &VenueParameters, clips: &[ClipForecast], previous: Option<&Allocation>) -> Allocation {
-    let catalog = RankedCatalog::new(clips);
-    let policy = optimize_policy(parameters, &catalog);
+    let (policy, optimum) = find_optimum(parameters, clips);
     match previous {
-        Some(previous) => Revision::new(parameters, &catalog, policy, previous).revise_between_matches(),
-        None => policy.build_allocation(parameters, &catalog),
+        Some(previous) => Revision::new(parameters, policy, optimum, previous).revise_between_matches(),
+        None => optimum,
     }
 }
 
 /// Returns the allocation for a live match, in which fills count against the origin cap.
 ///
-/// Only clip versions that `previous` lacks gain pieces, at most as many as the origin can send to the whole venue in
-/// [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S). As few clips as possible lose pieces.
+/// Only clip versions that `previous` lacks gain pieces, and as few clips as possible lose pieces. A cell fetches each
+/// placed piece once, so a new layout has at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
+/// The `origin` scheme has no radio, and downloads for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
 pub fn allocate_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
-    let catalog = RankedCatalog::new(clips);
-    Revision::new(parameters, &catalog, optimize_policy(parameters, &catalog), previous).revise_during_match()
+    let (policy, optimum) = find_optimum(parameters, clips);
+    Revision::new(parameters, policy, optimum, previous).revise_during_match()
+}
+
+fn find_optimum(parameters: &VenueParameters, clips: &[ClipForecast]) -> (AllocationPolicy, Allocation) {
+    let (low_renditions, low_bytes) = allocate_low_renditions(parameters, clips);
+    let typical_quota_bytes = parameters.typical_quota_bytes.saturating_sub(low_bytes);
+    let (remaining, catalog) =
+        (VenueParameters { typical_quota_bytes, ..parameters.clone() }, RankedCatalog::new(clips));
+    let policy = optimize_policy(&remaining, &catalog);
+    let Allocation { prefers_whole_clips, clips, .. } = policy.build_allocation(&remaining, &catalog);
+    (policy, Allocation::new(parameters, prefers_whole_clips, [clips, low_renditions].concat()))
 }

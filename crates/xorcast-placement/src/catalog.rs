@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use xorcast_proto::Rendition;
+
 use crate::ClipForecast;
 
 /// A clip's priority is its forecast weight over this power of its size. Admission refuses large clips first, so a
@@ -26,7 +28,7 @@ pub(crate) struct ClipClass {
     pub priority: f64,
 }
 
-/// Clips by descending priority.
+/// The originals by descending priority.
 #[derive(Clone, Debug)]
 pub struct RankedCatalog {
     pub(crate) clips: Vec<ClipForecast>,
@@ -44,7 +46,8 @@ impl RankedCatalog {
             let piece_count = f64::from(clip.source_piece_count.max(1));
             (*clip, [weight, weight * piece_count, piece_count, weight / piece_count.powf(SIZE_EXPONENT)])
         };
-        let mut rows: Vec<_> = clips.iter().map(build_row).collect();
+        let mut rows: Vec<_> =
+            clips.iter().filter(|clip| clip.rendition == Rendition::Original).map(build_row).collect();
         rows.sort_by(|(left, [.., left_priority]), (right, [.., right_priority])| {
             right_priority.total_cmp(left_priority).then(left.content.cmp(&right.content))
         });

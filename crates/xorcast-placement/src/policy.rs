@@ -10,6 +10,8 @@ use crate::{
 
 /// The highest `n / k` of the code.
 pub(crate) const MAX_CODE_EXPANSION: f64 = 5.0;
+/// A cell can rebuild a clip of which its sharers are expected to hold this many times `k` different pieces.
+pub(crate) const SURVIVING_COPY_COUNT: f64 = 1.05;
 
 /// Divides the ranked catalog into four tiers: whole, coded, spread and tail.
 ///
@@ -51,6 +53,11 @@ pub(crate) fn uses_xor(scheme: Scheme) -> bool {
 /// Returns the share of phones that still transmit after the tolerated sharer loss.
 pub(crate) fn get_surviving_share(parameters: &VenueParameters) -> f64 {
     (1.0 - parameters.forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss)
+}
+
+/// Returns the copies per cell that leave `k` pieces after the tolerated sharer loss, up to the code's length.
+pub(crate) fn count_spread_copies(parameters: &VenueParameters) -> f64 {
+    (SURVIVING_COPY_COUNT / get_surviving_share(parameters)).min(MAX_CODE_EXPANSION)
 }
 
 pub(crate) fn count_placed_pieces(source_piece_count: u32, expansion: f64) -> u32 {

@@ -6,12 +6,16 @@ use std::cmp::Reverse;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ContentId, SubsetFamily, VenueParameters, to_bytes_per_second};
+use xorcast_proto::{ContentId, Layout, Scheme, SubsetFamily, VenueParameters, to_bytes_per_second};
 
-use crate::policy::{MAX_CODE_EXPANSION, count_placed_pieces, get_surviving_share};
-use crate::{Allocation, AllocationPolicy, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_BYTES, RankedCatalog};
+use crate::policy::{SURVIVING_COPY_COUNT, count_placed_pieces, count_spread_copies, get_surviving_share};
+use crate::{Allocation, AllocationPolicy, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_BYTES, estimate_available_pieces};
 
-/// One top-up takes at most this long at the origin cap.
+/// Limit on `n / k` of a clip that is placed over the radio. It leaves room below two copies per cell for signatures
+/// and for the pieces of relays that fail.
+pub const MAX_TOP_UP_EXPANSION: f64 = 1.5;
+const MAX_REBUILD_COPY_COUNT: u32 = 24;
+/// One top-up of the `origin` scheme takes at most this long at the origin cap.
 pub const TOP_UP_DURATION_S: f64 = 300.0;
 /// Downloaded share of the quota per replaced share of the catalog. Rounding on each phone adds to it.
 const DOWNLOAD_SHARE_PER_REPLACED_SHARE: f64 = 1.85;
@@ -37,9 +41,18 @@ struct ClipAmounts {
     spread: u64,
 }
 
-/// Returns the copies per cell that leave `k` pieces after the tolerated sharer loss, up to the code's length.
-fn count_spread_copies(parameters: &VenueParameters) -> f64 {
-    (1.05 / get_surviving_share(parameters)).min(MAX_CODE_EXPANSION)
+/// Returns the least amount at which a cell can rebuild a clip with `layout` after the tolerated sharer loss, up to
+/// [`MAX_REBUILD_COPY_COUNT`].
+fn find_rebuild_amount(parameters: &VenueParameters, layout: &Layout) -> u64 {
+    let (source_count, phone_count) = (f64::from(layout.source_piece_count), parameters.phones_per_cell.max(1));
+    let get_piece_count = |copy_count: u32| source_count * (f64::from(copy_count) / f64::from(phone_count)).min(1.0);
+    let is_sufficient = |&copy_count: &u32| {
+        let refusal_share = 1.0 - get_surviving_share(parameters);
+        estimate_available_pieces(layout, get_piece_count(copy_count), phone_count, refusal_share)
+            >= SURVIVING_COPY_COUNT * source_count
+    };
+    let copy_count = (1..MAX_REBUILD_COPY_COUNT).find(is_sufficient).unwrap_or(MAX_REBUILD_COPY_COUNT);
+    (get_piece_count(copy_count) * f64::from(MILLIPIECES_PER_PIECE)) as u64
 }
 
 pub(crate) struct Revision<'a> {
@@ -55,13 +68,13 @@ pub(crate) struct Revision<'a> {
 impl<'a> Revision<'a> {
     pub(crate) fn new(
         parameters: &'a VenueParameters,
-        catalog: &RankedCatalog,
         policy: AllocationPolicy,
+        optimum: Allocation,
         previous: &Allocation,
     ) -> Self {
         let previous_ranks: FxHashMap<_, usize> =
             previous.clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
-        let mut allocation = Allocation { ledger: previous.ledger, ..policy.build_allocation(parameters, catalog) };
+        let mut allocation = Allocation { ledger: previous.ledger, ..optimum };
         let spread_fraction = count_spread_copies(parameters) / f64::from(parameters.phones_per_cell.max(1));
         let mut amounts = Vec::new();
         for clip in &mut allocation.clips {
@@ -104,6 +117,32 @@ impl<'a> Revision<'a> {
     }
 
     pub(crate) fn revise_during_match(mut self) -> Allocation {
+        match self.parameters.scheme {
+            Scheme::Origin => self.add_downloaded_clips(),
+            _ => self.add_broadcast_clips(),
+        }
+        // A phone with a large quota completes clips in their order, so a new order would start downloads.
+        let previous_ranks = std::mem::take(&mut self.previous_ranks);
+        let mut allocation = self.build_allocation();
+        allocation.clips.sort_by_key(|clip| previous_ranks.get(&clip.layout.content).unwrap_or(&usize::MAX));
+        allocation
+    }
+
+    fn add_broadcast_clips(&mut self) {
+        for (clip, amounts) in
+            self.allocation.clips.iter_mut().zip(&mut self.amounts).filter(|(_, amounts)| amounts.is_new)
+        {
+            let layout = &mut clip.layout;
+            let is_whole = amounts.optimal >= u64::from(layout.source_piece_count * MILLIPIECES_PER_PIECE);
+            if !is_whole && layout.family != SubsetFamily::Random {
+                layout.placed_piece_count = count_placed_pieces(layout.source_piece_count, MAX_TOP_UP_EXPANSION);
+            }
+            amounts.optimal = amounts.optimal.max(find_rebuild_amount(self.parameters, layout));
+            amounts.current = amounts.optimal;
+        }
+    }
+
+    fn add_downloaded_clips(&mut self) {
         let parameters = self.parameters;
         let phone_count = (f64::from(parameters.cell_count) * f64::from(parameters.phones_per_cell)).max(1.0);
         let limit_bytes = to_bytes_per_second(parameters.origin_mbit_s) * TOP_UP_DURATION_S / phone_count;
@@ -111,11 +150,6 @@ impl<'a> Revision<'a> {
         let mut limit = (limit_bytes / piece_bytes * f64::from(MILLIPIECES_PER_PIECE)) as u64;
         limit -= self.raise_amounts(limit, |clip| clip.spread.min(clip.optimal) * u64::from(clip.is_new));
         self.raise_amounts(limit, |clip| clip.optimal * u64::from(clip.is_new));
-        // A phone with a large quota completes clips in their order, so a new order would start downloads.
-        let previous_ranks = std::mem::take(&mut self.previous_ranks);
-        let mut allocation = self.build_allocation();
-        allocation.clips.sort_by_key(|clip| previous_ranks.get(&clip.layout.content).unwrap_or(&usize::MAX));
-        allocation
     }
 
     fn sum_amounts(&self, get_amount: impl Fn(&ClipAmounts) -> u64) -> u64 {

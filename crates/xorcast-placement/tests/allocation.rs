@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use xorcast_placement::*;
-use xorcast_proto::{ContentId, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second};
+use xorcast_proto::{ContentId, Rendition, Role, Scheme, VenueParameters, count_code_pieces, to_bytes_per_second};
 
 fn build_clip(content: u32, rank: u32) -> ClipForecast {
     ClipForecast {
         content: ContentId(content),
         encoding_hash: [content as u8; 32],
-        rendition: xorcast_proto::Rendition::Original,
+        rendition: Rendition::Original,
         source_piece_count: 2000 + content * 37 % 480,
         forecast_weight: f64::from(rank).powf(-0.8),
     }
@@ -204,17 +204,49 @@ fn changed_forecast_keeps_layouts_and_converges_over_matches() {
 }
 
 #[test]
-fn top_up_places_a_highlight_under_the_origin_cap_at_the_cost_of_few_clips() {
-    for scheme in [Scheme::Coded, Scheme::Multicast] {
+fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips() {
+    for (scheme, rank) in [(Scheme::Coded, 3), (Scheme::Coded, 600), (Scheme::Multicast, 3), (Scheme::Multicast, 600)] {
         let (parameters, mut clips, before) = build_reference(scheme);
-        clips.push(build_clip(700, 3));
+        clips.push(build_clip(700, rank));
         let after = allocate_top_up(&parameters, &clips, &before);
         let highlight = find_clip(&after, 700);
-        assert!(highlight.estimate_available_pieces(1000, 0.77) > highlight.layout.source_piece_count.into());
-        assert!(before.clips.iter().filter(|clip| !after.clips.contains(clip)).count() <= 10);
-        let sample_bytes: u64 =
-            (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
-        let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
-        assert!(duration_s <= 1.02 * TOP_UP_DURATION_S, "{scheme}: {duration_s} s");
+        let source_count = f64::from(highlight.layout.source_piece_count);
+        assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
+        assert!(f64::from(highlight.layout.placed_piece_count) <= (MAX_TOP_UP_EXPANSION * source_count).ceil());
+        // At most 10 clips shrink for each 6% of the highlight that a phone stores.
+        let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
+        let max_changed_count = 10.0 * (highlight.get_mean_piece_count() / source_count / 0.06).max(1.0);
+        assert!(changed_count as f64 <= max_changed_count, "{scheme}, rank {rank}: {changed_count} clips");
+    }
+}
+
+#[test]
+fn top_up_of_the_origin_scheme_stays_under_the_origin_cap() {
+    let (parameters, mut clips, before) = build_reference(Scheme::Origin);
+    clips.push(build_clip(700, 3));
+    let after = allocate_top_up(&parameters, &clips, &before);
+    let sample_bytes: u64 =
+        (0..100).map(|role| count_download_bytes(&before, &after, role, parameters.typical_quota_bytes)).sum();
+    let duration_s = sample_bytes as f64 * 400.0 / to_bytes_per_second(parameters.origin_mbit_s);
+    assert!((0.9..=1.02).contains(&(duration_s / TOP_UP_DURATION_S)), "{duration_s} s");
+}
+
+#[test]
+fn cell_can_rebuild_every_low_rendition_after_the_tolerated_sharer_loss() {
+    for scheme in [Scheme::Coded, Scheme::Multicast] {
+        let (parameters, mut clips, _) = build_reference(scheme);
+        let build_low_rendition =
+            |rank| ClipForecast { rendition: Rendition::Low, source_piece_count: 280, ..build_clip(1000 + rank, rank) };
+        clips.extend((1..=600).map(build_low_rendition));
+        let allocation = allocate(&parameters, &clips, None);
+        let entries: Vec<_> = (0..1000)
+            .flat_map(|role| allocation.build_assignment(Role(role), parameters.typical_quota_bytes))
+            .collect();
+        for content in [1001, 1300, 1600] {
+            assert!(find_clip(&allocation, content).estimate_available_pieces(1000, 0.77) > 280.0, "{scheme}");
+            let stored = entries.iter().filter(|entry| entry.layout.content == ContentId(content));
+            let copy_count = f64::from(stored.map(|entry| entry.piece_count).sum::<u32>()) / 280.0;
+            assert!(copy_count > 4.4, "{scheme} stores {copy_count} copies of {content}");
+        }
     }
 }

@@ -67,6 +67,8 @@ pub enum PhoneMessage {
     /// To any one replica, repeated at another until `RequestsRecorded` answers. It holds the oldest unrecorded
     /// reports, and `sequence` is the number of the last one.
     ReportRequests { sequence: u64, reports: Vec<RequestReport> },
+    /// Placement over the radio.
+    Fill(crate::FillReport),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +126,8 @@ pub enum CoordinatorMessage {
     RequestsRecorded {
         sequence: u64,
     },
+    /// Placement over the radio.
+    Fill(crate::FillCommand),
 }
 
 /// The cached pieces of one clip version that the phone has just read and verified.
@@ -145,6 +149,8 @@ pub struct Assignment {
     pub retired_contents: Vec<Range<ContentId>>,
     /// Present during a live match.
     pub fill_grant: Option<Signed<FillGrant>>,
+    /// Present during a live match. This and all later versions were published after its start.
+    pub first_live_content: Option<ContentId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 mod catalog;
 mod content;
 mod control;
+mod fill;
 mod frame;
 mod grant;
 mod ids;
@@ -22,6 +23,7 @@ pub mod wire;
 pub use catalog::*;
 pub use content::*;
 pub use control::*;
+pub use fill::*;
 pub use frame::*;
 pub use grant::*;
 pub use ids::*;

@@ -14,6 +14,7 @@ use xorcast_proto::timing::FRAME_LIFETIME;
 use xorcast_proto::{ContentId, FrameHeader, PhoneId, Timestamp};
 
 use crate::loss::{LossModel, LossState};
+use crate::piece_filter::PieceFilter;
 use crate::{BatchedFrame, ConfirmationId, FrameBatch, MAX_SUBSCRIPTIONS, RadioCommand, RadioEvent, TransmitOutcome};
 
 /// A batch that would make the queue longer than this is dropped at once.
@@ -87,6 +88,7 @@ enum Step<'a> {
 struct Receivers {
     stations: FxHashMap<PhoneId, Station>,
     subscribers: FxHashMap<ContentId, Vec<PhoneId>>,
+    piece_filter: PieceFilter,
     loss_model: LossModel,
     frame_sequence: u64,
     rng: fastrand::Rng,
@@ -108,6 +110,7 @@ impl Bus {
         let receivers = Receivers {
             stations: FxHashMap::default(),
             subscribers: FxHashMap::default(),
+            piece_filter: PieceFilter::default(),
             loss_model: LossModel::new(config.loss, config.loss_burst_frames),
             frame_sequence: 0,
             rng: fastrand::Rng::with_seed(config.seed),
@@ -128,6 +131,7 @@ impl Bus {
     /// Removes a phone that moves, crashes or disconnects, and discards its queued frames.
     pub fn detach_phone(&mut self, now: Timestamp, phone: PhoneId) -> Option<Station> {
         self.purge_frames(now, phone);
+        self.receivers.piece_filter.remove_phone(phone);
         let subscriptions = self.receivers.replace_subscriptions(phone, Vec::new());
         self.receivers.stations.remove(&phone).map(|station| Station { subscriptions, ..station })
     }
@@ -136,7 +140,10 @@ impl Bus {
     pub fn handle_command(&mut self, now: Timestamp, phone: PhoneId, command: RadioCommand) {
         match command {
             RadioCommand::Subscribe(contents) => drop(self.receivers.replace_subscriptions(phone, contents)),
-            RadioCommand::Transmit { .. } if !self.receivers.stations.contains_key(&phone) => {}
+            _ if !self.receivers.stations.contains_key(&phone) => {}
+            RadioCommand::SubscribePieces { content, pieces } => {
+                self.receivers.piece_filter.set_pieces(phone, content, pieces)
+            }
             RadioCommand::Transmit { frames, confirmation } => {
                 let batch =
                     QueuedBatch { sender: phone, queued_at_ns: to_nanoseconds(now), frames, offset: 0, confirmation };
@@ -273,7 +280,7 @@ impl Receivers {
         std::mem::replace(&mut station.subscriptions, contents)
     }
 
-    /// Returns the number of phones other than `sender` that received the frame.
+    /// Returns the number of phones other than `sender` that received the frame as subscribers of its clips.
     fn deliver_frame(
         &mut self,
         time: Timestamp,
@@ -284,7 +291,9 @@ impl Receivers {
     ) -> u32 {
         self.frame_sequence += 1;
         let mut receiver_count = 0;
-        for &receiver in header.terms.iter().filter_map(|term| self.subscribers.get(&term.content)).flatten() {
+        let requesters = header.terms.iter().filter_map(|term| self.subscribers.get(&term.content)).flatten();
+        let collectors = self.piece_filter.list_receivers(header).iter().map(|&phone| (phone, false));
+        for (receiver, is_requester) in requesters.map(|&phone| (phone, true)).chain(collectors) {
             if frame.addressee.is_some_and(|addressee| addressee != receiver) {
                 continue;
             }
@@ -294,7 +303,7 @@ impl Receivers {
                 && !station.loss_state.sample_loss(loss_model, self.frame_sequence, &mut self.rng)
             {
                 sink.deliver_event(time, receiver, RadioEvent::Frame { sender, frame: frame.bytes });
-                receiver_count += u32::from(receiver != sender);
+                receiver_count += u32::from(is_requester && receiver != sender);
             }
         }
         receiver_count

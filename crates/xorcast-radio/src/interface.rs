@@ -1,7 +1,7 @@
 //! What a phone and its radio tell each other.
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, ContentId, PhoneId};
+use xorcast_proto::{CellId, ContentId, PhoneId, PieceSet};
 
 use crate::FrameBatch;
 
@@ -20,6 +20,9 @@ pub enum RadioCommand {
     Transmit { frames: FrameBatch, confirmation: Option<ConfirmationId> },
     /// Discards the phone's queued frames, without confirmations. A change of cell does the same.
     Purge,
+    /// The radio also delivers the frames whose only term is one of `pieces` of `content`. It replaces the previous
+    /// `pieces` of `content`, covers at most [`xorcast_proto::MAX_COLLECTIONS`] versions, and can end with the link.
+    SubscribePieces { content: ContentId, pieces: PieceSet },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod frame_batch;
 mod interface;
 mod loss;
 mod multicast;
+mod piece_filter;
 mod radio;
 mod server;
 

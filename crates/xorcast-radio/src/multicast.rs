@@ -20,6 +20,7 @@ use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, FrameHeader, PhoneId, Timestamp};
 
 use crate::event_batch::append_event;
+use crate::piece_filter::PieceFilter;
 use crate::radio::CommandQueue;
 use crate::{
     BatchedFrame, Bus, BusConfig, BusSink, EventBatch, Radio, RadioCommand, RadioEvent, Station, TransmitOutcome,
@@ -59,7 +60,14 @@ impl Radio {
             let message = format!("group is {}; expected a multicast address", config.group);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let link = MulticastLink { config, socket: None, cell: None, records: Vec::new(), has_send_failed: false };
+        let link = MulticastLink {
+            config,
+            socket: None,
+            cell: None,
+            piece_filter: PieceFilter::default(),
+            records: Vec::new(),
+            has_send_failed: false,
+        };
         Ok(Self::spawn(async move |commands, events| link.run(&commands, events, cell).await))
     }
 }
@@ -95,6 +103,7 @@ struct MulticastLink {
     socket: Option<UdpSocket>,
     /// `None` without a socket.
     cell: Option<CellId>,
+    piece_filter: PieceFilter,
     /// Events that the phone has not been given yet.
     records: Vec<u8>,
     /// The socket has refused a datagram since the last confirmation.
@@ -136,11 +145,13 @@ impl MulticastLink {
                         append_event(&mut self.records, RadioEvent::Cell(self.cell));
                     }
                 }
-                command = commands.pop_command() => {
-                    if !matches!(command, RadioCommand::Subscribe(_)) {
-                        pacer.handle_command(get_timestamp(), phone, command);
+                command = commands.pop_command() => match command {
+                    RadioCommand::Subscribe(_) => {}
+                    RadioCommand::SubscribePieces { content, pieces } => {
+                        self.piece_filter.set_pieces(phone, content, pieces);
                     }
-                }
+                    command => pacer.handle_command(get_timestamp(), phone, command),
+                },
                 Some(_) = async { Some(self.socket.as_ref()?.readable().await) } => {
                     self.receive_datagrams(commands);
                     pacer.advance(get_timestamp(), &mut self);
@@ -184,8 +195,9 @@ impl MulticastLink {
             if let Ok((header, frame)) = postcard::take_from_bytes::<DatagramHeader>(&datagram[..byte_count])
                 && (header.version, Some(header.cell)) == (DATAGRAM_VERSION, self.cell)
                 && header.addressee.is_none_or(|addressee| addressee == self.config.phone)
-                && let Ok((FrameHeader { terms, .. }, _)) = FrameHeader::parse(frame)
-                && terms.iter().any(|term| subscriptions.contains(&term.content))
+                && let Ok((frame_header, _)) = FrameHeader::parse(frame)
+                && (frame_header.terms.iter().any(|term| subscriptions.contains(&term.content))
+                    || !self.piece_filter.list_receivers(&frame_header).is_empty())
             {
                 append_event(&mut self.records, RadioEvent::Frame { sender: header.sender, frame });
             }

@@ -21,7 +21,7 @@ pub(crate) struct QueuedCommands {
     pub subscriptions: Vec<ContentId>,
 }
 
-/// Holds at most one `Subscribe` and one `Purge`.
+/// Holds at most one `Subscribe`, one `Purge`, and one `SubscribePieces` for each clip version.
 #[derive(Default)]
 pub(crate) struct CommandQueue {
     state: Mutex<QueuedCommands>,
@@ -41,10 +41,14 @@ impl CommandQueue {
                 state.subscriptions.clone_from(contents);
                 state.commands.retain(|queued| !matches!(queued, RadioCommand::Subscribe(_)));
             }
+            &RadioCommand::SubscribePieces { content, .. } => {
+                let is_replaced = |queued: &RadioCommand| matches!(*queued, RadioCommand::SubscribePieces { content: other, .. } if other == content);
+                state.commands.retain(|queued| !is_replaced(queued));
+            }
             RadioCommand::Transmit { .. } if state.frame_bytes > MAX_COMMAND_QUEUE_BYTES => return Some(command),
             RadioCommand::Transmit { frames, .. } => state.frame_bytes += frames.byte_count(),
             RadioCommand::Purge => {
-                state.commands.retain(|queued| matches!(queued, RadioCommand::Subscribe(_)));
+                state.commands.retain(|queued| !matches!(queued, RadioCommand::Transmit { .. } | RadioCommand::Purge));
                 state.frame_bytes = 0;
             }
         }

@@ -302,11 +302,16 @@ impl BusSink for Receivers<'_, '_> {
 
     fn record_frame(&mut self, frame: xorcast_radio::FrameRecord) {
         let xorcast_radio::FrameRecord { started_at, sender, frame_bytes, clip_count, receiver_count } = frame;
-        let Runtime { context, cell, records, counters, .. } = self.runtime;
+        let Runtime { context, cell, records, counters, accepted_request_count, .. } = self.runtime;
         counters.frame_count += 1;
         counters.reception_count += u64::from(receiver_count);
-        counters.airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
-        self.phones.get_mut(&sender).expect("a sender is attached").sent_bytes += u64::from(frame_bytes);
+        let node = self.phones.get_mut(&sender).expect("a sender is attached");
+        node.sent_bytes += u64::from(frame_bytes);
+        if *accepted_request_count == 0 && to_seconds(started_at) < 0.0 {
+            node.placement_sent_bytes += u64::from(frame_bytes);
+        } else {
+            counters.airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
+        }
         if context.options.is_tracing_frames {
             let (time_s, clip_count) = (to_seconds(started_at), clip_count.into());
             records.frames.push(FrameRecord { time_s, cell: *cell, sender, frame_bytes, clip_count, receiver_count });

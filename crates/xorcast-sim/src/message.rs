@@ -23,6 +23,8 @@ pub(crate) enum Message {
 pub(crate) enum PhoneInput {
     /// The workload event with this index.
     Event(usize),
+    /// The warm-up starts or ends.
+    WarmUpChanged,
     /// The end of a connection attempt.
     Connect(ReplicaIndex),
     Coordinator(ReplicaIndex, CoordinatorMessage),
@@ -45,16 +47,18 @@ pub(crate) enum ReplicaMessage {
 }
 
 pub(crate) enum OriginInput {
-    /// `fetch` is the ID and the clip version of a new fetch.
+    /// `fetch` is the ID and the clip version of a new fetch, and whether it is for placement.
     Request {
         connection: ConnectionId,
         request: VerifiedRequest,
-        fetch: Option<(u64, ContentId)>,
+        fetch: Option<(u64, ContentId, bool)>,
     },
     Fill {
         connection: ConnectionId,
         fill: VerifiedFill,
         piece_count: u32,
+        /// Everything in the responses apart from the pieces.
+        header_bytes: u64,
     },
     LeaseRequest(LeaseRequest),
     LeaseVote(Voter, LeaseRequest),

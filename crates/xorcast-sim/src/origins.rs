@@ -7,7 +7,6 @@ use rustc_hash::FxHashMap;
 use xorcast_origin_core::{
     ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput, Voter,
 };
-use xorcast_placement::PIECE_OVERHEAD_BYTES;
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{ContentId, FetchId, OriginResponse, Timestamp};
 
@@ -16,8 +15,6 @@ use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessI
 
 /// Distinguishes a process's connection for fills from its connection for fetches.
 const FILL_FLAG: u64 = 1;
-/// A fill's HTTP headers and signature.
-const FILL_HEADER_BYTES: u64 = 256;
 
 pub(crate) fn build_connection_id(phone_index: usize, start_count: u32) -> ConnectionId {
     ConnectionId((phone_index as u64) << 32 | u64::from(start_count) << 1)
@@ -33,13 +30,14 @@ pub(crate) struct Origins<'a> {
     pub mailbox: Mailbox,
     pub outbox: Outbox,
     pub bytes_by_second: BTreeMap<i64, u64>,
-    pub bytes_by_content: FxHashMap<ContentId, u64>,
+    /// Keyed by the clip version, and by whether relays fetched the bytes for placement.
+    pub bytes_by_content: FxHashMap<(ContentId, bool), u64>,
     pub fill_bytes: u64,
     /// `None` after a crash.
     processes: Vec<Option<Origin<MemorySource>>>,
     /// Indexed by replica; `None` while the replica is not ready.
     voters: Vec<Option<LeaseVoter>>,
-    fetch_contents: FxHashMap<(ConnectionId, FetchId), ContentId>,
+    fetch_contents: FxHashMap<(ConnectionId, FetchId), (ContentId, bool)>,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
 }
 
@@ -113,10 +111,9 @@ impl<'a> Origins<'a> {
     fn handle_input(&mut self, now: Timestamp, origin: u8, input: OriginInput, outputs: &mut Vec<OriginOutput>) {
         let piece_bytes = self.context.parameters.geometry.piece_bytes();
         match (input, &mut self.processes[usize::from(origin)]) {
-            (OriginInput::Fill { connection, fill, piece_count }, process) => {
+            (OriginInput::Fill { connection, fill, piece_count, header_bytes }, process) => {
                 let (connection, byte_count) =
                     (ConnectionId(connection.0 | FILL_FLAG), u64::from(piece_count) * piece_bytes);
-                let header_bytes = FILL_HEADER_BYTES + u64::from(piece_count) * PIECE_OVERHEAD_BYTES;
                 self.open_fills
                     .insert((origin, connection), OpenFill { piece_count, unsent_bytes: header_bytes + byte_count });
                 match process {
@@ -126,7 +123,7 @@ impl<'a> Origins<'a> {
             }
             (_, None) => {}
             (OriginInput::Request { connection, request, fetch }, Some(process)) => {
-                self.fetch_contents.extend(fetch.map(|(id, content)| ((connection, id), content)));
+                self.fetch_contents.extend(fetch.map(|(id, content, is_fill)| ((connection, id), (content, is_fill))));
                 process.handle_request(now, connection, request, outputs);
             }
             (OriginInput::LeaseRequest(request), Some(process)) => {

@@ -55,8 +55,30 @@ pub(crate) struct Statistics {
     pub simulated_time_s: f64,
     pub election_count: u64,
     pub origin_fill_bytes: u64,
+    /// Frames that left a phone before time 0, while its cell had no accepted request.
+    pub placement_sent_bytes: ByteSummary,
+    /// Frames that reached a phone while it collected pieces.
+    pub placement_received_bytes: ByteSummary,
     /// Without fills.
     pub origin_bytes_by_clip: BTreeMap<String, u64>,
+    /// What relays fetched for placement. The signatures are part of `origin_fill_bytes`.
+    pub placement_origin_bytes_by_clip: BTreeMap<String, u64>,
+}
+
+/// Describes the phones whose byte count is not 0.
+#[derive(Debug, Serialize)]
+pub(crate) struct ByteSummary {
+    phone_count: u64,
+    mean: u64,
+    max: u64,
+}
+
+impl ByteSummary {
+    pub fn new(byte_counts: impl Iterator<Item = u64>) -> Self {
+        let add_phone = |(count, sum, max): (u64, u64, u64), bytes: u64| (count + 1, sum + bytes, max.max(bytes));
+        let (phone_count, sum, max) = byte_counts.filter(|&bytes| bytes > 0).fold((0, 0, 0), add_phone);
+        Self { phone_count, mean: sum / phone_count.max(1), max }
+    }
 }
 
 impl Counters {

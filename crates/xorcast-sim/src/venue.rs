@@ -1,6 +1,7 @@
 //! The whole venue: set-up, the serial step between windows, and the result files.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use crate::library::Version;
 use crate::message::{Message, Outbox, PhoneInput, ReplicaMessage};
 use crate::origins::Origins;
 use crate::phone::{ClientRequest, PhoneNode, count_held_pieces};
-use crate::statistics::Statistics;
+use crate::statistics::{ByteSummary, Statistics};
 
 /// Bounds the delay of commits, moves and server faults, which take effect between windows.
 const MAX_WINDOW: Duration = Duration::from_millis(20);
@@ -170,6 +171,7 @@ impl<'a> Venue<'a> {
         let window = self.now..self.now + self.context.network_delay.min(MAX_WINDOW);
         std::mem::take(&mut self.deferred_events).into_iter().for_each(|kind| self.apply_deferred_event(kind));
         self.dispatch_events(window.end);
+        self.dispatch_warm_up_changes(&window);
         self.coordinator.run_window(&window);
         if self.coordinator.has_leader() {
             self.publish_due_versions()?;
@@ -224,6 +226,15 @@ impl<'a> Venue<'a> {
                 }
             }
             self.next_event_index += 1;
+        }
+    }
+
+    fn dispatch_warm_up_changes(&mut self, window: &Range<Timestamp>) {
+        let workload = self.context.workload;
+        for time in workload.list_warm_up_changes().map(to_timestamp).filter(|time| window.contains(time)) {
+            for phone in workload.phones.iter().filter(|phone| phone.fill_fraction < 1.0) {
+                self.route_message(time, Message::Phone(phone.id, PhoneInput::WarmUpChanged));
+            }
         }
     }
 
@@ -311,19 +322,26 @@ impl<'a> Venue<'a> {
     fn take_statistics(&mut self) -> Statistics {
         let mut counters = std::mem::take(&mut self.coordinator.counters);
         self.cells.iter_mut().for_each(|cell| counters.merge(cell.take_counters()));
-        let mut origin_bytes_by_clip = BTreeMap::new();
-        for (content, record) in (0..).map(ContentId).zip(&self.versions) {
-            if let Some(byte_count) = self.origins.bytes_by_content.get(&content) {
-                *origin_bytes_by_clip.entry(record.clip_id.clone()).or_default() += byte_count;
+        let [origin_bytes_by_clip, placement_origin_bytes_by_clip] = [false, true].map(|is_fill| {
+            let mut bytes_by_clip = BTreeMap::new();
+            for (content, record) in (0..).map(ContentId).zip(&self.versions) {
+                if let Some(byte_count) = self.origins.bytes_by_content.get(&(content, is_fill)) {
+                    *bytes_by_clip.entry(record.clip_id.clone()).or_default() += byte_count;
+                }
             }
-        }
+            bytes_by_clip
+        });
+        let nodes = self.cells.iter().flat_map(|cell| cell.phones.values());
         Statistics {
+            placement_sent_bytes: ByteSummary::new(nodes.clone().map(|node| node.placement_sent_bytes)),
+            placement_received_bytes: ByteSummary::new(nodes.map(|node| node.placement.received_bytes)),
             bus_utilization: counters.airtime_s / counters.active_time_s.max(f64::MIN_POSITIVE),
             counters,
             simulated_time_s: to_seconds(self.now) - self.context.workload.get_start_time_s() + CONNECTION_TIME_S,
             election_count: self.coordinator.election_count,
             origin_fill_bytes: self.origins.fill_bytes,
             origin_bytes_by_clip,
+            placement_origin_bytes_by_clip,
         }
     }
 }

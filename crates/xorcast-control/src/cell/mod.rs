@@ -2,6 +2,7 @@
 
 mod admission;
 mod broadcast;
+mod fill;
 mod ownership;
 mod planner_term;
 mod resumption;

@@ -16,6 +16,7 @@ use xorcast_proto::{
 
 use super::Context;
 use super::admission::PendingRequest;
+use super::fill::FillScheduler;
 use super::resumption::{ACCEPTANCE_GRACE_PERIOD, ResumptionCount};
 use super::warm_up::WarmUp;
 use crate::{Command, VenueState};
@@ -64,6 +65,7 @@ pub(super) struct PlannerTerm {
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
     pub(super) warm_up: Option<WarmUp>,
+    fill: FillScheduler,
     next_cleanup_at: Timestamp,
     next_load_report_at: Timestamp,
     last_message_at: Timestamp,
@@ -102,6 +104,7 @@ impl PlannerTerm {
             close_proposal: None,
             rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
+            fill: FillScheduler::new(now, parameters),
             next_cleanup_at: now + CLEANUP_INTERVAL,
             next_load_report_at: now + 2 * LOAD_REPORT_INTERVAL,
             last_message_at: now,
@@ -130,7 +133,7 @@ impl PlannerTerm {
 
     /// Delays the next round after a stall, because opt-outs may be unread. A round is delayed only once.
     pub(super) fn delay_next_round(&mut self, now: Timestamp) {
-        if self.planner.next_timeout().is_some() {
+        if self.planner.next_timeout().or(self.get_fill_timeout()).is_some() {
             self.drain_until.get_or_insert(now + DRAIN_DURATION);
         }
     }
@@ -139,6 +142,7 @@ impl PlannerTerm {
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         if self.phones.remove(&phone).is_some() {
             self.planner.remove_phone(phone);
+            self.fill.remove_phone(phone);
             self.pending_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
             self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
         }
@@ -146,6 +150,9 @@ impl PlannerTerm {
 
     pub(super) fn handle_message(&mut self, context: &mut Context, phone: PhoneId, message: PhoneMessage) {
         self.last_message_at = context.now;
+        if self.fill.handle_message(context.now, phone, &message) {
+            return;
+        }
         match message {
             PhoneMessage::Status(status) => self.handle_status(context, phone, &status),
             PhoneMessage::PlannerUnresponsive { .. } if self.warm_up.is_none() => {
@@ -290,10 +297,21 @@ impl PlannerTerm {
             self.planner.handle_timeout(context.now, &mut self.planner_outputs);
             self.send_planner_outputs(context);
         }
+        if self.get_fill_timeout().is_some_and(|timeout| context.now >= timeout) {
+            self.drain_until = None;
+            self.fill.run_round(context, self.epoch);
+        }
     }
 
     pub(super) fn next_timeout(&self) -> Option<Timestamp> {
-        self.warm_up.iter().map(WarmUp::get_end).chain(self.get_planner_timeout()).min()
+        self.warm_up.iter().map(WarmUp::get_end).chain(self.get_planner_timeout()).chain(self.get_fill_timeout()).min()
+    }
+
+    /// Placement uses the bus only while no request is open or being admitted.
+    fn get_fill_timeout(&self) -> Option<Timestamp> {
+        let is_idle =
+            self.warm_up.is_none() && self.pending_requests.is_empty() && self.planner.next_timeout().is_none();
+        self.fill.next_timeout().filter(|_| is_idle).map(|timeout| timeout.max(self.drain_until.unwrap_or_default()))
     }
 
     /// Planning is suspended while no phone is heard. A replica that can send but not receive would otherwise see no

@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate, allocate_top_up};
+use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, VenueParameters};
 
 use super::VenueState;
+use super::catalog::VersionEntry;
 use crate::{Command, CommandError, Output, Phase, ReplicaInput};
 
 /// A live venue is in a burst while it has more than one open request per this many phones.
@@ -109,6 +111,12 @@ impl VenueState {
     pub(crate) fn create_allocation_job(&self, parameters: &VenueParameters) -> AllocationJob {
         let requested: BTreeSet<_> = self.open_requests.values().map(|request| request.content).collect();
         let is_in_use = |content| requested.contains(&content) && self.allocation.get_clip(content).is_some();
+        let is_top_up = self.phase == Phase::Live && self.allocation.revision > 0;
+        let get_weight = |content, entry: &VersionEntry| match (is_top_up, entry.is_retired) {
+            (false, _) => entry.forecast_weight,
+            (true, false) => self.get_forecast_share(content),
+            (true, true) => entry.forecast_weight / self.catalog.weight_sum,
+        };
         let mut clips: Vec<_> = (self.catalog.versions.iter())
             .filter(|&(&content, entry)| !entry.is_retired || is_in_use(content))
             .map(|(&content, entry)| ClipForecast {
@@ -116,7 +124,7 @@ impl VenueState {
                 encoding_hash: xorcast_coding::hash_encoding(&entry.version.manifest.payload),
                 rendition: entry.version.rendition,
                 source_piece_count: entry.version.manifest.payload.source_piece_count,
-                forecast_weight: entry.forecast_weight,
+                forecast_weight: get_weight(content, entry),
             })
             .collect();
         clips.sort_unstable_by_key(|clip| clip.content);
@@ -124,7 +132,7 @@ impl VenueState {
             allocation: self.get_allocation().clone(),
             base_revision: self.allocation.revision,
             catalog_revision: self.catalog.revision,
-            is_top_up: self.phase == Phase::Live && self.allocation.revision > 0,
+            is_top_up,
         };
         AllocationJob {
             parameters: parameters.clone(),

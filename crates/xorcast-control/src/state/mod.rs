@@ -40,6 +40,8 @@ struct OpenRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VenueState {
     phase: Phase,
+    /// The next content ID when the current or latest match went live.
+    first_live_content: ContentId,
     is_peering_enabled: bool,
     seats: BTreeMap<String, CellId>,
     revoked_token_ids: BTreeSet<u64>,
@@ -59,6 +61,7 @@ impl Default for VenueState {
     fn default() -> Self {
         Self {
             phase: Phase::Placement,
+            first_live_content: ContentId(0),
             is_peering_enabled: true,
             seats: BTreeMap::new(),
             revoked_token_ids: BTreeSet::new(),
@@ -82,6 +85,9 @@ impl VenueState {
     fn try_apply(&mut self, command: &Command) -> Result<Response, CommandError> {
         match *command {
             Command::SetPhase(phase) => {
+                if self.phase != Phase::Live {
+                    self.first_live_content = self.catalog.next_content;
+                }
                 if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
                     self.purge_versions();
                 }

@@ -15,6 +15,11 @@ impl VenueState {
         self.phase
     }
 
+    /// During a live match, this and all later versions were published after its start.
+    pub fn get_first_live_content(&self) -> ContentId {
+        self.first_live_content
+    }
+
     pub fn is_peering_enabled(&self) -> bool {
         self.is_peering_enabled
     }
@@ -92,6 +97,7 @@ impl VenueState {
             entries: self.get_allocation().build_assignment(entry.role, entry.quota_bytes),
             retired_contents: self.list_retired_contents(),
             fill_grant: None,
+            first_live_content: (self.phase == Phase::Live).then_some(self.first_live_content),
         })
     }
 

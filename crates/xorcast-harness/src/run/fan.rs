@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, watch};
 use xorcast_net::get_timestamp;
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
 use xorcast_proto::{ContentId, Holding, Timestamp};
-use xorcast_workload::{EventKind, Outcome, PlacementAckRecord, RequestRecord, Workload};
+use xorcast_workload::{EventKind, FillSetting, Outcome, PlacementAckRecord, RequestRecord, Workload};
 
 use super::clock::MatchClock;
 use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
@@ -87,6 +87,7 @@ pub fn count_pieces(holding: &Holding) -> u64 {
 pub struct Fan {
     context: Arc<FanContext>,
     observations: SharedObservations,
+    phone_index: usize,
     options: PhoneOptions,
     is_present: bool,
     is_crashed: bool,
@@ -100,7 +101,16 @@ impl Fan {
             context.workload.phones[phone_index];
         let options = PhoneOptions { id, ticket_cell, quota_bytes: storage_bytes, is_sharing, fill_fraction };
         let is_present = cell.is_some();
-        Self { context, observations, options, is_present, is_crashed: false, is_malicious: false, process: None }
+        Self {
+            context,
+            observations,
+            phone_index,
+            options,
+            is_present,
+            is_crashed: false,
+            is_malicious: false,
+            process: None,
+        }
     }
 
     /// Replays the events with `event_indexes`, then keeps the phone running. Returns only with an error.
@@ -117,8 +127,16 @@ impl Fan {
         let wait_for_clock = async { clock.wait_for(Option::is_some).await.map(|clock| *clock) };
         let clock = self.observe_during(wait_for_clock).await??.expect("the predicate requires a clock");
         self.update_process().await?;
-        for index in event_indexes {
-            let event = context.workload.events[index];
+        self.send_fill_setting(clock.get_time_s());
+        let mut warm_up_changes = context.workload.list_warm_up_changes().peekable();
+        for index in event_indexes.into_iter().map(Some).chain([None]) {
+            let event = index.map(|index| context.workload.events[index]);
+            while let Some(time_s) = warm_up_changes.next_if(|&time_s| event.is_none_or(|event| time_s <= event.time_s))
+            {
+                self.observe_during(clock.sleep_until(time_s)).await?;
+                self.send_fill_setting(time_s);
+            }
+            let Some((index, event)) = index.zip(event) else { break };
             self.observe_during(clock.sleep_until(event.time_s)).await?;
             let time_s = clock.get_time_s();
             self.replay_event(index as RequestTag, event.kind, time_s).await?;
@@ -157,6 +175,7 @@ impl Fan {
             EventKind::OptIn { .. } | EventKind::OptOut { .. } => {
                 self.options.is_sharing = matches!(kind, EventKind::OptIn { .. });
                 self.send_command(Command::SetConsent { is_sharing: self.options.is_sharing });
+                self.send_fill_setting(time_s);
             }
             EventKind::Move { .. } => self.is_present = true,
             EventKind::PhoneRestart { .. } => self.is_crashed = false,
@@ -194,8 +213,16 @@ impl Fan {
             if self.is_malicious {
                 self.send_command(Command::CorruptPayloads);
             }
+            self.send_fill_setting(self.to_time_s(get_timestamp()));
         }
         Ok(())
+    }
+
+    fn send_fill_setting(&self, time_s: f64) {
+        let (workload, scheme) = (&self.context.workload, self.context.launcher.setup.config.venue.scheme);
+        let FillSetting { is_allowed, fill_fraction } =
+            workload.get_fill_setting(self.phone_index, scheme, self.options.is_sharing, time_s);
+        self.send_command(Command::SetFill { is_allowed, fill_fraction });
     }
 
     fn send_command(&self, command: Command) {

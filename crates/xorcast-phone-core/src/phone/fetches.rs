@@ -264,7 +264,9 @@ impl Phone {
         let Some(pieces) = fetch.list_chunk_pieces(offset, data.len(), piece_bytes) else { return false };
         let mut chunk = pieces.iter().zip(data.chunks(piece_bytes));
         let mut is_deficit_cleared = false;
-        if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
+        if fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Fill) {
+            chunk.for_each(|(&piece, data)| self.retained.push_fill_piece(Term { content, piece }, data));
+        } else if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
             let previous_deficits = download.list_deficits();
             download.has_granted_pieces |= is_granted;
             let result =

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ContentId, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES,
-    Seed, Signed, Term, Timestamp,
+    ContentId, FILL_RELAY_PIECES, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap,
+    RELAY_BUFFER_PIECES, Seed, Signed, Term, Timestamp,
 };
 
 use super::Phone;
@@ -26,11 +26,22 @@ struct RetainedStore {
     expires_at: Timestamp,
 }
 
+type RelayBuffer = VecDeque<(Term, Box<[u8]>)>;
+
+fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]) {
+    if buffer.len() == capacity {
+        buffer.pop_front();
+    }
+    buffer.push_back((term, data.into()));
+}
+
 /// Each list is in order of age.
 #[derive(Default)]
 pub(super) struct RetainedPieces {
     seeds: Vec<SeedClip>,
-    relay_buffer: VecDeque<(Term, Box<[u8]>)>,
+    relay_buffer: RelayBuffer,
+    /// Pieces to broadcast for placement. They must not displace those that a request waits for.
+    fill_buffer: RelayBuffer,
     stores: Vec<RetainedStore>,
     /// A download of these versions that ends later does not become a seed.
     retired_contents: Vec<Range<ContentId>>,
@@ -57,14 +68,16 @@ impl RetainedPieces {
     }
 
     pub fn push_relay_piece(&mut self, term: Term, data: &[u8]) {
-        if self.relay_buffer.len() == RELAY_BUFFER_PIECES {
-            self.relay_buffer.pop_front();
-        }
-        self.relay_buffer.push_back((term, data.into()));
+        push_piece(&mut self.relay_buffer, RELAY_BUFFER_PIECES, term, data);
+    }
+
+    pub fn push_fill_piece(&mut self, term: Term, data: &[u8]) {
+        push_piece(&mut self.fill_buffer, FILL_RELAY_PIECES, term, data);
     }
 
     pub fn list_relay_pieces(&self, content: ContentId) -> impl Iterator<Item = (PieceIndex, &[u8])> {
-        let pieces = self.relay_buffer.iter().rev().filter(move |(term, _)| term.content == content);
+        let pieces =
+            self.fill_buffer.iter().chain(&self.relay_buffer).rev().filter(move |(term, _)| term.content == content);
         pieces.map(|(term, data)| (term.piece, &**data))
     }
 
@@ -118,6 +131,7 @@ impl Phone {
 
     fn remove_clips(&mut self, is_removed: impl Fn(ContentId) -> bool, outputs: &mut Vec<Output>) {
         self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
+        self.retained.fill_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.stores.retain(|retained| !is_removed(retained.content));
         if self.retained.seeds.extract_if(.., |seed| is_removed(seed.content)).count() > 0 {
             self.broadcast_status(outputs);

@@ -28,6 +28,10 @@ impl Exchange {
         self.attempt.take_if(|(receiver, _)| *receiver == replica);
     }
 
+    pub fn list_connected_replicas(&self) -> &[ReplicaIndex] {
+        &self.connected_replicas
+    }
+
     pub fn is_offline(&self) -> bool {
         self.connected_replicas.is_empty()
     }

@@ -48,22 +48,29 @@ struct QueuedRange {
 
 #[derive(Debug, Default)]
 pub(super) struct FillPlan {
-    role: Role,
+    pub role: Role,
     fill_grant: Option<Box<Signed<FillGrant>>>,
+    /// [`PlacementConfig::fill_fraction`] limits only the clip versions before this one.
+    first_live_content: Option<ContentId>,
     queue: VecDeque<QueuedRange>,
+    /// The assigned length of each stored prefix that exceeds it.
+    surplus: Vec<(ContentId, u32)>,
     /// The highest revision that a replica has announced since this plan was made.
     pub announced_revision: u64,
 }
 
 impl FillPlan {
     /// Removes what `assignment` lacks from `inventory` and appends it to `evictions`, then plans the downloads.
+    ///
+    /// During a live match, a phone that is within its quota keeps the surplus of current versions until
+    /// [`Self::reserve_space`] needs it, because it may never store what the surplus makes room for.
     pub fn new(
         config: &PlacementConfig,
         assignment: Assignment,
         inventory: &mut Inventory,
         evictions: &mut Vec<(ContentId, u32)>,
     ) -> Self {
-        let Assignment { role, mut entries, fill_grant, .. } = assignment;
+        let Assignment { role, mut entries, fill_grant, first_live_content, retired_contents, .. } = assignment;
         // The phone enforces its quota itself, because an assignment can predate a change of the quota.
         let (mut assigned_count, mut entry_count) = (0, 0);
         for entry in &mut entries {
@@ -73,23 +80,91 @@ impl FillPlan {
             assigned_count += u64::from(entry.piece_count);
             entry_count += usize::from(entry.piece_count > 0);
         }
-        shrink_inventory(&entries, inventory, evictions);
+        let (fill_grant, surplus) = (fill_grant.map(Box::new), list_surplus(&entries, inventory));
+        let mut plan = Self { role, fill_grant, first_live_content, surplus, ..Self::default() };
+        let is_live = plan.is_live();
+        let is_retired = |content| retired_contents.iter().any(|range| range.contains(&content));
+        plan.evict_surplus(|content| !is_live || is_retired(content), inventory, evictions);
+        plan.reserve_space(config, 0, 0, inventory, evictions);
 
-        let mut fraction_budget = (assigned_count as f64 * config.fill_fraction).round() as u64;
-        let mut plan = Self { role, fill_grant: fill_grant.map(Box::new), ..Self::default() };
+        let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
+        let limited_count: u32 = entries.iter().filter(|entry| is_limited(entry)).map(|entry| entry.piece_count).sum();
+        let mut fraction_budget = (f64::from(limited_count) * config.fill_fraction).round() as u64;
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
-            let list_range = start..take_from_budget(&mut fraction_budget, entry.piece_count);
+            let end = if is_limited(&entry) {
+                take_from_budget(&mut fraction_budget, entry.piece_count)
+            } else {
+                entry.piece_count
+            };
+            let list_range = start..end;
             if !list_range.is_empty() {
                 plan.queue.push_back(QueuedRange { range: DownloadRange { entry, list_range }, repaired_piece: None });
             }
         }
-        if plan.fill_grant.is_some() {
+        if is_live {
             // Under the origin's cap, a new highlight matters more than the rest of an unfinished fill.
             plan.queue.make_contiguous().sort_by_key(|queued| std::cmp::Reverse(queued.range.entry.layout.content));
         }
         plan
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.fill_grant.is_some()
+    }
+
+    /// Evicts the surplus unless the quota has room for `piece_count` more pieces of `entry_count` clip versions.
+    pub fn reserve_space(
+        &mut self,
+        config: &PlacementConfig,
+        piece_count: u32,
+        entry_count: usize,
+        inventory: &mut Inventory,
+        evictions: &mut Vec<(ContentId, u32)>,
+    ) {
+        let capacity =
+            count_capacity_pieces(config.quota_bytes, config.piece_bytes, inventory.count_contents() + entry_count);
+        if !self.surplus.is_empty() && inventory.count_stored_pieces() + u64::from(piece_count) > capacity {
+            self.evict_surplus(|_| true, inventory, evictions);
+        }
+    }
+
+    fn evict_surplus(
+        &mut self,
+        is_evicted: impl Fn(ContentId) -> bool,
+        inventory: &mut Inventory,
+        evictions: &mut Vec<(ContentId, u32)>,
+    ) {
+        for (content, length) in self.surplus.extract_if(.., |(content, _)| is_evicted(*content)) {
+            inventory.set_prefix_length(content, length.min(inventory.get_prefix_length(content)));
+            evictions.push((content, length));
+        }
+        self.surplus.shrink_to_fit();
+    }
+
+    /// Keeps only the ranges of versions that were published during the live match.
+    pub fn cancel_limited_ranges(&mut self) {
+        let is_live_content = |content| self.first_live_content.is_some_and(|first| content >= first);
+        self.queue.retain(|queued| is_live_content(queued.range.entry.layout.content));
+    }
+
+    /// Lists the clip versions that lack pieces.
+    pub fn list_contents(&self) -> impl Iterator<Item = ContentId> {
+        self.queue.iter().map(|queued| queued.range.entry.layout.content)
+    }
+
+    /// During a live match, a clip version has at most one range.
+    pub fn find_range(&self, content: ContentId) -> Option<&DownloadRange> {
+        self.list_contents().position(|other| other == content).map(|index| &self.queue[index].range)
+    }
+
+    /// Moves the range of `content` to the front of the queue, and returns it as a batch.
+    pub fn build_content_batch(&mut self, content: ContentId) -> Option<DownloadBatch> {
+        let index = self.list_contents().position(|other| other == content)?;
+        self.queue.make_contiguous()[..=index].rotate_right(1);
+        let ranges = vec![self.queue[0].range.clone()];
+        Some(DownloadBatch { role: self.role, ranges, fill_grant: self.fill_grant.clone() })
     }
 
     fn plan_repairs(&mut self, entry: AssignmentEntry, prefix_length: u32, inventory: &mut Inventory) {
@@ -101,7 +176,7 @@ impl FillPlan {
         list_pieces(&entry.layout, self.role, prefix_length, &mut pieces);
         inventory.retain_retracted(content, |piece| pieces.contains(piece));
         // A live match's origin capacity is reserved for delivery and for new clips.
-        if self.fill_grant.is_some() {
+        if self.is_live() {
             return;
         }
         for (index, piece) in (0..).zip(pieces) {
@@ -150,15 +225,10 @@ impl FillPlan {
     }
 }
 
-fn shrink_inventory(entries: &[AssignmentEntry], inventory: &mut Inventory, evictions: &mut Vec<(ContentId, u32)>) {
+fn list_surplus(entries: &[AssignmentEntry], inventory: &Inventory) -> Vec<(ContentId, u32)> {
     let lengths: BTreeMap<_, _> = entries.iter().map(|entry| (entry.layout.content, entry.piece_count)).collect();
-    for content in inventory.list_contents() {
-        let assigned_length = lengths.get(&content).copied().unwrap_or(0);
-        if assigned_length < inventory.get_prefix_length(content) {
-            inventory.set_prefix_length(content, assigned_length);
-            evictions.push((content, assigned_length));
-        }
-    }
+    let assigned = inventory.list_contents().into_iter().map(|content| (content, *lengths.get(&content).unwrap_or(&0)));
+    assigned.filter(|&(content, length)| length < inventory.get_prefix_length(content)).collect()
 }
 
 /// Subtracts up to `count` from `budget`, and returns the subtracted amount.

@@ -60,7 +60,9 @@ impl Inventory {
         self.retracted.get(&content).map_or(&[], Vec::as_slice)
     }
 
-    pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) {
+    /// Returns whether any of `pieces` was not yet retracted.
+    pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) -> bool {
+        let previous_count = self.get_retracted(content).len();
         for &piece in pieces {
             let retracted = self.retracted.entry(content).or_default();
             if let Err(index) = retracted.binary_search(&piece) {
@@ -68,6 +70,7 @@ impl Inventory {
                 self.changed.insert(content);
             }
         }
+        self.get_retracted(content).len() > previous_count
     }
 
     pub fn retain_retracted(&mut self, content: ContentId, is_retained: impl FnMut(&PieceIndex) -> bool) {
@@ -82,10 +85,18 @@ impl Inventory {
         }
     }
 
+    pub fn count_contents(&self) -> usize {
+        self.prefix_lengths.len()
+    }
+
+    /// Includes the retracted pieces, which use storage too.
+    pub fn count_stored_pieces(&self) -> u64 {
+        self.prefix_lengths.iter().map(|&(_, length)| u64::from(length)).sum()
+    }
+
     /// Returns the number of intact pieces.
     pub fn count_pieces(&self) -> u64 {
-        let stored_count: u64 = self.prefix_lengths.iter().map(|&(_, length)| u64::from(length)).sum();
-        stored_count.saturating_sub(self.retracted.values().map(|pieces| pieces.len() as u64).sum())
+        self.count_stored_pieces().saturating_sub(self.retracted.values().map(|pieces| pieces.len() as u64).sum())
     }
 
     pub fn has_changes(&self) -> bool {

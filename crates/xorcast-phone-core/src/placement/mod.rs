@@ -7,23 +7,32 @@
 //!
 //! A filled phone needs 8 bytes per clip version.
 
+mod collection;
 mod exchange;
 mod fill;
 mod inventory;
+mod radio;
 
 use std::time::Duration;
 
 use xorcast_proto::{
-    Assignment, CellId, ContentId, CoordinatorMessage, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Role, Timestamp,
+    Assignment, CellId, ContentId, CoordinatorMessage, Geometry, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Role,
+    Timestamp,
 };
+use xorcast_radio::RadioCommand;
 
+pub use self::collection::ReceivedPieces;
 use self::exchange::Exchange;
 use self::fill::FillPlan;
 pub use self::fill::{DownloadBatch, DownloadRange};
 use self::inventory::Inventory;
+pub use self::radio::BufferFactory;
+use self::radio::RadioFill;
 
 /// Phones answer a changed allocation within this time, so that they do not all enrol at once.
 const MAX_ENROLMENT_DELAY: Duration = Duration::from_secs(2);
+/// Pieces from the radio arrive one clip at a time. Their reports, each a Raft entry, are at least this far apart.
+const STORE_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_DOWNLOAD_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_DOWNLOAD_BACKOFF: Duration = Duration::from_secs(600);
 
@@ -33,14 +42,16 @@ pub struct PlacementConfig {
     pub quota_bytes: u64,
     /// The venue's nominal piece size.
     pub piece_bytes: u64,
-    /// The share of its assignment that the phone downloads, from 0 to 1.
+    /// The geometry of the payloads that this phone handles.
+    pub payload_geometry: Geometry,
+    /// The share of its assignment that the phone stores, from 0 to 1, apart from clips published during the match.
     pub fill_fraction: f64,
     /// Seeds the choice of replicas and the jitter of retries.
     pub seed: u64,
 }
 
 /// The driver executes outputs in order.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub enum PlacementOutput {
     Send {
         replica: ReplicaIndex,
@@ -48,6 +59,10 @@ pub enum PlacementOutput {
     },
     /// Download, verify, store and sync the pieces in order, then call [`Placement::finish_download`].
     Download(DownloadBatch),
+    /// Verify the pieces against the origin's signed hashes, store and sync them in order up to the first wrong one,
+    /// then call [`Placement::finish_store`].
+    Store(DownloadBatch, ReceivedPieces),
+    Radio(RadioCommand),
     /// Shorten each clip version's stored prefix to the given length.
     Evict(Vec<(ContentId, u32)>),
     /// A majority has recorded `holdings`. With `is_full`, the record holds nothing else.
@@ -70,9 +85,10 @@ pub struct FillProgress {
 }
 
 /// One phone's placement. After any input, and at [`Self::next_timeout`], call [`Self::poll_outputs`].
-#[derive(Debug)]
 pub struct Placement {
     config: PlacementConfig,
+    create_buffer: BufferFactory,
+    radio: RadioFill,
     random: fastrand::Rng,
     inventory: Inventory,
     exchange: Exchange,
@@ -84,6 +100,10 @@ pub struct Placement {
     /// The sequence of the last acknowledged report.
     recorded_sequence: u64,
     is_full_report_due: bool,
+    /// The last report that no eviction waited for.
+    last_growth_report_at: Timestamp,
+    /// Changes of the inventory are not reported before this time, unless an eviction waits for them.
+    report_at: Timestamp,
     /// While the phone reached no replica, the coordinators may have been restored from a backup. A partial report
     /// would then hide that the record is old, so the next report is a full one.
     was_offline: bool,
@@ -95,7 +115,10 @@ pub struct Placement {
     /// Executed when no change is unrecorded.
     evictions: Vec<(ContentId, u32)>,
     is_fill_allowed: bool,
+    /// A `Download` or a `Store` is open.
     is_downloading: bool,
+    /// Takes effect between downloads.
+    is_fraction_lowered: bool,
     download_backoff: Duration,
     /// After a failed download, the phone enrols again first: its assignment or its fill grant may be obsolete.
     is_plan_suspended: bool,
@@ -103,9 +126,15 @@ pub struct Placement {
 
 impl Placement {
     /// Returns the placement of a phone that has just started with `holdings` in its cache.
-    pub fn new(config: PlacementConfig, holdings: impl IntoIterator<Item = Holding>) -> Self {
+    pub fn new(
+        config: PlacementConfig,
+        holdings: impl IntoIterator<Item = Holding>,
+        create_buffer: BufferFactory,
+    ) -> Self {
         Self {
             config,
+            create_buffer,
+            radio: RadioFill::default(),
             random: fastrand::Rng::with_seed(config.seed),
             inventory: holdings.into_iter().collect(),
             exchange: Exchange::default(),
@@ -115,6 +144,8 @@ impl Placement {
             report_sequence: 0,
             recorded_sequence: 0,
             is_full_report_due: true,
+            last_growth_report_at: Timestamp(0),
+            report_at: Timestamp(0),
             was_offline: false,
             recorded_report: None,
             enrol_at: Some(Timestamp(0)),
@@ -122,6 +153,7 @@ impl Placement {
             evictions: Vec::new(),
             is_fill_allowed: true,
             is_downloading: false,
+            is_fraction_lowered: false,
             download_backoff: MIN_DOWNLOAD_BACKOFF,
             is_plan_suspended: false,
         }
@@ -129,10 +161,10 @@ impl Placement {
 
     /// Returns whether `message` belongs to [`Self::handle_message`].
     pub fn is_placement_message(message: &CoordinatorMessage) -> bool {
-        use CoordinatorMessage::{AllocationChanged, Assignment, PlacementRecorded, PlacementRejected};
+        use CoordinatorMessage::{AllocationChanged, Assignment, Fill, PlacementRecorded, PlacementRejected};
         matches!(
             message,
-            Assignment(_) | AllocationChanged { .. } | PlacementRecorded { .. } | PlacementRejected { .. }
+            Assignment(_) | Fill(_) | AllocationChanged { .. } | PlacementRecorded { .. } | PlacementRejected { .. }
         )
     }
 
@@ -146,7 +178,16 @@ impl Placement {
 
     /// Filling is allowed at first. Reports and evictions do not depend on it.
     pub fn set_fill_allowed(&mut self, is_allowed: bool) {
-        self.is_fill_allowed = is_allowed;
+        self.radio.has_demand_changed |= std::mem::replace(&mut self.is_fill_allowed, is_allowed) != is_allowed;
+    }
+
+    /// Changes [`PlacementConfig::fill_fraction`]. A lower value ends the fill until the next assignment, and evicts nothing.
+    pub fn set_fill_fraction(&mut self, now: Timestamp, fill_fraction: f64) {
+        let previous_fraction = std::mem::replace(&mut self.config.fill_fraction, fill_fraction);
+        self.is_fraction_lowered |= fill_fraction < previous_fraction;
+        if fill_fraction > previous_fraction {
+            self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+        }
     }
 
     pub fn set_quota(&mut self, now: Timestamp, quota_bytes: u64) {
@@ -180,18 +221,28 @@ impl Placement {
                 (self.role, self.revision, self.is_full_report_due) = (None, 0, true);
                 self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
             }
+            CoordinatorMessage::Fill(command) => self.handle_fill_command(now, replica, command),
             _ => {}
         }
     }
 
     /// While this is `false`, the driver ends a download as soon as it can.
     pub fn is_download_permitted(&self) -> bool {
-        self.is_fill_allowed && !self.is_plan_suspended && self.next_assignment.is_none() && self.evictions.is_empty()
+        self.is_fill_allowed
+            && !self.is_plan_suspended
+            && !self.is_fraction_lowered
+            && self.next_assignment.is_none()
+            && self.evictions.is_empty()
     }
 
     /// Ends a [`PlacementOutput::Download`] of which the first `stored_piece_count` pieces are verified and synced.
     /// The driver can end a batch early; `has_failed` delays the next one.
     pub fn finish_download(&mut self, now: Timestamp, stored_piece_count: u32, has_failed: bool) {
+        self.report_at = now;
+        self.record_stored(now, stored_piece_count, has_failed);
+    }
+
+    fn record_stored(&mut self, now: Timestamp, stored_piece_count: u32, has_failed: bool) {
         self.is_downloading = false;
         self.plan.record_stored(stored_piece_count, &mut self.inventory);
         if stored_piece_count > 0 {
@@ -207,7 +258,9 @@ impl Placement {
     /// Retracts stored `pieces` that failed verification. Idempotent. The next assignment outside a live match
     /// downloads them again.
     pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) {
-        self.inventory.retract_pieces(content, pieces);
+        if self.inventory.retract_pieces(content, pieces) {
+            self.report_at = Timestamp(0);
+        }
     }
 
     /// Returns the assignment that the next [`Self::poll_outputs`] applies.
@@ -224,7 +277,13 @@ impl Placement {
     }
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
-        if self.exchange.is_idle() { self.enrol_at } else { self.exchange.next_timeout() }
+        let report_at = (self.role.is_some() && self.inventory.has_changes()).then_some(self.report_at);
+        let exchange_timeout = if self.exchange.is_idle() {
+            self.enrol_at.into_iter().chain(report_at).min()
+        } else {
+            self.exchange.next_timeout()
+        };
+        exchange_timeout.into_iter().chain(self.radio.repeat_demand_at).min()
     }
 
     pub fn get_progress(&self) -> FillProgress {
@@ -244,11 +303,25 @@ impl Placement {
         {
             outputs.push(PlacementOutput::Recorded { role, sequence, is_full, holdings });
         }
+        if !self.is_downloading && std::mem::take(&mut self.is_fraction_lowered) {
+            self.plan.cancel_limited_ranges();
+            self.radio.has_demand_changed = true;
+        }
         if let Some(assignment) = self.next_assignment.take_if(|_| !self.is_downloading) {
             self.apply_assignment(now, *assignment);
         }
         if self.is_recorded() && !self.evictions.is_empty() {
             outputs.push(PlacementOutput::Evict(std::mem::take(&mut self.evictions)));
+        }
+        self.poll_radio(now, outputs);
+        if !self.is_downloading
+            && self.is_download_permitted()
+            && !self.is_filling_by_radio()
+            && let Some(batch) = self.plan.build_batch()
+        {
+            self.reserve_space(batch.count_pieces(), batch.ranges.len());
+            self.is_downloading = self.evictions.is_empty();
+            outputs.extend(self.is_downloading.then_some(PlacementOutput::Download(batch)));
         }
         if self.exchange.is_idle()
             && let Some(request) = self.build_request(now)
@@ -256,13 +329,10 @@ impl Placement {
             self.exchange.start_request(request);
         }
         outputs.extend(self.exchange.poll_send(now, &mut self.random));
-        if !self.is_downloading
-            && self.is_download_permitted()
-            && let Some(batch) = self.plan.build_batch()
-        {
-            self.is_downloading = true;
-            outputs.push(PlacementOutput::Download(batch));
-        }
+    }
+
+    fn reserve_space(&mut self, piece_count: u32, entry_count: usize) {
+        self.plan.reserve_space(&self.config, piece_count, entry_count, &mut self.inventory, &mut self.evictions);
     }
 
     fn is_recorded(&self) -> bool {
@@ -285,11 +355,17 @@ impl Placement {
         // The previous run of this phone can still have its next report in flight.
         self.report_sequence = self.report_sequence.max(assignment.report_sequence.saturating_add(1));
         self.is_plan_suspended = false;
+        (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
     }
 
     fn build_request(&mut self, now: Timestamp) -> Option<PhoneMessage> {
-        if self.role.is_some() && (self.is_full_report_due || self.inventory.has_changes()) {
+        let are_changes_due = self.inventory.has_changes() && (now >= self.report_at || !self.evictions.is_empty());
+        if self.role.is_some() && (self.is_full_report_due || are_changes_due) {
+            if self.evictions.is_empty() {
+                self.last_growth_report_at = now;
+            }
+            self.report_at = now;
             let is_full = std::mem::take(&mut self.is_full_report_due) | std::mem::take(&mut self.was_offline);
             // The clock separates the first reports of two runs that saw the same recorded sequence.
             self.report_sequence = self.report_sequence.saturating_add(1).max(if is_full { now.0 } else { 0 });

@@ -26,6 +26,8 @@ pub enum Command {
     Cancel { tag: RequestTag },
     /// Answered by `ConsentChanged`.
     SetConsent { is_sharing: bool },
+    /// Allows or forbids storing pieces, and changes `--fill-fraction`. It lasts until the phone restarts.
+    SetFill { is_allowed: bool, fill_fraction: f64 },
     /// Fault injection: the phone transmits wrong payloads until it restarts. Requires `--enable-fault-injection`.
     CorruptPayloads,
 }

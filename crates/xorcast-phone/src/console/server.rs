@@ -121,6 +121,10 @@ impl Interpreter<'_> {
                     events.send(event).await
                 });
             }
+            Command::SetFill { is_allowed, fill_fraction } => {
+                self.phone.set_fill_allowed(is_allowed);
+                self.phone.set_fill_fraction(fill_fraction);
+            }
             Command::CorruptPayloads if self.is_fault_injection_enabled => self.phone.corrupt_payloads(),
             Command::CorruptPayloads => return Err("corrupt_payloads requires --enable-fault-injection".to_owned()),
         }

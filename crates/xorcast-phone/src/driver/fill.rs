@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tokio::sync::mpsc;
 use xorcast_origin_client::FillClient;
-use xorcast_phone_core::placement::DownloadBatch;
-use xorcast_proto::ContentId;
+use xorcast_phone_core::placement::{DownloadBatch, ReceivedPieces};
+use xorcast_proto::{ContentId, PieceIndex};
 
 use super::Driver;
 use super::fill_chunks::{ChunkPart, split_batch};
@@ -19,10 +20,21 @@ use crate::{FillError, PhoneOptions};
 const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
 /// During a live match, the planner needs new clips soon.
 const LIVE_COMMIT_INTERVAL: Duration = Duration::from_secs(5);
+/// An idle connection to the origin stays open this long after pieces from the radio, because more usually follow.
+const STORE_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What a batch has done so far.
+#[derive(Default)]
+pub(super) struct BatchProgress {
+    pub stored_count: u32,
+    /// Pieces from the radio that do not match the origin's hashes. Nothing is stored after the first one.
+    pub wrong_pieces: Vec<PieceIndex>,
+}
 
 /// The state machine has at most one download outstanding, and one eviction per assignment.
 pub(super) enum CacheOperation {
-    Download(DownloadBatch),
+    /// With `ReceivedPieces`, the origin supplies only the hashes.
+    Fill(DownloadBatch, Option<ReceivedPieces>),
     Evict(Vec<(ContentId, u32)>),
 }
 
@@ -39,9 +51,19 @@ impl CacheWriter {
     }
 
     pub async fn run(mut self, mut operations: mpsc::UnboundedReceiver<CacheOperation>) {
-        while let Some(operation) = operations.recv().await {
+        loop {
+            let operation = tokio::select! {
+                biased;
+                operation = operations.recv() => operation,
+                () = tokio::time::sleep(STORE_IDLE_TIMEOUT), if self.client.is_some() => {
+                    self.client = None;
+                    continue;
+                }
+            };
+            let Some(operation) = operation else { return };
+            let is_download = matches!(operation, CacheOperation::Fill(_, None));
             let result = match operation {
-                CacheOperation::Download(batch) => Box::pin(self.download_batch(batch)).await,
+                CacheOperation::Fill(batch, received) => Box::pin(self.fill_batch(batch, received)).await,
                 CacheOperation::Evict(prefix_lengths) => {
                     let result = self.evict_pieces(prefix_lengths).await;
                     self.driver.finish_eviction();
@@ -49,7 +71,7 @@ impl CacheWriter {
                 }
             };
             self.driver.update_status(|status| status.fill_error = result.err());
-            self.client.take_if(|_| operations.is_empty());
+            self.client.take_if(|_| is_download && operations.is_empty());
         }
     }
 
@@ -68,20 +90,20 @@ impl CacheWriter {
         self.write_cache(move |cache| cache.evict_pieces(&prefix_lengths)).await
     }
 
-    async fn download_batch(&mut self, batch: DownloadBatch) -> Result<(), FillError> {
+    async fn fill_batch(&mut self, batch: DownloadBatch, received: Option<ReceivedPieces>) -> Result<(), FillError> {
         let contents = batch.ranges.iter().map(|range| range.entry.layout.content);
         let previous_lengths: Vec<_> =
             contents.map(|content| (content, self.driver.storage.cache.get_prefix_length(content))).collect();
-        let mut stored_count = 0;
-        let mut result = self.store_ranges(&batch, &mut stored_count).await;
-        if stored_count > 0
+        let mut progress = BatchProgress::default();
+        let mut result = self.store_ranges(&batch, received.as_ref(), &mut progress).await;
+        if progress.stored_count > 0
             && let Err(error) = self.write_cache(PieceCache::commit).await
         {
-            (stored_count, result) = (0, Err(error));
+            (progress.stored_count, result) = (0, Err(error));
             // The index in memory rolls back even if this commit fails too.
             _ = self.write_cache(move |cache| cache.evict_pieces(&previous_lengths)).await;
         }
-        self.driver.finish_download(stored_count, result.is_err());
+        self.driver.finish_batch(received.is_some(), progress, result.is_err());
         result
     }
 
@@ -91,7 +113,12 @@ impl CacheWriter {
         Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
     }
 
-    async fn store_ranges(&mut self, batch: &DownloadBatch, stored_count: &mut u32) -> Result<(), FillError> {
+    async fn store_ranges(
+        &mut self,
+        batch: &DownloadBatch,
+        received: Option<&ReceivedPieces>,
+        progress: &mut BatchProgress,
+    ) -> Result<(), FillError> {
         // An eviction that failed or was interrupted leaves unused slots, which count against the quota.
         if self.driver.storage.cache.has_unused_slots() {
             self.evict_pieces(Vec::new()).await?;
@@ -102,8 +129,18 @@ impl CacheWriter {
         let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
         for chunk in split_batch(batch, self.options.cluster.venue.geometry) {
             let parts: Vec<_> = chunk.iter().map(ChunkPart::as_fill_part).collect();
-            let download = client.download_parts(&parts, grant).await;
+            let download = match received {
+                None => client.download_parts(&parts, grant).await,
+                Some(received) => {
+                    let data = read_chunk(received.clone(), &chunk, piece_bytes).await?;
+                    let result = client.find_wrong_pieces(&parts, &data, grant).await;
+                    result.map(|wrong_pieces| progress.wrong_pieces.extend(wrong_pieces)).map(|()| data)
+                }
+            };
             let mut data = download.map_err(|error| FillError::Origin(error.to_string()))?;
+            if !progress.wrong_pieces.is_empty() {
+                continue;
+            }
             let storage = self.driver.storage.clone();
             // The parts before a failed write are in the index, so they count as stored.
             let (piece_count, result) = run_blocking(move || {
@@ -121,7 +158,7 @@ impl CacheWriter {
                 (piece_count, result)
             })
             .await;
-            *stored_count += piece_count as u32;
+            progress.stored_count += piece_count as u32;
             result?;
             if !self.driver.record_fill_progress((piece_count * piece_bytes) as u64) || Instant::now() >= commit_at {
                 break;
@@ -130,4 +167,11 @@ impl CacheWriter {
         self.client = Some(client);
         Ok(())
     }
+}
+
+/// The parts of `chunk` are consecutive pieces of one clip version.
+async fn read_chunk(received: ReceivedPieces, chunk: &[ChunkPart], piece_bytes: usize) -> io::Result<Bytes> {
+    let (position, piece_count) = (chunk[0].first_position, chunk.iter().map(|part| part.pieces.len()).sum::<usize>());
+    let mut data = vec![0; piece_count * piece_bytes];
+    run_blocking(move || received.read_pieces(position, &mut data).map(|()| data.into())).await
 }

@@ -27,7 +27,7 @@ pub(super) fn split_batch(batch: &DownloadBatch, geometry: Geometry) -> Vec<Vec<
     let [chunk_length, part_length] = [CHUNK_BYTES, PART_BYTES]
         .map(|byte_count| byte_count.div_ceil(geometry.piece_bytes() as usize).min(get_max_fill_pieces(geometry)));
     // Under the origin's cap, a new highlight must not wait for the clips behind it.
-    let max_parts = if batch.fill_grant.is_some() { 1 } else { MAX_FILL_PARTS };
+    let max_parts = if batch.fill_grant.is_some() && batch.ranges.len() > 1 { 1 } else { MAX_FILL_PARTS };
     let (mut chunks, mut list, mut last_length) = (Vec::<Vec<_>>::new(), Vec::new(), 0);
     for &DownloadRange { entry, ref list_range } in &batch.ranges {
         list_pieces(&entry.layout, batch.role, list_range.end, &mut list);

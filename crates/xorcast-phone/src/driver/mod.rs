@@ -79,7 +79,7 @@ impl Driver {
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
-            placement: Mutex::new(PlacementState::new(&options, &storage.cache, cache_operations)),
+            placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),
             status: watch::Sender::default(),

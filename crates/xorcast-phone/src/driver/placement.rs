@@ -6,12 +6,14 @@ use std::time::Instant;
 use tokio::sync::mpsc;
 use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_phone_core::placement::{Placement, PlacementConfig, PlacementOutput};
+use xorcast_phone_core::{Output, Storage};
 use xorcast_proto::Timestamp;
+use xorcast_radio::EventBatch;
 
 use super::Driver;
-use super::fill::CacheOperation;
-use crate::cache::PieceCache;
+use super::fill::{BatchProgress, CacheOperation};
 use crate::files::run_blocking;
+use crate::storage::DiskStorage;
 use crate::{PhoneOptions, PlacementRecord};
 
 /// After a scrub, the next one waits this many times its duration, so a failing disk cannot occupy the phone.
@@ -31,17 +33,20 @@ pub(super) struct PlacementState {
 impl PlacementState {
     pub fn new(
         options: &PhoneOptions,
-        cache: &PieceCache,
+        storage: Arc<DiskStorage>,
         cache_operations: mpsc::UnboundedSender<CacheOperation>,
     ) -> Self {
         let config = PlacementConfig {
             ticket_cell: options.ticket_cell,
             quota_bytes: options.quota_bytes,
             piece_bytes: options.cluster.venue.geometry.piece_bytes(),
+            payload_geometry: options.cluster.venue.geometry,
             fill_fraction: options.fill_fraction,
             seed: u64::from_le_bytes(generate_random_bytes()),
         };
-        let mut machine = Placement::new(config, cache.list_holdings());
+        let holdings = storage.cache.list_holdings();
+        let mut machine =
+            Placement::new(config, holdings, Box::new(move |byte_count| storage.create_buffer(byte_count)));
         machine.set_fill_allowed(false);
         Self {
             machine,
@@ -58,6 +63,15 @@ impl Driver {
     /// Passes an input to the placement state machine, and dispatches its outputs.
     pub fn update_placement(&self, input: impl FnOnce(&mut Placement, Timestamp)) {
         self.update_placement_state(|state, now| input(&mut state.machine, now));
+    }
+
+    pub(super) fn pass_radio_events_to_placement(&self, events: &EventBatch) {
+        let mut state = self.placement.lock();
+        let is_poll_due = events.iter().filter(|&event| state.machine.handle_radio_event(event)).count() > 0;
+        drop(state);
+        if is_poll_due {
+            self.update_placement(|_, _| {});
+        }
     }
 
     fn update_placement_state(&self, update: impl FnOnce(&mut PlacementState, Timestamp)) {
@@ -77,7 +91,13 @@ impl Driver {
                 PlacementOutput::Send { replica, message } => {
                     _ = self.delivery.lock().replicas.get(&replica).map(|sender| sender.send(&message));
                 }
-                PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Download(batch)),
+                PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Fill(batch, None)),
+                PlacementOutput::Store(batch, received) => {
+                    _ = state.cache_operations.send(CacheOperation::Fill(batch, Some(received)));
+                }
+                PlacementOutput::Radio(command) => {
+                    self.update_delivery(|_, _, outputs| outputs.push(Output::Radio(command)))
+                }
                 PlacementOutput::Evict(lengths) => {
                     state.queued_eviction_count += 1;
                     _ = state.cache_operations.send(CacheOperation::Evict(lengths));
@@ -104,10 +124,13 @@ impl Driver {
         state.machine.is_download_permitted()
     }
 
-    pub(super) fn finish_download(&self, stored_piece_count: u32, has_failed: bool) {
+    pub(super) fn finish_batch(&self, is_from_radio: bool, progress: BatchProgress, has_failed: bool) {
         self.update_placement_state(|state, now| {
             state.uncommitted_bytes = 0;
-            state.machine.finish_download(now, stored_piece_count, has_failed);
+            match is_from_radio {
+                true => state.machine.finish_store(now, progress.stored_count, &progress.wrong_pieces, has_failed),
+                false => state.machine.finish_download(now, progress.stored_count, has_failed),
+            }
             self.retract_damaged_pieces(&mut state.machine);
         });
     }

@@ -1,4 +1,4 @@
-//! The link between the radio and the delivery state machine.
+//! The link between the radio and the state machines.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -61,5 +61,6 @@ impl Driver {
                 }
             }
         });
+        self.pass_radio_events_to_placement(events);
     }
 }

@@ -13,6 +13,8 @@ use crate::library::Library;
 
 /// A longer list is indexed by a bitmap.
 const MAX_SCANNED_PIECES: usize = 64;
+/// Bounds the memory of a phone that sends pieces of every clip version.
+const MAX_INDEX_COUNT: usize = 192;
 
 pub(super) struct Cache {
     library: Arc<Library>,
@@ -141,6 +143,9 @@ impl Storage for Cache {
     fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
         let Some((layout, clip)) = self.library.get_placed_version(term.content) else { return PieceRead::Absent };
         let state = &mut *self.lock_state();
+        if state.indexes.len() > MAX_INDEX_COUNT {
+            state.indexes.clear();
+        }
         let membership = state.indexes.entry(term.content).or_insert_with(|| {
             let mut pieces = Vec::new();
             list_pieces(layout, state.role, state.prefix_lengths[term.content.0 as usize].into(), &mut pieces);

@@ -33,6 +33,7 @@ pub(crate) struct PhoneNode {
     index: usize,
     pub has_consent: bool,
     pub sent_bytes: u64,
+    pub placement_sent_bytes: u64,
     pub client: Client,
     pub placement: PlacementDriver,
     /// `None` outside the venue.
@@ -60,6 +61,7 @@ impl PhoneNode {
             index,
             has_consent: phone.is_sharing,
             sent_bytes: 0,
+            placement_sent_bytes: 0,
             client: Client::default(),
             placement,
             radio_cell: phone.cell,
@@ -142,6 +144,7 @@ impl PhoneNode {
         }
         match input {
             PhoneInput::Event(index) => self.handle_event(now, index, statuses, bus, runtime),
+            PhoneInput::WarmUpChanged => self.update_fill_setting(now, runtime),
             PhoneInput::Connect(replica) if self.is_connected(replica) => {}
             PhoneInput::Connect(replica) => match statuses[usize::from(replica.0)] {
                 status if status.is_reachable() => self.open_session(now, replica, runtime),
@@ -209,6 +212,7 @@ impl PhoneNode {
     fn set_consent(&mut self, now: Timestamp, has_consent: bool, runtime: &mut Runtime) {
         self.has_consent = has_consent;
         self.call_phone(now, runtime, |phone, outputs| phone.set_consent(now, has_consent, outputs));
+        self.update_fill_setting(now, runtime);
     }
 
     /// A timeout that has moved later keeps its earlier heap entry, which then schedules the later one.

@@ -5,29 +5,63 @@ use std::time::Duration;
 
 use xorcast_control::Command;
 use xorcast_origin_core::{ConnectionId, verify_fill};
-use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, PlacementOutput};
-use xorcast_proto::{Assignment, CoordinatorMessage, Holding, PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, PlacementOutput, ReceivedPieces};
+use xorcast_phone_core::{Buffer, MemoryBuffer};
+use xorcast_placement::list_pieces;
+use xorcast_proto::{Assignment, CoordinatorMessage, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Timestamp};
+use xorcast_radio::RadioEvent;
 
 use super::PhoneNode;
 use super::cache::Cache;
 use crate::cell::Runtime;
-use crate::context::Context;
+use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
 
 /// The speed at which a phone reads and verifies its whole cache.
 const SCRUB_BYTES_PER_SECOND: f64 = 300e6;
+/// A request for a signature covers at most this many bytes of pieces.
+const VERIFIED_CHUNK_BYTES: u64 = 1 << 20;
+/// The HTTP headers and the signature of a fill response.
+const FILL_HEADER_BYTES: u64 = 264;
+const DIGEST_BYTES: u64 = 32;
+
+struct OpenFill {
+    batch: DownloadBatch,
+    /// Present for pieces from the radio: those that do not match the origin's.
+    wrong_pieces: Option<Vec<PieceIndex>>,
+}
+
+fn start_machine(config: PlacementConfig, holdings: Vec<Holding>) -> Placement {
+    Placement::new(config, holdings, Box::new(|_| Ok(Arc::new(MemoryBuffer::default()) as Arc<dyn Buffer>)))
+}
+
+/// Compares the pieces with the origin's bytes, which has the same result as comparing their hashes.
+fn find_wrong_pieces(context: &Context, batch: &DownloadBatch, received: &ReceivedPieces) -> Vec<PieceIndex> {
+    let (range, mut pieces) = (&batch.ranges[0], Vec::new());
+    list_pieces(&range.entry.layout, batch.role, range.list_range.end, &mut pieces);
+    let (clip, piece_bytes) = (
+        &context.library.get_version(range.entry.layout.content).pieces,
+        context.payload_geometry.piece_bytes() as usize,
+    );
+    let mut data = vec![0; range.list_range.len() * piece_bytes];
+    received.read_pieces(range.list_range.start, &mut data).expect("a complete collection has all its bytes");
+    let pairs = pieces.into_iter().skip(range.list_range.start as usize).zip(data.chunks(piece_bytes));
+    pairs.filter(|&(piece, bytes)| bytes != clip.get_piece(piece)).map(|(piece, _)| piece).collect()
+}
 
 pub(crate) struct PlacementDriver {
     config: PlacementConfig,
     pub(super) machine: Placement,
     pub(super) cache: Arc<Cache>,
-    open_fill: Option<DownloadBatch>,
+    open_fill: Option<OpenFill>,
     fill_origin: u8,
     is_scrubbing: bool,
     /// Pieces in the acknowledged reports, indexed by content ID.
     recorded_counts: Vec<u16>,
     /// The sequence number of the last acknowledged report.
     pub recorded_sequence: u64,
+    /// Nominal bytes of the frames that arrived while the phone collected pieces.
+    pub received_bytes: u64,
 }
 
 impl PlacementDriver {
@@ -42,18 +76,20 @@ impl PlacementDriver {
             ticket_cell: phone.ticket_cell,
             quota_bytes: phone.storage_bytes,
             piece_bytes: context.parameters.geometry.piece_bytes(),
+            payload_geometry: context.payload_geometry,
             fill_fraction: phone.fill_fraction,
             seed,
         };
         let mut driver = Self {
             config,
-            machine: Placement::new(config, []),
+            machine: start_machine(config, Vec::new()),
             cache: Arc::new(Cache::new(context.library.clone())),
             open_fill: None,
             fill_origin: 0,
             is_scrubbing: false,
             recorded_counts: vec![0; context.library.versions.len()],
             recorded_sequence: 0,
+            received_bytes: 0,
         };
         let (now, replica, mut assignment) = (Timestamp(0), ReplicaIndex(0), Some(Box::new(assignment)));
         let (mut outputs, mut reports) = (Vec::new(), Vec::new());
@@ -81,6 +117,9 @@ impl PlacementDriver {
                         driver.record_ack(sequence, is_full, &holdings)
                     }
                     PlacementOutput::Evict(_) => unreachable!("the cache was empty"),
+                    PlacementOutput::Store(..) | PlacementOutput::Radio(_) => {
+                        unreachable!("the phone has no radio link yet")
+                    }
                 }
             }
             driver.machine.poll_outputs(now, &mut outputs);
@@ -91,7 +130,7 @@ impl PlacementDriver {
 
     /// Discards what a crash loses.
     pub fn reset(&mut self) {
-        self.machine = Placement::new(self.config, self.cache.list_holdings());
+        self.machine = start_machine(self.config, self.cache.list_holdings());
         (self.open_fill, self.is_scrubbing) = (None, false);
     }
 
@@ -123,7 +162,12 @@ impl PhoneNode {
             let driver = &mut self.placement;
             match output {
                 PlacementOutput::Send { replica, message } => self.send_to_replica(now, replica, message, runtime),
-                PlacementOutput::Download(batch) => self.start_fill(now, connection, batch, runtime),
+                PlacementOutput::Download(batch) => self.start_fill(now, connection, batch, None, runtime),
+                PlacementOutput::Store(batch, received) => {
+                    let wrong_pieces = find_wrong_pieces(runtime.context, &batch, &received);
+                    self.start_fill(now, connection, batch, Some(wrong_pieces), runtime);
+                }
+                PlacementOutput::Radio(command) => runtime.radio_commands.push((self.id, command)),
                 PlacementOutput::Evict(lengths) => {
                     lengths.into_iter().for_each(|(content, length)| driver.cache.set_prefix_length(content, length));
                 }
@@ -133,6 +177,36 @@ impl PhoneNode {
             }
         }
         self.schedule_timeout(self.placement.machine.next_timeout(), runtime);
+    }
+
+    pub(super) fn pass_radio_event_to_placement(
+        &mut self,
+        now: Timestamp,
+        event: RadioEvent<'_>,
+        runtime: &mut Runtime,
+    ) {
+        if let RadioEvent::Frame { frame, .. } = event {
+            if !self.placement.machine.is_collecting() {
+                return;
+            }
+            let Context { parameters, payload_geometry, .. } = runtime.context;
+            self.placement.received_bytes +=
+                frame.len() as u64 + u64::from(parameters.geometry.symbol_bytes - payload_geometry.symbol_bytes);
+        }
+        if self.placement.machine.handle_radio_event(event) {
+            self.poll_placement(now, runtime);
+        }
+    }
+
+    /// Applies [`xorcast_workload::Workload::get_fill_setting`].
+    pub(super) fn update_fill_setting(&mut self, now: Timestamp, runtime: &mut Runtime) {
+        let Context { workload, parameters, .. } = runtime.context;
+        let setting = workload.get_fill_setting(self.index, parameters.scheme, self.has_consent, to_seconds(now));
+        self.placement.machine.set_fill_allowed(setting.is_allowed);
+        self.placement.machine.set_fill_fraction(now, setting.fill_fraction);
+        if self.pause_backlog.is_none() {
+            self.poll_placement(now, runtime);
+        }
     }
 
     pub(super) fn start_scrub(&mut self, now: Timestamp, connection: ConnectionId, runtime: &mut Runtime) {
@@ -154,14 +228,28 @@ impl PhoneNode {
         self.poll_placement(now, runtime);
     }
 
-    fn start_fill(&mut self, now: Timestamp, connection: ConnectionId, batch: DownloadBatch, runtime: &mut Runtime) {
-        let batch = self.placement.open_fill.insert(batch);
-        let (key, piece_count) = (&runtime.context.coordinator_public_key, batch.count_pieces());
+    fn start_fill(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        batch: DownloadBatch,
+        wrong_pieces: Option<Vec<PieceIndex>>,
+        runtime: &mut Runtime,
+    ) {
+        let OpenFill { batch, wrong_pieces } = self.placement.open_fill.insert(OpenFill { batch, wrong_pieces });
+        let (key, batch_count) = (&runtime.context.coordinator_public_key, batch.count_pieces());
+        let batch_bytes = u64::from(batch_count) * runtime.context.parameters.geometry.piece_bytes();
+        let signature_bytes = batch_bytes.div_ceil(VERIFIED_CHUNK_BYTES) * FILL_HEADER_BYTES;
+        let (piece_count, header_bytes) = match wrong_pieces.as_deref() {
+            None => (batch_count, signature_bytes),
+            Some([]) => (0, signature_bytes),
+            Some(_) => (0, 2 * signature_bytes + u64::from(batch_count) * DIGEST_BYTES),
+        };
         match batch.fill_grant.as_ref().and_then(|grant| verify_fill(key, self.id, grant).ok()) {
             Some(fill) => runtime.send_to_origin(
                 now,
                 self.placement.fill_origin,
-                OriginInput::Fill { connection, fill, piece_count },
+                OriginInput::Fill { connection, fill, piece_count, header_bytes },
             ),
             None => self.finish_fill(now, 0, true, runtime),
         }
@@ -169,9 +257,15 @@ impl PhoneNode {
 
     pub(super) fn finish_fill(&mut self, now: Timestamp, piece_count: u32, has_failed: bool, runtime: &mut Runtime) {
         let driver = &mut self.placement;
-        let Some(batch) = driver.open_fill.take() else { return };
+        let Some(OpenFill { batch, wrong_pieces }) = driver.open_fill.take() else { return };
+        let is_verified = !has_failed && wrong_pieces.as_ref().is_some_and(Vec::is_empty);
+        let piece_count = if is_verified { batch.count_pieces() } else { piece_count };
         driver.cache.store_pieces(&batch, piece_count);
-        driver.machine.finish_download(now, piece_count, has_failed);
+        match wrong_pieces {
+            Some(_) if has_failed => driver.machine.finish_store(now, 0, &[], true),
+            Some(wrong_pieces) => driver.machine.finish_store(now, piece_count, &wrong_pieces, false),
+            None => driver.machine.finish_download(now, piece_count, has_failed),
+        }
         driver.fill_origin =
             (driver.fill_origin + u8::from(has_failed)) % runtime.context.workload.scenario.origin_count;
         self.poll_placement(now, runtime);

@@ -8,7 +8,7 @@ use xorcast_phone_core::placement::Placement;
 use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
 use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
 use xorcast_proto::{
-    CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, ReplicaIndex, Timestamp,
+    CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, Priority, ReplicaIndex, Timestamp,
 };
 use xorcast_radio::{RadioCommand, RadioEvent};
 
@@ -82,6 +82,7 @@ impl PhoneNode {
         if !(runtime.phone_outputs.is_empty() && matches!(event, RadioEvent::Frame { .. })) {
             self.perform_outputs(now, runtime);
         }
+        self.pass_radio_event_to_placement(now, event, runtime);
     }
 
     /// `scheduled` is the time of the timer heap's entry, which can be obsolete.
@@ -237,7 +238,8 @@ impl PhoneNode {
                     acceptance.payload.content
                 }
             };
-            fetch = Some((*id, content));
+            let is_fill = matches!(&**authorization, FetchAuthorization::Grant(grant) if grant.payload.priority == Priority::Fill);
+            fetch = Some((*id, content, is_fill));
         }
         let request = verify_request(&runtime.context.coordinator_public_key, self.id, request);
         runtime.send_to_origin(now, origin, OriginInput::Request { connection, request, fetch });

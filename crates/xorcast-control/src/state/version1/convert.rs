@@ -30,6 +30,7 @@ impl From<old::State> for VenueState {
         let clips = state.clips.into_iter().map(convert_entry).collect();
         Self {
             phase: transcode_value(state.phase),
+            first_live_content: ContentId(state.next_content),
             is_peering_enabled: state.peering == old::Peering::Enabled,
             seats: state.seats.into_iter().map(|(seat, cell)| (seat, CellId(cell))).collect(),
             revoked_token_ids: state.revoked_token_ids,

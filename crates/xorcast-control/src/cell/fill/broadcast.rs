@@ -1,0 +1,170 @@
+//! The placement of one clip version in one cell. Each *pass* polls the phones and sends what they lack once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use xorcast_placement::list_pieces;
+use xorcast_planner::PlacementView;
+use xorcast_proto::{ContentId, CoordinatorMessage, FillCommand, Layout, PhoneId, PieceIndex, Timestamp};
+
+use super::pacer::{Pacer, RoundIndex};
+use super::relays::Relays;
+use super::sharers::Sharers;
+use super::{Context, Demands};
+
+/// A phone that has not answered a poll within this time, after one round trip, is left out until its next demand.
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Time for the receivers to read a frame that has left the bus.
+const RECEIVE_DELAY: Duration = Duration::from_millis(40);
+/// A broadcast ends after this many consecutive passes that do not change the number of missing pieces.
+const MAX_STALLED_PASSES: u32 = 4;
+/// A receiver that loses half of the frames needs about 20 passes for a whole clip.
+const MAX_PASSES: u32 = 40;
+/// A sharer sends at most this many cached pieces in one pass, unless the cell has too few sharers for that.
+const SENDER_PIECE_LIMIT: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// No phone lacks a piece, or the version has left the allocation.
+    Finished,
+    Stalled,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Waiting { until: Timestamp },
+    Polling { until: Timestamp },
+    Sending,
+}
+
+pub(super) struct Broadcast {
+    pub content: ContentId,
+    pub priority: f64,
+    stage: Stage,
+    unanswered_phones: FxHashSet<PhoneId>,
+    /// For each placed piece, whether a phone lacks it and no sender has been assigned in this pass.
+    is_missing: Vec<bool>,
+    /// The sum over the answers of this pass, and that of the previous pass.
+    missing_counts: [usize; 2],
+    pass_count: u32,
+    stalled_pass_count: u32,
+    queue: VecDeque<(PhoneId, Vec<PieceIndex>)>,
+    last_round: RoundIndex,
+}
+
+impl Broadcast {
+    pub fn new(content: ContentId, priority: f64) -> Self {
+        Self {
+            content,
+            priority,
+            stage: Stage::Waiting { until: Timestamp(0) },
+            unanswered_phones: FxHashSet::default(),
+            is_missing: Vec::new(),
+            missing_counts: [0; 2],
+            pass_count: 0,
+            stalled_pass_count: 0,
+            queue: VecDeque::new(),
+            last_round: 0,
+        }
+    }
+
+    pub fn record_answer(&mut self, phone: PhoneId, pieces: &[PieceIndex]) {
+        if self.unanswered_phones.remove(&phone) {
+            self.missing_counts[0] += pieces.len();
+            for &piece in pieces {
+                self.is_missing.get_mut(usize::from(piece)).into_iter().for_each(|is_missing| *is_missing = true);
+            }
+        }
+    }
+
+    pub fn enqueue_pieces(&mut self, sender: PhoneId, pieces: Vec<PieceIndex>) {
+        self.queue.extend((!pieces.is_empty()).then_some((sender, pieces)));
+    }
+
+    /// Removes up to `max_count` queued pieces of one sender, for an order of `round`.
+    pub fn take_pieces(&mut self, round: RoundIndex, max_count: usize) -> Option<(PhoneId, Vec<PieceIndex>)> {
+        let (sender, pieces) = self.queue.front_mut()?;
+        self.last_round = round;
+        match pieces.len().checked_sub(max_count) {
+            Some(remaining_count @ 1..) => Some((*sender, pieces.split_off(remaining_count))),
+            _ => self.queue.pop_front(),
+        }
+    }
+
+    /// Enters the next stage if it is due. Returns the outcome when the broadcast has ended.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        table: &Sharers,
+        demands: &mut Demands,
+        relays: &mut Relays,
+        pacer: &Pacer,
+    ) -> Option<Outcome> {
+        let (now, content) = (context.now, self.content);
+        let Some(layout) = context.state.get_layout(content) else { return Some(Outcome::Finished) };
+        match self.stage {
+            Stage::Waiting { until } if now >= until => {
+                self.unanswered_phones.extend(demands.list_phones(content));
+                for &phone in &self.unanswered_phones {
+                    context.send_message(phone, CoordinatorMessage::Fill(FillCommand::Poll(content)));
+                }
+                self.is_missing = vec![false; layout.placed_piece_count as usize];
+                self.missing_counts = [0, self.missing_counts[0]];
+                self.stage =
+                    Stage::Polling { until: now + context.shared.config.parameters.control_rtt() + POLL_TIMEOUT };
+            }
+            Stage::Polling { until } if now >= until || self.unanswered_phones.is_empty() => {
+                self.unanswered_phones.drain().for_each(|phone| _ = demands.0.remove(&phone));
+                let [missing_count, previous_count] = self.missing_counts;
+                self.stalled_pass_count = if missing_count == previous_count { self.stalled_pass_count + 1 } else { 0 };
+                self.pass_count += 1;
+                if missing_count == 0 {
+                    return Some(Outcome::Finished);
+                } else if self.stalled_pass_count == MAX_STALLED_PASSES || self.pass_count > MAX_PASSES {
+                    return Some(Outcome::Stalled);
+                }
+                self.assign_senders(context, table, &layout, relays);
+                self.stage = Stage::Sending;
+            }
+            Stage::Sending
+                if self.queue.is_empty() && pacer.has_ended(self.last_round) && !relays.is_fetching(content) =>
+            {
+                self.stage = Stage::Waiting { until: now + RECEIVE_DELAY };
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Assigns each missing piece to a relay that holds it, or else to a sharer that has recorded it. Has the others
+    /// fetched from the origin.
+    fn assign_senders(&mut self, context: &mut Context, table: &Sharers, layout: &Layout, relays: &mut Relays) {
+        let mut sharers: Vec<_> = table.list_trusted_sharers(context.now).collect();
+        context.shared.random.shuffle(&mut sharers);
+        let mut remaining_count = self.is_missing.iter().filter(|&&is_missing| is_missing).count();
+        let piece_limit = SENDER_PIECE_LIMIT.max(4 * remaining_count.div_ceil(sharers.len().max(1)));
+        for (sender, pieces) in relays.claim_pieces(self.content, &sharers, &mut self.is_missing) {
+            remaining_count -= pieces.len();
+            self.enqueue_pieces(sender, pieces);
+        }
+        let (mut held_pieces, mut postponed_pieces) = (Vec::new(), Vec::new());
+        for &sender in &sharers {
+            if remaining_count == 0 {
+                return;
+            }
+            let Some(record) = context.state.get_record(sender, self.content) else { continue };
+            list_pieces(layout, record.role, record.prefix_length, &mut held_pieces);
+            held_pieces
+                .retain(|piece| self.is_missing[usize::from(*piece)] && record.retracted.binary_search(piece).is_err());
+            postponed_pieces.extend(held_pieces.drain(piece_limit.min(held_pieces.len())..));
+            held_pieces.iter().for_each(|&piece| self.is_missing[usize::from(piece)] = false);
+            remaining_count -= held_pieces.len();
+            self.enqueue_pieces(sender, held_pieces.clone());
+        }
+        // A piece whose holders have all reached `piece_limit` waits for the next pass.
+        postponed_pieces.into_iter().for_each(|piece| self.is_missing[usize::from(piece)] = false);
+        let absent_pieces = (0..=PieceIndex::MAX).zip(&self.is_missing).filter(|&(_, &is_missing)| is_missing);
+        relays.fetch_pieces(context, self.content, &Vec::from_iter(absent_pieces.map(|(piece, _)| piece)), sharers);
+    }
+}

@@ -1,0 +1,236 @@
+//! Placement over the radio: broadcasts the pieces that the cell's phones lack, while no request needs the bus.
+//!
+//! Each clip version is a [`Broadcast`]. A piece comes from a sharer that has recorded it, or else from the origin
+//! through one relay, so the origin's cost does not depend on the number of phones that store it. All state is soft.
+
+mod broadcast;
+mod pacer;
+mod relays;
+mod sharers;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_planner::PlacementView;
+use xorcast_proto::{
+    ContentId, CoordinatorMessage, Epoch, FillCommand, FillReport, Order, PhoneId, PhoneMessage, Scheme, Term,
+    Timestamp, Transmission, VenueParameters,
+};
+
+use self::broadcast::{Broadcast, Outcome};
+use self::pacer::{Pacer, ROUND_INTERVAL};
+use self::relays::Relays;
+use self::sharers::Sharers;
+use super::Context;
+use crate::Phase;
+
+/// Clip versions that are broadcast at once, so that one uses the bus while others wait for phones or the origin.
+const MAX_BROADCASTS: usize = 4;
+/// The same limit for a version that was published during the match, which therefore does not wait for older ones.
+const MAX_LIVE_BROADCASTS: usize = 6;
+/// Demands that allow no broadcast are examined again after this long.
+const SELECTION_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay between two broadcasts of one version doubles from the first value to the second. It bounds the
+/// transmissions that a phone can cause by never completing.
+const BACKOFF_RANGE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(64));
+
+/// For each phone, the clip versions of which it lacks pieces, in ascending order. No list is empty.
+#[derive(Default)]
+struct Demands(FxHashMap<PhoneId, Vec<ContentId>>);
+
+impl Demands {
+    fn list_phones(&self, content: ContentId) -> impl Iterator<Item = PhoneId> {
+        self.0.iter().filter(move |(_, contents)| contents.binary_search(&content).is_ok()).map(|(&phone, _)| phone)
+    }
+
+    fn set_contents(&mut self, phone: PhoneId, mut contents: Vec<ContentId>) {
+        contents.sort_unstable();
+        contents.dedup();
+        if contents.is_empty() {
+            self.0.remove(&phone);
+        } else {
+            self.0.insert(phone, contents);
+        }
+    }
+
+    fn remove_content(&mut self, phone: PhoneId, content: ContentId) {
+        let Some(contents) = self.0.get_mut(&phone) else { return };
+        contents.retain(|&other| other != content);
+        if contents.is_empty() {
+            self.0.remove(&phone);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Backoff {
+    delay: Duration,
+    ends_at: Timestamp,
+}
+
+pub(super) struct FillScheduler {
+    demands: Demands,
+    /// By descending priority.
+    broadcasts: Vec<Broadcast>,
+    backoffs: FxHashMap<ContentId, Backoff>,
+    sharers: Sharers,
+    relays: Relays,
+    pacer: Pacer,
+    next_round_at: Timestamp,
+    next_selection_at: Timestamp,
+}
+
+impl FillScheduler {
+    pub(super) fn new(now: Timestamp, parameters: &VenueParameters) -> Self {
+        Self {
+            demands: Demands::default(),
+            broadcasts: Vec::new(),
+            backoffs: FxHashMap::default(),
+            sharers: Sharers::default(),
+            relays: Relays::default(),
+            pacer: Pacer::new(parameters),
+            next_round_at: now,
+            next_selection_at: now,
+        }
+    }
+
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        self.demands.0.remove(&phone);
+        self.sharers.remove_phone(phone);
+        self.relays.remove_phone(phone);
+    }
+
+    /// Returns whether `message` belongs to this scheduler.
+    pub(super) fn handle_message(&mut self, now: Timestamp, phone: PhoneId, message: &PhoneMessage) -> bool {
+        self.sharers.observe_message(now, phone, message);
+        match *message {
+            PhoneMessage::Fill(FillReport::Demand { ref contents, ref wrong_senders }) => {
+                self.sharers.report_senders(phone, wrong_senders);
+                self.demands.set_contents(phone, contents.clone());
+            }
+            PhoneMessage::Fill(FillReport::Missing { content, ref pieces }) => {
+                if pieces.is_empty() {
+                    self.demands.remove_content(phone, content);
+                }
+                self.find_broadcast(content).into_iter().for_each(|broadcast| broadcast.record_answer(phone, pieces));
+            }
+            PhoneMessage::FetchResult { grant, fetched_count } if Relays::is_fill_grant(grant) => {
+                if let Some((content, pieces)) = self.relays.record_fetch(phone, grant, fetched_count)
+                    && let Some(broadcast) = self.find_broadcast(content)
+                {
+                    broadcast.enqueue_pieces(phone, pieces);
+                }
+            }
+            PhoneMessage::OrderResult { round, outcome } => return self.pacer.record_result(phone, round, outcome),
+            _ => return false,
+        }
+        true
+    }
+
+    fn find_broadcast(&mut self, content: ContentId) -> Option<&mut Broadcast> {
+        self.broadcasts.iter_mut().find(|broadcast| broadcast.content == content)
+    }
+
+    pub(super) fn next_timeout(&self) -> Option<Timestamp> {
+        match self.broadcasts.is_empty() {
+            true => (!self.demands.0.is_empty()).then_some(self.next_round_at.max(self.next_selection_at)),
+            false => Some(self.next_round_at),
+        }
+    }
+
+    /// The caller has checked that no request needs the bus.
+    pub(super) fn run_round(&mut self, context: &mut Context, epoch: Epoch) {
+        let (now, state) = (context.now, context.state);
+        self.next_round_at = now + ROUND_INTERVAL;
+        let is_radio_usable = state.get_phase() == Phase::Live
+            && state.is_peering_enabled()
+            && context.shared.config.parameters.scheme != Scheme::Origin
+            && self.sharers.list_trusted_sharers(now).next().is_some();
+        if !is_radio_usable {
+            self.broadcasts.clear();
+            for (phone, _) in self.demands.0.drain() {
+                context.send_message(phone, CoordinatorMessage::Fill(FillCommand::UseOrigin));
+            }
+            return;
+        }
+        self.relays.remove_unavailable(now, &self.sharers);
+        self.start_broadcast(context);
+        self.advance_broadcasts(context);
+        self.issue_orders(context, epoch);
+    }
+
+    /// Starts to broadcast the version that would serve the most requests from a cache.
+    fn start_broadcast(&mut self, context: &Context) {
+        let (now, state) = (context.now, context.state);
+        if now < self.next_selection_at || self.broadcasts.len() == MAX_LIVE_BROADCASTS {
+            return;
+        }
+        let oldest_content = match self.broadcasts.len() {
+            ..MAX_BROADCASTS => ContentId(0),
+            _ => state.get_first_live_content(),
+        };
+        let mut phone_counts: FxHashMap<ContentId, u32> = FxHashMap::default();
+        for contents in self.demands.0.values() {
+            let eligible = &contents[contents.partition_point(|&content| content < oldest_content)..];
+            eligible.iter().for_each(|&content| *phone_counts.entry(content).or_default() += 1);
+        }
+        self.backoffs.retain(|_, backoff| now < backoff.ends_at + BACKOFF_RANGE.1);
+        let is_startable = |&(content, _): &(ContentId, u32)| {
+            self.broadcasts.iter().all(|broadcast| broadcast.content != content)
+                && self.backoffs.get(&content).is_none_or(|backoff| now >= backoff.ends_at)
+                && state.get_layout(content).is_some()
+        };
+        let get_priority = |(content, phone_count): (ContentId, u32)| {
+            let hit_share = state.get_forecast_share(content) * f64::from(phone_count);
+            (f64::from(content >= state.get_first_live_content()) * f64::from(u32::MAX) + hit_share, content)
+        };
+        let candidates = phone_counts.into_iter().filter(is_startable).map(get_priority);
+        match candidates.max_by(|left, right| left.0.total_cmp(&right.0)) {
+            Some((priority, content)) => {
+                let index = self.broadcasts.partition_point(|broadcast| broadcast.priority >= priority);
+                self.broadcasts.insert(index, Broadcast::new(content, priority));
+            }
+            None => self.next_selection_at = now + SELECTION_INTERVAL,
+        }
+    }
+
+    fn advance_broadcasts(&mut self, context: &mut Context) {
+        let Self { broadcasts, demands, sharers, relays, pacer, backoffs, next_selection_at, .. } = self;
+        broadcasts.retain_mut(|broadcast| {
+            let Some(outcome) = broadcast.advance(context, sharers, demands, relays, pacer) else { return true };
+            let content = broadcast.content;
+            relays.release_content(content, outcome == Outcome::Stalled);
+            let delay = backoffs.get(&content).map_or(BACKOFF_RANGE.0, |last| (last.delay * 2).min(BACKOFF_RANGE.1));
+            backoffs.insert(content, Backoff { delay, ends_at: context.now + delay });
+            *next_selection_at = context.now;
+            false
+        });
+    }
+
+    fn issue_orders(&mut self, context: &mut Context, epoch: Epoch) {
+        let Some(round) = self.pacer.start_round(context.now) else { return };
+        let mut orders = Vec::new();
+        for broadcast in &mut self.broadcasts {
+            let content = broadcast.content;
+            while let max_count @ 1.. = self.pacer.count_permitted_pieces()
+                && let Some((sender, pieces)) = broadcast.take_pieces(round, max_count)
+            {
+                // The next pass assigns the pieces of a phone that has stopped sharing to another one.
+                if self.sharers.is_trusted_sharer(context.now, sender) {
+                    self.pacer.charge_order(pieces.len());
+                    let build_transmission = |piece| Transmission {
+                        terms: [Term { content, piece }].into_iter().collect(),
+                        addressee: None,
+                    };
+                    orders.push((sender, pieces.into_iter().map(build_transmission).collect()));
+                }
+            }
+        }
+        let Some(&(last_sender, _)) = orders.last() else { return };
+        let (cell, round, order_count) = (context.shared.cell, self.pacer.finish_round(last_sender), orders.len());
+        for (index, (sender, transmissions)) in orders.into_iter().enumerate() {
+            let order = Order { cell, epoch, round, is_result_requested: index + 1 == order_count, transmissions };
+            context.send_message(sender, CoordinatorMessage::Order(order));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The sharers that have fetched pieces from the origin in order to broadcast them.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_coding::hash_encoding;
+
+use xorcast_proto::{
+    ContentId, CoordinatorMessage, FILL_RELAY_PIECES, Grant, GrantSerial, PhoneId, PieceIndex, Priority, Timestamp,
+};
+
+use super::Context;
+use super::sharers::Sharers;
+
+/// Separates these grants from the planner's.
+const FILL_SERIAL_FLAG: u64 = 1 << 63;
+/// The origin drops a fetch that it has not started within this time. All cells fetch a new clip at once.
+const GRANT_LIFETIME: Duration = Duration::from_secs(60);
+
+struct Relay {
+    content: ContentId,
+    pieces: Vec<PieceIndex>,
+    /// Present until the phone reports the result.
+    open_grant: Option<GrantSerial>,
+    granted_at: Timestamp,
+    /// The current pass of `content` sends some of `pieces`, so no other grant may replace them.
+    is_in_use: bool,
+}
+
+/// A relay keeps its pieces after a broadcast, so a later pass needs the origin only if the relay has gone.
+#[derive(Default)]
+pub(super) struct Relays(FxHashMap<PhoneId, Relay>);
+
+impl Relays {
+    pub fn is_fill_grant(serial: GrantSerial) -> bool {
+        serial.0 & FILL_SERIAL_FLAG != 0
+    }
+
+    pub fn remove_phone(&mut self, phone: PhoneId) {
+        self.0.remove(&phone);
+    }
+
+    /// Forgets the fetches that will have no usable result.
+    pub fn remove_unavailable(&mut self, now: Timestamp, table: &Sharers) {
+        self.0.retain(|&phone, relay| {
+            relay.open_grant.is_none()
+                || (now < relay.granted_at + 2 * GRANT_LIFETIME && table.is_trusted_sharer(now, phone))
+        });
+    }
+
+    pub fn is_fetching(&self, content: ContentId) -> bool {
+        self.0.values().any(|relay| relay.content == content && relay.open_grant.is_some())
+    }
+
+    /// Returns the pieces that `phone` has fetched, unless `serial` is not its open grant.
+    pub fn record_fetch(
+        &mut self,
+        phone: PhoneId,
+        serial: GrantSerial,
+        fetched_count: u32,
+    ) -> Option<(ContentId, Vec<PieceIndex>)> {
+        let relay = self.0.get_mut(&phone)?;
+        relay.open_grant.take_if(|open_serial| *open_serial == serial)?;
+        relay.pieces.truncate(fetched_count as usize);
+        Some((relay.content, relay.pieces.clone()))
+    }
+
+    /// Clears in `is_missing` the pieces that a relay among `sharers` holds, and returns them by relay.
+    pub fn claim_pieces(
+        &mut self,
+        content: ContentId,
+        sharers: &[PhoneId],
+        is_missing: &mut [bool],
+    ) -> Vec<(PhoneId, Vec<PieceIndex>)> {
+        let claim_relay_pieces = |(&phone, relay): (&PhoneId, &mut Relay)| {
+            let held_pieces = if sharers.contains(&phone) { &relay.pieces[..] } else { &[] };
+            let pieces: Vec<_> = held_pieces
+                .iter()
+                .copied()
+                .filter(|&piece| std::mem::take(&mut is_missing[usize::from(piece)]))
+                .collect();
+            relay.is_in_use = !pieces.is_empty();
+            (phone, pieces)
+        };
+        self.0.iter_mut().filter(|(_, relay)| relay.content == content).map(claim_relay_pieces).collect()
+    }
+
+    /// Ends the use of the relays of `content`. With `is_suspect`, they may not hold what they have reported.
+    pub fn release_content(&mut self, content: ContentId, is_suspect: bool) {
+        self.0.retain(|_, relay| {
+            relay.is_in_use &= relay.content != content;
+            relay.content != content || !is_suspect
+        });
+    }
+
+    /// Divides `pieces` among those of `sharers` that were granted a fetch least recently. If too few are free, the
+    /// remaining pieces wait for a later pass.
+    pub fn fetch_pieces(
+        &mut self,
+        context: &mut Context,
+        content: ContentId,
+        pieces: &[PieceIndex],
+        mut sharers: Vec<PhoneId>,
+    ) {
+        let Some(version) = context.state.get_version(content).filter(|_| !pieces.is_empty()) else { return };
+        let (now, encoding_hash) = (context.now, hash_encoding(&version.manifest.payload));
+        sharers.retain(|phone| self.0.get(phone).is_none_or(|relay| !relay.is_in_use && relay.open_grant.is_none()));
+        sharers.sort_by_cached_key(|phone| self.0.get(phone).map(|relay| relay.granted_at));
+        for (phone, pieces) in sharers.into_iter().zip(pieces.chunks(FILL_RELAY_PIECES)) {
+            // A phone gets at most one grant at one time.
+            let serial = GrantSerial(FILL_SERIAL_FLAG | now.0);
+            let (piece_count, deadline) = (pieces.len() as u32, now + GRANT_LIFETIME);
+            let grant =
+                Grant { phone, serial, content, encoding_hash, piece_count, priority: Priority::Fill, deadline };
+            let grant = Box::new(context.shared.config.signing_key.sign(grant));
+            context.send_message(phone, CoordinatorMessage::Fetch { grant, pieces: pieces.to_vec() });
+            let relay =
+                Relay { content, pieces: pieces.to_vec(), open_grant: Some(serial), granted_at: now, is_in_use: true };
+            self.0.insert(phone, relay);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The receiving side of placement over the radio.
+//!
+//! During a live match, a phone with a radio link does not download its missing pieces. It tells the planner which
+//! clip versions it lacks, and collects their pieces from the frames that follow each poll. A complete collection
+//! becomes a [`PlacementOutput::Store`]. Frames are untrusted, and nothing is durable before that.
+
+use std::io;
+use std::sync::Arc;
+
+use xorcast_proto::{
+    ContentId, FILL_DEMAND_INTERVAL, FillCommand, FillReport, FrameHeader, MAX_COLLECTIONS, PhoneId, PhoneMessage,
+    PieceIndex, PieceSet, ReplicaIndex, Timestamp,
+};
+use xorcast_radio::{RadioCommand, RadioEvent};
+
+use super::collection::Collection;
+use super::{Placement, PlacementOutput};
+use crate::Buffer;
+
+/// The phone ignores the frames of at most this many senders. It forgets the oldest first.
+const MAX_EXCLUDED_SENDERS: usize = 128;
+
+/// Returns a temporary buffer for the given number of bytes, as [`crate::Storage::create_buffer`] does.
+pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
+
+#[derive(Default)]
+pub(super) struct RadioFill {
+    has_link: bool,
+    /// The planner has answered the demand of the current assignment with [`FillCommand::UseOrigin`].
+    pub is_origin_ordered: bool,
+    /// Least recently polled first.
+    collections: Vec<Collection>,
+    /// The version that the driver is storing.
+    stored_content: Option<ContentId>,
+    excluded_senders: Vec<PhoneId>,
+    unreported_senders: Vec<PhoneId>,
+    /// The planner's copy of the demand may lack a version, or the phone may no longer store.
+    pub has_demand_changed: bool,
+    /// Present while the last demand that was sent is not empty.
+    pub repeat_demand_at: Option<Timestamp>,
+    outputs: Vec<PlacementOutput>,
+}
+
+impl RadioFill {
+    fn find_index(&self, content: ContentId) -> Option<usize> {
+        self.collections.iter().position(|collection| collection.get_content() == content)
+    }
+
+    fn subscribe_to_pieces(&mut self, content: ContentId, pieces: PieceSet) {
+        self.outputs.push(PlacementOutput::Radio(RadioCommand::SubscribePieces { content, pieces }));
+    }
+
+    fn remove_collection(&mut self, index: usize) {
+        let content = self.collections.remove(index).get_content();
+        self.subscribe_to_pieces(content, PieceSet::default());
+    }
+}
+
+impl Placement {
+    /// Returns whether the event requires a call of [`Self::poll_outputs`].
+    pub fn handle_radio_event(&mut self, event: RadioEvent<'_>) -> bool {
+        match event {
+            RadioEvent::Cell(cell) => {
+                (self.radio.has_link, self.radio.has_demand_changed) = (cell.is_some(), true);
+                true
+            }
+            RadioEvent::Frame { sender, frame } if self.is_collecting() => self.receive_frame(sender, frame),
+            _ => false,
+        }
+    }
+
+    /// While this is `false`, the phone ignores all frames.
+    pub fn is_collecting(&self) -> bool {
+        !self.radio.collections.is_empty()
+    }
+
+    fn receive_frame(&mut self, sender: PhoneId, frame: &[u8]) -> bool {
+        let radio = &mut self.radio;
+        let Ok((FrameHeader { stripe, terms, .. }, symbol)) = FrameHeader::parse(frame) else { return false };
+        let [term] = terms[..] else { return false };
+        let Some(index) = radio.find_index(term.content).filter(|_| !radio.excluded_senders.contains(&sender)) else {
+            return false;
+        };
+        let collection = &mut radio.collections[index];
+        // After a failed write the symbol is still missing, as if the frame had been lost.
+        !collection.is_complete()
+            && collection.add_symbol(sender, term.piece, stripe, symbol).is_ok()
+            && collection.is_complete()
+    }
+
+    /// Returns whether the missing pieces come from the radio instead of the origin.
+    pub(super) fn is_filling_by_radio(&self) -> bool {
+        self.plan.is_live() && self.radio.has_link && !self.radio.is_origin_ordered
+    }
+
+    pub(super) fn handle_fill_command(&mut self, now: Timestamp, replica: ReplicaIndex, command: FillCommand) {
+        let FillCommand::Poll(content) = command else {
+            (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (true, true);
+            return;
+        };
+        let pieces = self.open_collection(content).map(Collection::list_missing_pieces).unwrap_or_default();
+        let radio = &mut self.radio;
+        radio.repeat_demand_at = radio.repeat_demand_at.map(|_| now + FILL_DEMAND_INTERVAL);
+        if !pieces.is_empty() {
+            radio.subscribe_to_pieces(content, pieces.iter().copied().collect());
+        }
+        let message = PhoneMessage::Fill(FillReport::Missing { content, pieces });
+        radio.outputs.push(PlacementOutput::Send { replica, message });
+    }
+
+    /// Returns `None` if the phone lacks no piece of `content`, or cannot collect them now. In that case it lists
+    /// `content` in a later demand.
+    fn open_collection(&mut self, content: ContentId) -> Option<&Collection> {
+        let range =
+            self.plan.find_range(content).filter(|_| self.is_fill_allowed && self.is_filling_by_radio())?.clone();
+        let radio = &mut self.radio;
+        let collection = match radio.find_index(content) {
+            Some(index) => radio.collections.remove(index),
+            None => {
+                if radio.collections.len() == MAX_COLLECTIONS {
+                    radio.remove_collection(radio.collections.iter().position(|other| !other.is_complete())?);
+                }
+                let geometry = self.config.payload_geometry;
+                let buffer = (self.create_buffer)(range.list_range.len() as u64 * geometry.piece_bytes()).ok()?;
+                Collection::new(self.plan.role, range, geometry, buffer)
+            }
+        };
+        radio.collections.push(collection);
+        let (piece_count, entry_count) =
+            (radio.collections.iter().map(Collection::count_pieces).sum(), radio.collections.len());
+        self.reserve_space(piece_count, entry_count);
+        self.radio.collections.last()
+    }
+
+    /// Ends a [`PlacementOutput::Store`], as [`Self::finish_download`] ends a download. `wrong_pieces` do not match
+    /// the origin's hashes, and are collected again.
+    pub fn finish_store(
+        &mut self,
+        now: Timestamp,
+        stored_piece_count: u32,
+        wrong_pieces: &[PieceIndex],
+        has_failed: bool,
+    ) {
+        if !self.inventory.has_changes() {
+            self.report_at = self.last_growth_report_at + super::STORE_REPORT_INTERVAL;
+        }
+        self.record_stored(now, stored_piece_count, has_failed);
+        let radio = &mut self.radio;
+        let Some(index) = radio.stored_content.take().and_then(|content| radio.find_index(content)) else { return };
+        for sender in wrong_pieces.iter().filter_map(|&piece| radio.collections[index].discard_piece(piece)) {
+            if !radio.excluded_senders.contains(&sender) {
+                radio.excluded_senders.push(sender);
+                radio.unreported_senders.push(sender);
+            }
+        }
+        radio.excluded_senders.drain(..radio.excluded_senders.len().saturating_sub(MAX_EXCLUDED_SENDERS));
+        radio.has_demand_changed |= !wrong_pieces.is_empty();
+    }
+
+    pub(super) fn poll_radio(&mut self, now: Timestamp, outputs: &mut Vec<PlacementOutput>) {
+        let is_active = self.is_fill_allowed && self.is_filling_by_radio();
+        for index in (0..self.radio.collections.len()).rev() {
+            let collection = &self.radio.collections[index];
+            let range = self.plan.find_range(collection.get_content()).filter(|_| is_active);
+            if !range.is_some_and(|range| collection.covers_range(self.plan.role, range)) {
+                self.radio.remove_collection(index);
+            }
+        }
+        outputs.append(&mut self.radio.outputs);
+        if self.radio.has_demand_changed || self.radio.repeat_demand_at.is_some_and(|time| time <= now) {
+            self.send_demand(now, is_active, outputs);
+        }
+        if !self.is_downloading
+            && self.is_download_permitted()
+            && let Some(collection) = self.radio.collections.iter().find(|collection| collection.is_complete())
+            && let Some(batch) = self.plan.build_content_batch(collection.get_content())
+        {
+            (self.is_downloading, self.radio.stored_content) = (true, Some(collection.get_content()));
+            outputs.push(PlacementOutput::Store(batch, collection.get_received_pieces()));
+        }
+    }
+
+    fn send_demand(&mut self, now: Timestamp, is_active: bool, outputs: &mut Vec<PlacementOutput>) {
+        let radio = &mut self.radio;
+        let contents: Vec<_> = self.plan.list_contents().take_while(|_| is_active).collect();
+        let repeat_at = (!contents.is_empty()).then_some(now + FILL_DEMAND_INTERVAL);
+        radio.has_demand_changed = false;
+        if std::mem::replace(&mut radio.repeat_demand_at, repeat_at).or(repeat_at).is_some() {
+            let wrong_senders = std::mem::take(&mut radio.unreported_senders);
+            let message = PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders });
+            let replicas = self.exchange.list_connected_replicas();
+            outputs.extend(replicas.iter().map(|&replica| PlacementOutput::Send { replica, message: message.clone() }));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Messages of placement over the radio, between a phone and its cell's planner.
+//!
+//! The planner polls the phones that lack pieces of a clip version, orders each missing piece to be broadcast once, and
+//! repeats this until no phone lacks one.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ContentId, PhoneId, PieceIndex};
+
+/// A phone that has not been polled for this long repeats its [`FillReport::Demand`].
+pub const FILL_DEMAND_INTERVAL: Duration = Duration::from_secs(10);
+/// Limit on the pieces of a grant with [`crate::Priority::Fill`]. A phone keeps those of its latest such grant.
+pub const FILL_RELAY_PIECES: usize = 128;
+/// A phone collects pieces of at most this many clip versions at once.
+pub const MAX_COLLECTIONS: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FillReport {
+    /// To every replica: the phone lacks assigned pieces of `contents`, and may store them. It replaces the last one.
+    /// Since then, frames of `wrong_senders` have given pieces that do not match the origin's hashes.
+    Demand { contents: Vec<ContentId>, wrong_senders: Vec<PhoneId> },
+    /// Answers [`FillCommand::Poll`]. The phone's radio is subscribed to `pieces`.
+    Missing { content: ContentId, pieces: Vec<PieceIndex> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FillCommand {
+    Poll(ContentId),
+    /// No phone of the cell can broadcast. The phone downloads its current assignment from the origin.
+    UseOrigin,
+}
