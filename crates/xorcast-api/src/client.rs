@@ -102,6 +102,16 @@ impl ApiClient {
         self.get_json("/v1/origin-policy").await
     }
 
+    pub async fn list_origin_clips(&self) -> Result<Vec<crate::OriginClip>, ApiError> {
+        self.get_json("/v1/origin-clips").await
+    }
+
+    /// Returns the next content ID of the first replica, after one attempt with a timeout of 2 s.
+    pub async fn send_origin_report(&self, report: &crate::OriginReport) -> Result<xorcast_proto::ContentId, ApiError> {
+        let request = self.build_request(0, Method::POST, "/v1/origin-reports").json(report);
+        Ok(send_once(request.timeout(2 * MIN_PROBE_TIMEOUT)).await?.json().await?)
+    }
+
     pub async fn set_phase(&self, phase: Phase) -> Result<(), ApiError> {
         self.send_json(Method::PUT, "/v1/phase", &phase).await
     }

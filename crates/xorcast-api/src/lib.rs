@@ -5,6 +5,7 @@ mod catalog;
 mod client;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
+mod origins;
 mod readiness;
 mod types;
 
@@ -13,5 +14,6 @@ pub use catalog::*;
 pub use client::{ApiClient, ApiError};
 #[cfg(feature = "client")]
 pub use dashboard_proxy::{DASHBOARD_PATH, DashboardProxy};
+pub use origins::*;
 pub use readiness::*;
 pub use types::*;

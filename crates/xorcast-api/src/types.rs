@@ -53,6 +53,18 @@ pub struct Status {
     pub enrolled_phone_count: usize,
     pub connected_phone_count: usize,
     pub open_request_count: usize,
+    /// Indexed by origin. It is empty until the first leader has observed the origins.
+    pub origins: Vec<crate::OriginStatus>,
+    /// Clips with a file that every live origin lacks.
+    pub lost_clip_count: usize,
+    pub problems: Vec<Problem>,
+}
+
+/// A fault that needs an operator. Each text is one sentence without its period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub summary: String,
+    pub remedy: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

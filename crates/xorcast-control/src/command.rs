@@ -72,6 +72,8 @@ pub enum Command {
         base_revision: u64,
         command: Box<Command>,
     },
+    /// Indexed by origin.
+    SetOriginHealth(Vec<crate::OriginHealth>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -128,6 +128,7 @@ pub enum ReplicaInput {
         summary: Option<PlannerSummary>,
     },
     Optimized(Box<crate::AllocationUpdate>),
+    OriginReport(xorcast_api::OriginReport),
 }
 
 /// The failure detector's message between replicas.
@@ -142,5 +143,7 @@ pub struct Heartbeat {
     pub(crate) is_leader: bool,
     /// The sender is the leader or reaches it, and can therefore commit.
     pub(crate) reaches_leader: bool,
+    /// The origins whose reports the sender receives.
+    pub(crate) reporting_origins: Vec<u8>,
     pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
 }

@@ -23,5 +23,5 @@ pub use interface::*;
 pub use replica::*;
 pub use session::*;
 pub use state::*;
-pub use xorcast_api::{ClipDetails, Forecast, LowRendition, Phase, Publication};
+pub use xorcast_api::{ClipDetails, Forecast, LowRendition, ORIGIN_REPORT_INTERVAL, OriginReport, Phase, Publication};
 pub use xorcast_proto::{MAX_CLIP_COUNT, list_successors};

@@ -51,6 +51,7 @@ pub async fn drive_replica(
         }
         if get_timestamp() >= replica.next_timeout() {
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
+            replica.set_origin_count(context.config.origins.len() as u8);
             replica.set_available(!*context.is_shutting_down.borrow());
             let state = context.venue.read_state();
             replica.handle_timeout(get_timestamp(), &state, &mut outputs);

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use tokio::sync::Notify;
 use xorcast_coding::hash_encoding;
 use xorcast_origin_core::{ClipPieces, DamagedPiece};
 use xorcast_proto::{Hash, MAX_SEGMENTS, Manifest, PerSegment, PieceIndex, PieceMap};
 
 use crate::clip_file::ClipFile;
 use crate::codeword::{Codeword, Purpose};
+use crate::inventory::Inventory;
 use crate::lock_mutex;
 use crate::region::Region;
 use crate::store::{Damage, Store, StoreError};
@@ -25,7 +25,7 @@ pub struct StoredClip {
     /// A sparse file with space for each segment's code.
     recovery_file: Mutex<Option<Region>>,
     is_damaged: AtomicBool,
-    damage_signal: Arc<Notify>,
+    inventory: Arc<Inventory>,
 }
 
 /// Blocks of one segment, in ascending order.
@@ -35,8 +35,7 @@ pub struct BlockList {
 }
 
 impl StoredClip {
-    /// `damage_signal` is notified when the clip turns out to be damaged.
-    pub fn new(file: ClipFile, damage_signal: Arc<Notify>) -> Self {
+    pub fn new(file: ClipFile, inventory: Arc<Inventory>) -> Self {
         let (encoding_hash, map) = (hash_encoding(&file.manifest), file.manifest.build_piece_map());
         let piece_counts = map.divide_prefix(file.manifest.code_piece_count).into_iter().enumerate();
         Self {
@@ -49,7 +48,7 @@ impl StoredClip {
             load_locks: Default::default(),
             recovery_file: Mutex::default(),
             is_damaged: false.into(),
-            damage_signal,
+            inventory,
         }
     }
 
@@ -61,8 +60,7 @@ impl StoredClip {
     pub fn report_damage(&self, cause: Damage) -> StoreError {
         let error = StoreError::Damaged(self.encoding_hash, cause);
         if !self.is_damaged.swap(true, Ordering::Relaxed) {
-            tracing::error!(%error, "cannot read a clip");
-            self.damage_signal.notify_one();
+            self.inventory.record_damage(self.encoding_hash, &error);
         }
         error
     }

@@ -49,7 +49,9 @@ async fn answer_lease_request(
 }
 
 async fn get_readiness(State(context): State<Arc<Context>>) -> Result<Json<Phase>, HttpError> {
-    context.access.get_phase().map(Json).ok_or_else(HttpError::for_unknown_phase)
+    let phase = context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)?;
+    context.surveyor.check_completeness().map_err(|cause| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, cause))?;
+    Ok(Json(phase))
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<Response, HttpError> {

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::{Notify, Semaphore};
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 use xorcast_coding::{format_hash, hash_encoding};
 use xorcast_net::Address;
 use xorcast_origin_client::protocol::{format_clip_path, parse_playback_header, send_request};
@@ -15,6 +15,7 @@ use crate::clip::StoredClip;
 use crate::clip_file::{ClipFile, count_file_bytes, draft_manifest};
 use crate::codeword::Purpose;
 use crate::ingest::receive_content;
+use crate::inventory::Inventory;
 use crate::region::Region;
 use crate::store::{Store, StoreError};
 use crate::{lock_mutex, run_blocking};
@@ -28,14 +29,11 @@ const MAX_LONG_PASSES: usize = 4;
 
 pub struct Library {
     pub store: Store,
-    /// Notified when a clip turns out to be damaged or missing, and when it is intact again.
-    pub change_signal: Arc<Notify>,
+    pub inventory: Arc<Inventory>,
     geometry: Geometry,
     http_client: reqwest::Client,
     peers: Vec<Address>,
     slots: Mutex<FxHashMap<Hash, (Instant, Arc<Slot>)>>,
-    /// Clips whose file was found damaged and has not been verified or replaced since.
-    damaged: Mutex<FxHashSet<Hash>>,
     short_pass_permits: Arc<Semaphore>,
     long_pass_permits: Arc<Semaphore>,
 }
@@ -51,8 +49,11 @@ impl Slot {
         lock_mutex(&self.clip).clone().filter(|clip| !clip.is_damaged())
     }
 
-    fn has_damaged_clip(&self) -> bool {
-        lock_mutex(&self.clip).as_ref().is_some_and(|clip| clip.is_damaged())
+    /// Keeps an intact clip that is already open, with its recovery pieces. Returns the open clip.
+    fn offer_clip(&self, clip: Arc<StoredClip>) -> Arc<StoredClip> {
+        let mut open_clip = lock_mutex(&self.clip);
+        open_clip.take_if(|open_clip| open_clip.is_damaged());
+        open_clip.get_or_insert(clip).clone()
     }
 }
 
@@ -60,12 +61,11 @@ impl Library {
     pub fn new(store: Store, geometry: Geometry, http_client: reqwest::Client, peers: Vec<Address>) -> Self {
         Self {
             store,
-            change_signal: Arc::default(),
+            inventory: Arc::default(),
             geometry,
             http_client,
             peers,
             slots: Mutex::default(),
-            damaged: Mutex::default(),
             short_pass_permits: Arc::new(Semaphore::new(MAX_SHORT_PASSES)),
             long_pass_permits: Arc::new(Semaphore::new(MAX_LONG_PASSES)),
         }
@@ -87,10 +87,12 @@ impl Library {
         self.get_slot(encoding_hash).get_intact_clip()
     }
 
-    /// Forgets a clip whose file has been deleted or replaced. Transfers in progress keep their data.
-    pub fn close_clip(&self, encoding_hash: &Hash) {
+    /// Transfers in progress keep their data.
+    pub fn remove_clip(&self, encoding_hash: &Hash) -> Result<(), StoreError> {
+        self.store.remove_clip(encoding_hash)?;
         lock_mutex(&self.slots).remove(encoding_hash);
-        lock_mutex(&self.damaged).remove(encoding_hash);
+        self.inventory.remove_clip(encoding_hash);
+        Ok(())
     }
 
     /// Returns the clip once those of `pieces` that are within its code are readable.
@@ -152,7 +154,7 @@ impl Library {
     }
 
     /// Returns the open clip. If necessary, opens its file or copies it from another origin.
-    pub async fn get_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<Arc<StoredClip>, StoreError> {
+    async fn get_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<Arc<StoredClip>, StoreError> {
         let slot = self.get_slot(&encoding_hash);
         if let Some(clip) = slot.get_intact_clip() {
             return Ok(clip);
@@ -161,16 +163,35 @@ impl Library {
         if let Some(clip) = slot.get_intact_clip() {
             return Ok(clip);
         }
-        // The damage can have been in the recovery pieces, so the file gets another chance.
-        let is_suspect = slot.has_damaged_clip() || lock_mutex(&self.damaged).contains(&encoding_hash);
-        let clip = match self.open_file(encoding_hash, is_suspect).await {
-            Ok(clip) => clip,
-            Err(local_error) => self.copy_clip(encoding_hash).await.ok_or(local_error)?,
-        };
-        if lock_mutex(&self.damaged).remove(&encoding_hash) {
-            self.change_signal.notify_one();
+        self.open_or_copy(encoding_hash, &slot).await
+    }
+
+    /// Makes sure that the store has a file for the clip that is not known to be damaged.
+    pub async fn repair_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<(), StoreError> {
+        let slot = self.get_slot(&encoding_hash);
+        let _guard = slot.open_lock.lock().await;
+        self.open_or_copy(encoding_hash, &slot).await.map(drop)
+    }
+
+    async fn open_or_copy(self: &Arc<Self>, encoding_hash: Hash, slot: &Slot) -> Result<Arc<StoredClip>, StoreError> {
+        // Recorded damage can have been in the recovery pieces, or the operator can have restored the file.
+        match self.open_file(encoding_hash, self.inventory.is_damaged(&encoding_hash)).await {
+            Ok(clip) => Ok(slot.offer_clip(clip)),
+            Err(local_error) => Ok(slot.offer_clip(self.copy_clip(encoding_hash).await.ok_or(local_error)?)),
         }
-        Ok(lock_mutex(&slot.clip).insert(clip).clone())
+    }
+
+    /// Reads the clip's whole file, unless it is unchanged since the last call, and records the result.
+    pub async fn verify_clip(self: &Arc<Self>, encoding_hash: Hash) {
+        let stamp = self.store.get_stamp(&encoding_hash);
+        let Some(stamp) = stamp.filter(|&stamp| !self.inventory.is_verified(&encoding_hash, stamp)) else { return };
+        let result = self.open_file(encoding_hash, true).await;
+        self.inventory.record_verification(encoding_hash, stamp);
+        match result {
+            Ok(clip) => _ = self.get_slot(&encoding_hash).offer_clip(clip),
+            Err(_) => *lock_mutex(&self.get_slot(&encoding_hash).clip) = None,
+        }
+        self.inventory.change_signal.notify_one();
     }
 
     /// Returns this origin's own copy, even if it is not verified yet.
@@ -190,21 +211,22 @@ impl Library {
         let open = async {
             let file = run_blocking(move || library.store.open_clip(&encoding_hash)).await?;
             let (size_bytes, clip) = (file.manifest.size_bytes, self.create_clip(file));
-            if verifies_pieces {
-                return self.run_pass(size_bytes, move |store| clip.verify_source(store).map(|()| clip)).await;
+            if !verifies_pieces {
+                return Ok(clip);
             }
+            let clip = self.run_pass(size_bytes, move |store| clip.verify_source(store).map(|()| clip)).await?;
+            self.inventory.clear_damage(&encoding_hash);
             Ok(clip)
         };
         open.await.inspect_err(|error| {
-            if !matches!(error, StoreError::Missing(_)) && lock_mutex(&self.damaged).insert(encoding_hash) {
-                tracing::error!(%error, "cannot open a clip");
-                self.change_signal.notify_one();
+            if !matches!(error, StoreError::Missing(_)) {
+                self.inventory.record_damage(encoding_hash, error);
             }
         })
     }
 
     fn create_clip(&self, file: ClipFile) -> Arc<StoredClip> {
-        Arc::new(StoredClip::new(file, self.change_signal.clone()))
+        Arc::new(StoredClip::new(file, self.inventory.clone()))
     }
 
     /// Returns storage for a published file that is about to arrive.
@@ -215,7 +237,9 @@ impl Library {
 
     /// Stores the published file in `content` durably, and returns `draft` with its stripe hashes.
     pub async fn store_clip(self: &Arc<Self>, draft: Manifest, content: Region) -> Result<ClipFile, StoreError> {
-        self.run_pass(draft.size_bytes, move |store| store.write_clip(draft, &content)).await
+        let file = self.run_pass(draft.size_bytes, move |store| store.write_clip(draft, &content)).await?;
+        self.inventory.clear_damage(&hash_encoding(&file.manifest));
+        Ok(file)
     }
 
     /// Returns the clip from the first other origin that sends the right bytes.
@@ -224,7 +248,6 @@ impl Library {
             match self.download_clip(address, &encoding_hash).await {
                 Ok(file) => {
                     tracing::info!(encoding_hash = format_hash(&encoding_hash), %address, "copied a clip");
-                    self.change_signal.notify_one();
                     return Some(self.create_clip(file));
                 }
                 Err(error) => {

@@ -1,87 +1,73 @@
-//! Keeps the store equal to the catalog: copies missing clips from other origins, and deletes unreferenced ones.
-//! It also encodes large clips in advance.
+//! Acts on the latest survey: copies missing clips, verifies changed files, deletes unreferenced ones, and encodes large
+//! clips in advance.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use futures_util::stream::{self, StreamExt};
 use tokio::sync::watch;
-use xorcast_api::{ApiClient, Clip};
-use xorcast_coding::format_hash;
-use xorcast_proto::{Hash, PieceIndex, count_primary_pieces};
+use xorcast_api::OriginClip;
+use xorcast_proto::{PieceIndex, count_primary_pieces};
 
 use crate::codeword::Purpose;
-use crate::library::{Library, MAX_OPEN_CLIPS};
+use crate::library::MAX_OPEN_CLIPS;
+use crate::run_blocking;
 use crate::server::Context;
-use crate::store::StoreError;
-use crate::{lock_mutex, run_blocking};
+use crate::survey::Survey;
 
-const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
-/// Encoding on demand delays a fetch by about 3 ms per MB of the clip. Smaller clips save the disk space instead.
+/// Encoding on demand delays a fetch by about 3 ms per MB of the segment. Smaller clips save the disk space instead.
 const MIN_PRE_ENCODED_BYTES: u64 = 10_000_000;
-const RECONCILE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_COPIES: usize = 2;
+/// Without a new survey, the work of the last one is repeated at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Verification and encoding start over after this long, so that new files come first.
+const TIME_SLICE: Duration = Duration::from_secs(1);
 
-/// Deletes a clip that has been absent from the catalog for the whole retention time. That time covers requests that
-/// were accepted for a replaced version, and uploads that await their commit. It starts again when the process does.
-pub struct GarbageCollector {
-    retention: Duration,
-    unreferenced_since: Mutex<FxHashMap<Hash, Instant>>,
+async fn wait_for_survey(surveys: &mut watch::Receiver<Option<Arc<Survey>>>, timeout: Duration) -> Arc<Survey> {
+    _ = tokio::time::timeout(timeout, surveys.changed()).await;
+    let survey = surveys.wait_for(Option::is_some).await.ok().and_then(|survey| survey.clone());
+    survey.expect("the context owns the sender")
 }
 
-impl GarbageCollector {
-    pub fn new(retention: Duration) -> Self {
-        Self { retention, unreferenced_since: Mutex::default() }
-    }
-
-    /// Restarts the clip's retention time. Call before writing the clip.
-    pub fn record_upload(&self, encoding_hash: &Hash) {
-        lock_mutex(&self.unreferenced_since).remove(encoding_hash);
-    }
-
-    fn remove_expired_clips(&self, library: &Library, unreferenced: &FxHashSet<Hash>) -> Result<(), StoreError> {
-        let mut unreferenced_since = lock_mutex(&self.unreferenced_since);
-        unreferenced_since.retain(|encoding_hash, _| unreferenced.contains(encoding_hash));
-        for encoding_hash in unreferenced {
-            if unreferenced_since.entry(*encoding_hash).or_insert_with(Instant::now).elapsed() >= self.retention {
-                library.store.remove_clip(encoding_hash)?;
-                library.close_clip(encoding_hash);
-                tracing::info!(encoding_hash = format_hash(encoding_hash), "deleted a clip that is not in the catalog");
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Sets `is_caught_up` after the first attempt, even a failed one: a clip that is still missing is copied on demand.
-pub async fn maintain_store(context: Arc<Context>, api: ApiClient, is_caught_up: watch::Sender<bool>) {
+pub async fn repair_store(context: Arc<Context>) {
+    let (mut surveys, mut failure_count) = (context.surveyor.survey.subscribe(), 0);
     loop {
-        let mut catalog = Vec::new();
-        match tokio::time::timeout(CATALOG_TIMEOUT, api.list_clips()).await {
-            Ok(Ok(clips)) => {
-                if let Err(error) =
-                    reconcile_store(&context, clips.iter().map(|clip| clip.encoding_hash).collect()).await
-                {
-                    tracing::error!(%error, "cannot bring the store up to date with the catalog");
-                }
-                catalog = clips;
-            }
-            Ok(Err(error)) => tracing::warn!(%error, "cannot read the catalog"),
-            Err(_) => tracing::warn!("the catalog has not arrived within {CATALOG_TIMEOUT:?}"),
+        let survey = wait_for_survey(&mut surveys, RETRY_INTERVAL).await;
+        let (task_context, catalog) = (context.clone(), survey.catalog.clone());
+        match run_blocking(move || task_context.collector.remove_expired_clips(&task_context.library, &catalog)).await {
+            Ok(stored_count) => _ = context.metrics.stored_clips.set(stored_count as i64),
+            Err(error) => tracing::error!(%error, "cannot delete the clips that are not in the catalog"),
         }
-        is_caught_up.send_replace(true);
-        let next_reconcile = Instant::now() + RECONCILE_INTERVAL;
-        pre_encode_clips(&context, catalog, next_reconcile).await;
-        tokio::time::sleep_until(next_reconcile.into()).await;
+        let repairs = Vec::from_iter(survey.missing.iter().map(|clip| context.library.repair_clip(clip.encoding_hash)));
+        let results: Vec<_> = stream::iter(repairs).buffer_unordered(MAX_CONCURRENT_COPIES).collect().await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        if let (true, [error, ..]) = (std::mem::replace(&mut failure_count, errors.len()) != errors.len(), &errors[..])
+        {
+            tracing::error!(%error, failure_count, "no other origin has sent a missing clip");
+        }
+        context.surveyor.is_caught_up.send_replace(true);
+    }
+}
+
+pub async fn prepare_clips(context: Arc<Context>) {
+    let (mut surveys, mut timeout) = (context.surveyor.survey.subscribe(), Duration::ZERO);
+    loop {
+        let (survey, deadline) = (wait_for_survey(&mut surveys, timeout).await, Instant::now() + TIME_SLICE);
+        for clip in survey.unverified.iter().take_while(|_| Instant::now() < deadline) {
+            context.library.verify_clip(clip.encoding_hash).await;
+        }
+        pre_encode_clips(&context, &survey, deadline).await;
+        timeout = if Instant::now() < deadline { RETRY_INTERVAL } else { Duration::ZERO };
     }
 }
 
 /// Encodes the pieces that fetches use, most popular clip first, until `deadline` or until the disk is nearly full.
-async fn pre_encode_clips(context: &Context, mut clips: Vec<Clip>, deadline: Instant) {
+async fn pre_encode_clips(context: &Context, survey: &Survey, deadline: Instant) {
     let (library, geometry) = (&context.library, context.config.venue.geometry);
-    clips.retain(|clip| clip.size_bytes >= MIN_PRE_ENCODED_BYTES);
-    clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight));
-    let mut unencoded_count = clips.len() as i64;
-    for clip in clips.iter().take(MAX_OPEN_CLIPS) {
+    let is_large = |clip: &&OriginClip| clip.size_bytes >= MIN_PRE_ENCODED_BYTES;
+    let mut unencoded_count = survey.catalog.iter().filter(is_large).count() as i64;
+    let present_clips = survey.catalog.iter().filter(is_large).filter(|clip| !survey.missing.contains(clip));
+    for clip in present_clips.take(MAX_OPEN_CLIPS) {
         if Instant::now() >= deadline || library.store.count_free_bytes() < 4 * geometry.max_clip_bytes() {
             break;
         }
@@ -90,26 +76,4 @@ async fn pre_encode_clips(context: &Context, mut clips: Vec<Clip>, deadline: Ins
         unencoded_count -= i64::from(library.load_pieces(clip.encoding_hash, &pieces, Purpose::Fill).await.is_ok());
     }
     context.metrics.unencoded_clips.set(unencoded_count);
-}
-
-async fn reconcile_store(context: &Arc<Context>, catalog: FxHashSet<Hash>) -> Result<(), StoreError> {
-    let task_context = context.clone();
-    let missing = run_blocking(move || {
-        let Context { library, collector, metrics, .. } = &*task_context;
-        let stored = FxHashSet::from_iter(library.store.list_clips()?);
-        metrics.stored_clips.set(stored.len() as i64);
-        // An empty catalog can be that of a cluster that awaits a restore from its backup.
-        let unreferenced = if catalog.is_empty() { FxHashSet::default() } else { &stored - &catalog };
-        collector.remove_expired_clips(library, &unreferenced).map(|()| &catalog - &stored)
-    })
-    .await?;
-    context.metrics.missing_clips.set(missing.len() as i64);
-    let mut result = Ok(());
-    for encoding_hash in missing {
-        match context.library.get_clip(encoding_hash).await {
-            Ok(_) => _ = context.metrics.missing_clips.dec(),
-            Err(error) => result = Err(error),
-        }
-    }
-    result
 }

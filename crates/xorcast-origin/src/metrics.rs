@@ -38,8 +38,10 @@ define_metrics! {
     open_transfers: Gauge,
     /// Clips on disk at the last comparison with the catalog.
     stored_clips: Gauge,
-    /// Clips of the catalog that this origin could not copy from another.
+    /// Clips of the catalog that are absent or damaged on this origin.
     missing_clips: Gauge,
+    /// Clips whose file is new or has changed, and awaits verification.
+    unverified_clips: Gauge,
     /// Large clips of the catalog whose recovery pieces are not encoded yet.
     unencoded_clips: Gauge,
 }

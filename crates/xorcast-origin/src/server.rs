@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_coding::SigningKey;
@@ -16,13 +16,15 @@ use xorcast_origin_core::{OriginConfig, Voter};
 use xorcast_proto::ReplicaIndex;
 
 use crate::access::AccessControl;
+use crate::collector::GarbageCollector;
 use crate::egress_log::EgressLog;
 use crate::library::Library;
 use crate::library_source::LibrarySource;
-use crate::maintenance::{GarbageCollector, maintain_store};
+use crate::maintenance::{prepare_clips, repair_store};
 use crate::metrics::Metrics;
 use crate::pacer::{Pacer, PacerHandle};
 use crate::store::{Store, StoreError};
+use crate::survey::{Surveyor, follow_catalog, report_to_replica, survey_store};
 use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
@@ -70,6 +72,7 @@ pub(crate) struct Context {
     pub access: Arc<AccessControl>,
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
+    pub surveyor: Surveyor,
     pub pacer: PacerHandle,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.
     pub handshake_bytes: u64,
@@ -108,11 +111,11 @@ impl OriginServer {
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
-        let is_caught_up = watch::Sender::new(false);
+        let surveyor = Surveyor::default();
         for (index, peer) in peers {
             // Until it has caught up, this origin displaces no other. The replicas still elect it if it is alone.
             let request_votes = pacer.add_voter(Voter::Origin(index), &peer.http_address, origin_client.clone());
-            let mut is_caught_up = is_caught_up.subscribe();
+            let mut is_caught_up = surveyor.is_caught_up.subscribe();
             tasks.spawn(async move {
                 if is_caught_up.wait_for(|&is_caught_up| is_caught_up).await.is_ok() {
                     request_votes.await;
@@ -138,11 +141,22 @@ impl OriginServer {
             pacer: pacer.handle.clone(),
             config,
             access,
+            surveyor,
             library,
             metrics,
         });
         tasks.spawn(pacer.run());
-        tasks.spawn(maintain_store(context.clone(), create_api_client(base_urls), is_caught_up));
+        for base_url in &base_urls {
+            tasks.spawn(report_to_replica(
+                context.clone(),
+                origin_index as u8,
+                create_api_client(vec![base_url.clone()]),
+            ));
+        }
+        tasks.spawn(follow_catalog(context.clone(), create_api_client(base_urls)));
+        tasks.spawn(survey_store(context.clone()));
+        tasks.spawn(repair_store(context.clone()));
+        tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
         http_task

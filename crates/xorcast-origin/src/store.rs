@@ -10,6 +10,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -64,6 +65,14 @@ impl StoreError {
     }
 }
 
+/// Changes whenever a file is written or replaced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FileStamp {
+    inode: u64,
+    size_bytes: u64,
+    change_time: (i64, i64),
+}
+
 pub struct Store {
     clip_directory: PathBuf,
     temporary_directory: PathBuf,
@@ -113,6 +122,8 @@ impl Store {
 
     fn write_atomically<T>(&self, path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> Result<T, StoreError> {
         let write_file = || {
+            // The directories can have been deleted while the origin runs.
+            [&self.clip_directory, &self.temporary_directory].into_iter().try_for_each(fs::create_dir_all)?;
             let file = NamedTempFile::new_in(&self.temporary_directory)?;
             let value = write(file.as_file())?;
             file.as_file().sync_all()?;
@@ -142,6 +153,16 @@ impl Store {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => Err(StoreError::Missing(*encoding_hash)),
             Err(cause) => Err(StoreError::Io { path, cause }),
         }
+    }
+
+    /// Returns `None` if the clip has no file.
+    pub fn get_stamp(&self, encoding_hash: &Hash) -> Option<FileStamp> {
+        let status = fs::metadata(self.get_clip_path(encoding_hash)).ok()?;
+        Some(FileStamp {
+            inode: status.ino(),
+            size_bytes: status.len(),
+            change_time: (status.ctime(), status.ctime_nsec()),
+        })
     }
 
     pub fn list_clips(&self) -> Result<Vec<Hash>, StoreError> {

@@ -255,6 +255,7 @@ impl<'a> Coordinator<'a> {
             let is_leader = self.has_leader() && index == self.leader;
             if let ProcessState::Ready(machine) = &mut self.processes[index] {
                 machine.set_leader(is_leader);
+                machine.set_origin_count(self.context.workload.scenario.origin_count);
             }
         }
     }

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
+use xorcast_control::{ORIGIN_REPORT_INTERVAL, OriginReport, ReplicaInput};
 use xorcast_origin_core::{
     ConnectionId, LeaseRequest, LeaseVoter, MemorySource, Origin, OriginConfig, OriginOutput, Voter,
 };
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
-use xorcast_proto::{ContentId, FetchId, OriginResponse, Timestamp};
+use xorcast_proto::{ContentId, FetchId, OriginResponse, ReplicaIndex, Timestamp};
 
 use crate::context::{Context, SERVER_DELAY, to_seconds};
-use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessInput, ReplicaStatus, find_next_time};
+use crate::message::{
+    Mailbox, Message, OriginInput, Outbox, PhoneInput, ProcessInput, ReplicaMessage, ReplicaStatus, find_next_time,
+};
 
 /// Distinguishes a process's connection for fills from its connection for fetches.
 const FILL_FLAG: u64 = 1;
@@ -38,6 +41,7 @@ pub(crate) struct Origins<'a> {
     /// Indexed by replica; `None` while the replica is not ready.
     voters: Vec<Option<LeaseVoter>>,
     fetch_contents: FxHashMap<(ConnectionId, FetchId), (ContentId, bool)>,
+    next_report_at: Timestamp,
     open_fills: BTreeMap<(u8, ConnectionId), OpenFill>,
 }
 
@@ -54,6 +58,7 @@ impl<'a> Origins<'a> {
             processes: (0..scenario.origin_count).map(|_| None).collect(),
             voters: (0..scenario.coordinator_count).map(|_| None).collect(),
             fetch_contents: FxHashMap::default(),
+            next_report_at: now,
             open_fills: BTreeMap::new(),
         };
         origins.start_processes(now);
@@ -86,6 +91,9 @@ impl<'a> Origins<'a> {
         for (voter, status) in self.voters.iter_mut().zip(statuses) {
             *voter = status.is_ready.then(|| voter.take().unwrap_or_else(|| LeaseVoter::new(window.start)));
         }
+        if window.start >= self.next_report_at {
+            self.send_reports(window.start, statuses);
+        }
         let (mut earliest, mut outputs) = (window.start, Vec::new());
         loop {
             let timeouts = self.processes.iter().flatten().map(Origin::next_timeout);
@@ -105,6 +113,23 @@ impl<'a> Origins<'a> {
                 }
             }
             earliest = Timestamp(now.0 + 1);
+        }
+    }
+
+    /// A simulated origin holds every clip. It reports while it has the lease, or a majority that could give it.
+    fn send_reports(&mut self, now: Timestamp, statuses: &[ReplicaStatus]) {
+        self.next_report_at = now + ORIGIN_REPORT_INTERVAL;
+        let replicas = Vec::from_iter(statuses.iter().zip(0..).filter(|(status, _)| status.is_reachable()));
+        let can_serve = |process: &Origin<_>| process.holds_lease(now) || 2 * replicas.len() > statuses.len();
+        for (_, origin_index) in
+            self.processes.iter().zip(0..).filter(|(process, _)| process.as_ref().is_some_and(can_serve))
+        {
+            for &(_, replica) in &replicas {
+                let input =
+                    ReplicaInput::OriginReport(OriginReport { origin_index, missing_contents: Default::default() });
+                let message = Message::Replica(ReplicaIndex(replica), ReplicaMessage::Input(input));
+                self.outbox.push((now + self.context.network_delay, message));
+            }
         }
     }
 

@@ -35,6 +35,7 @@ pub(super) struct FailureDetector {
     pub(super) is_leader: bool,
     /// The cells that this replica plans.
     pub(super) planners: BTreeMap<CellId, PlannerSummary>,
+    pub(super) reporting_origins: Vec<u8>,
     pub(super) next_heartbeat_at: Timestamp,
     /// The newest heartbeat of each peer.
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
@@ -53,6 +54,7 @@ impl FailureDetector {
             is_available: true,
             is_leader: false,
             planners: BTreeMap::new(),
+            reporting_origins: Vec::new(),
             next_heartbeat_at: now,
             heartbeats: BTreeMap::new(),
             eligible_since: None,
@@ -66,6 +68,14 @@ impl FailureDetector {
 
     pub(super) fn is_reachable(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
         replica == self.config.replica || self.list_reachable_peers(now).any(|peer| peer.sender == replica)
+    }
+
+    pub(super) fn has_majority(&self, now: Timestamp) -> bool {
+        2 * (self.list_reachable_peers(now).count() + 1) > self.config.replica_count.into()
+    }
+
+    pub(super) fn is_origin_reporting_to_peer(&self, now: Timestamp, origin_index: u8) -> bool {
+        self.list_reachable_peers(now).any(|peer| peer.reporting_origins.contains(&origin_index))
     }
 
     pub(super) fn handle_heartbeat(&mut self, now: Timestamp, heartbeat: Heartbeat, outputs: &mut Vec<Output>) {
@@ -99,6 +109,7 @@ impl FailureDetector {
                 eligible_replicas: eligible_replicas.clone(),
                 is_leader: self.is_leader,
                 reaches_leader: self.reaches_leader(now),
+                reporting_origins: self.reporting_origins.clone(),
                 planners: self.planners.clone(),
             };
             outputs.push(Output::Heartbeat { replica, heartbeat });
@@ -136,7 +147,7 @@ impl FailureDetector {
     fn update_views(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
         let ControlConfig { replica: own_index, replica_count, .. } = *self.config;
 
-        let has_majority = 2 * (self.list_reachable_peers(now).count() + 1) > replica_count.into();
+        let has_majority = self.has_majority(now);
         if has_majority {
             self.expired_before = self.get_expiry_limit(now);
         }

@@ -5,6 +5,7 @@
 mod assignments;
 mod detector;
 mod leader;
+mod origin_monitor;
 mod proposals;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use assignments::{AssignmentService, answer_enrolment};
 use detector::FailureDetector;
 use leader::LeaderDuties;
+use origin_monitor::OriginMonitor;
 use proposals::ProposalQueue;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 
@@ -23,6 +25,7 @@ pub struct Replica {
     proposals: ProposalQueue,
     assignments: AssignmentService,
     leader_duties: LeaderDuties,
+    origin_monitor: OriginMonitor,
 }
 
 impl Replica {
@@ -34,12 +37,18 @@ impl Replica {
             proposals: ProposalQueue::new(now),
             assignments: AssignmentService::default(),
             leader_duties: LeaderDuties::default(),
+            origin_monitor: OriginMonitor::new(now),
         }
     }
 
     /// Tells whether this replica is the log's leader, which computes allocations and expires requests.
     pub fn set_leader(&mut self, is_leader: bool) {
         self.detector.is_leader = is_leader;
+    }
+
+    /// Tells how many origins send [`ReplicaInput::OriginReport`]s. With 0, the default, every clip has an origin.
+    pub fn set_origin_count(&mut self, origin_count: u8) {
+        self.origin_monitor.origin_count = origin_count;
     }
 
     /// An unavailable replica (catching up, or shutting down) claims no cell, and the others take over its cells.
@@ -55,6 +64,7 @@ impl Replica {
             ReplicaInput::Message { phone, message } => self.handle_message(now, state, phone, message, outputs),
             ReplicaInput::Committed { serial, response } => self.handle_commit(now, state, serial, *response, outputs),
             ReplicaInput::PlannerChanged { cell, summary } => self.update_planner(now, cell, summary),
+            ReplicaInput::OriginReport(report) => self.origin_monitor.record_report(now, report),
             ReplicaInput::Optimized(update) => {
                 self.proposals.propose_command(self.leader_duties.handle_optimized(now, update), outputs);
             }
@@ -69,10 +79,15 @@ impl Replica {
         if now < self.next_timeout() {
             return;
         }
+        self.detector.reporting_origins = self.origin_monitor.handle_tick(now, self.detector.has_majority(now));
         self.detector.send_heartbeats(now, outputs);
         self.proposals.repeat_proposals(now, outputs);
         self.assignments.handle_tick(now, &self.config, state, outputs);
         if self.detector.is_leader {
+            let is_relayed = |origin_index| self.detector.is_origin_reporting_to_peer(now, origin_index);
+            if let Some(command) = self.origin_monitor.create_update(now, state, is_relayed) {
+                self.proposals.propose_command(command, outputs);
+            }
             self.leader_duties.handle_tick(now, &self.config.parameters, state, &mut self.proposals, outputs);
         }
     }

@@ -5,6 +5,7 @@
 
 mod allocation;
 mod catalog;
+mod origins;
 mod phones;
 mod queries;
 mod readiness;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allocation::CommittedAllocation;
 pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
+pub use origins::OriginHealth;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
 pub use version1::Version1State;
@@ -55,6 +57,7 @@ pub struct VenueState {
     /// The phones of the latest reports, newest first.
     changed_phones: VecDeque<PhoneId>,
     write_revisions: WriteRevisions,
+    origin_health: Vec<OriginHealth>,
 }
 
 impl Default for VenueState {
@@ -73,6 +76,7 @@ impl Default for VenueState {
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
+            origin_health: Vec::new(),
         }
     }
 }
@@ -121,6 +125,7 @@ impl VenueState {
             Command::Admit { request, ref clip_id, content, deadline, booking } => {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
+            Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_pool.record_load(load),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
             Command::SkipIdentifiers { now } => {
@@ -227,6 +232,10 @@ impl PlacementView for VenueState {
         let entry =
             self.catalog.versions.get(&content).filter(|entry| !entry.is_retired && entry.forecast_weight > 0.0);
         entry.map_or(0.0, |entry| entry.forecast_weight / self.catalog.weight_sum)
+    }
+
+    fn has_origin(&self, content: ContentId) -> bool {
+        self.is_held_by_origin(content)
     }
 
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>> {

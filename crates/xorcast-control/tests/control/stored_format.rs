@@ -66,5 +66,9 @@ fn list_commands() -> Vec<Command> {
         Command::RevokeToken { token_id: 9 },
         Command::SkipIdentifiers { now: deadline },
         Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),
+        Command::SetOriginHealth(vec![xorcast_control::OriginHealth {
+            is_alive: true,
+            missing_contents: [xorcast_proto::ContentId(1)].into(),
+        }]),
     ]
 }

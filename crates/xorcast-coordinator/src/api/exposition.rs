@@ -63,12 +63,15 @@ impl MetricWriter<'_> {
             ("planned_cells", "Cells that the replica plans", status.planned_cells.len()),
             ("peering_enabled", "1 if phones may transmit", status.is_peering_enabled.into()),
             ("clips", "Clips in the catalog", status.clip_count),
+            ("lost_clips", "Clips that no live origin holds intact", status.lost_clip_count),
             ("enrolled_phones", "Phones with a role", status.enrolled_phone_count),
             ("connected_phones", "Phones connected to the replica", status.connected_phone_count),
             ("open_requests", "Accepted requests in the venue that are not closed", status.open_request_count),
         ] {
             self.write_metric(name, help, &ConstGauge::new(value as i64))?;
         }
+        let origins = status.origins.iter().map(|origin| ConstGauge::new(i64::from(origin.is_alive))).enumerate();
+        self.write_family("origin_alive", "1 if some replica receives the origin's reports", "origin", origins)?;
         let phases = [Phase::Placement, Phase::Live, Phase::Closed];
         let phases = phases.map(|phase| (phase.as_str(), ConstGauge::new(i64::from(phase == status.phase))));
         self.write_family("phase", "1 for the phase of the match", "phase", phases)

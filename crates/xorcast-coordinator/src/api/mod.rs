@@ -7,6 +7,7 @@ pub mod dashboard;
 mod error;
 mod exposition;
 mod operations;
+mod origins;
 mod status;
 
 use std::convert::Infallible;
@@ -67,6 +68,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/tokens/{token_id}", delete(operations::revoke_token), Operate, Linearizable),
         ("/v1/backup", get(operations::create_backup), Operate, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
+        ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
+        ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
         ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));

@@ -49,6 +49,9 @@ pub fn build_status(context: &Context) -> Status {
         enrolled_phone_count: state.count_enrolled_phones(),
         connected_phone_count,
         open_request_count: state.count_open_requests(),
+        origins: state.list_origin_statuses(),
+        lost_clip_count: state.list_lost_clips().len(),
+        problems: super::origins::list_origin_problems(&state),
     }
 }
 

@@ -1,5 +1,6 @@
 //! In-process origins, and three mock replicas that serve the policy, the catalog and the cap lease.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -8,10 +9,11 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use xorcast_api::{Clip, OriginPolicy, Phase};
+use xorcast_api::{Clip, OriginClip, OriginPolicy, OriginReport, Phase};
 use xorcast_coding::{Coder, format_hash, generate_clip, hash_encoding};
 use xorcast_net::*;
 use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
+use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_client::{FetchClient, FetchEvent, FillClient, Publisher};
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::*;
@@ -23,7 +25,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub struct MockState {
     /// `None` for a replica that is not ready.
     pub policies: [Option<OriginPolicy>; 3],
-    pub catalog: Vec<Clip>,
+    pub catalog: Vec<OriginClip>,
+    /// The missing contents of each origin's latest report.
+    pub reports: BTreeMap<u8, BTreeSet<ContentId>>,
 }
 
 pub struct Cluster {
@@ -83,9 +87,16 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
     };
     let list_clips = async move || Json(catalog_state.lock().unwrap().catalog.clone());
     let vote = async move |Json(request)| Json(voter.lock().unwrap().handle_request(get_timestamp(), request));
+    let report_state = state.clone();
+    let record_report = async move |Json(report): Json<OriginReport>| {
+        let mut state = report_state.lock().unwrap();
+        state.reports.insert(report.origin_index, report.missing_contents);
+        Json(ContentId(state.catalog.len() as u32))
+    };
     Router::new()
+        .route("/v1/origin-reports", post(record_report))
         .route("/v1/origin-policy", get(get_policy))
-        .route("/v1/clips", get(list_clips))
+        .route("/v1/origin-clips", get(list_clips))
         .route("/v1/origin-lease", post(vote))
 }
 
@@ -99,7 +110,7 @@ impl Cluster {
     pub async fn start_venue(venue: VenueParameters, origin_count: usize) -> Self {
         let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(3, origin_count, 40).unwrap()).unwrap();
         let policies = std::array::from_fn(|_| create_policy(1, Phase::Placement));
-        let state = Arc::new(Mutex::new(MockState { policies, catalog: Vec::new() }));
+        let state = Arc::new(Mutex::new(MockState { policies, catalog: Vec::new(), reports: BTreeMap::new() }));
         for (index, replica) in setup.config.coordinators.iter().enumerate() {
             let listener = HttpsListener::new(replica.api_address.listen().unwrap(), &setup.coordinator.tls).unwrap();
             tokio::spawn(axum::serve(listener, build_replica_router(index, &state)).into_future());
@@ -123,8 +134,25 @@ impl Cluster {
         }
     }
 
-    pub async fn start_origin(&mut self, index: usize) {
+    /// Gives `clips` the content IDs 0, 1, and so on.
+    pub fn set_catalog(&self, clips: &[&TestClip]) {
+        let describe_clip = |(clip, index): (&&TestClip, u32)| OriginClip {
+            clip_id: format!("clip-{index}"),
+            content: ContentId(index),
+            encoding_hash: clip.hash,
+            size_bytes: clip.manifest.size_bytes,
+            forecast_weight: 1.0,
+        };
+        self.state.lock().unwrap().catalog = clips.iter().zip(0..).map(describe_clip).collect();
+    }
+
+    pub fn launch_origin(&mut self, index: usize) {
         self.origins[index] = Some(OriginServer::start(self.build_options(index)).unwrap());
+    }
+
+    /// Also waits until the origin is ready.
+    pub async fn start_origin(&mut self, index: usize) {
+        self.launch_origin(index);
         wait_until(async || self.get_phase(index).await.is_some()).await;
     }
 
@@ -149,9 +177,13 @@ impl Cluster {
         build_https_client(&self.setup.config, ServerRole::Origin, Some(&self.setup.issue_token(scope))).unwrap()
     }
 
-    pub async fn get_phase(&self, origin_index: usize) -> Option<Phase> {
+    pub async fn get_readiness(&self, origin_index: usize) -> Result<Phase, String> {
         let request = self.create_http_client(Scope::Editor).get(self.format_url(origin_index, "/readyz"));
-        request.send().await.unwrap().json().await.ok()
+        Ok(send_request(request).await?.json().await.unwrap())
+    }
+
+    pub async fn get_phase(&self, origin_index: usize) -> Option<Phase> {
+        self.get_readiness(origin_index).await.ok()
     }
 
     pub async fn set_live_phase(&self) {

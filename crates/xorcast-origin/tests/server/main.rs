@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod delivery;
+mod health;
 mod publishing;
 mod segments;
 mod storage;

@@ -40,7 +40,7 @@ async fn large_file_is_uploaded_copied_and_downloaded_unchanged() {
     let mut cluster = Cluster::start_venue(VenueParameters { geometry, ..VenueParameters::reference(1) }, 2).await;
     cluster.stop_origin(1).await;
     let clip = cluster.upload_playable_clip(size_bytes as usize, create_playback(geometry, size_bytes)).await;
-    cluster.state.lock().unwrap().catalog = vec![clip.to_catalog_entry()];
+    cluster.set_catalog(&[&clip]);
     cluster.start_origin(1).await;
     wait_until(async || cluster.get_clip_path(1, &clip).exists()).await;
     cluster.stop_origin(0).await;

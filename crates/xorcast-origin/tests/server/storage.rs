@@ -4,7 +4,6 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use xorcast_api::Clip;
 use xorcast_net::Scope;
 use xorcast_origin::{OriginServer, StartError, StoreError};
 use xorcast_origin_client::FillError;
@@ -115,7 +114,7 @@ async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
     let (kept, replaced) = (cluster.upload_clip(1000).await, cluster.upload_clip(2000).await);
     cluster.stop_origin(1).await;
     let missed = cluster.upload_clip(3000).await;
-    cluster.state.lock().unwrap().catalog = vec![kept.to_catalog_entry(), missed.to_catalog_entry()];
+    cluster.set_catalog(&[&kept, &missed]);
     cluster.retention = Duration::ZERO;
     cluster.start_origin(1).await;
     wait_until(async || cluster.get_clip_path(1, &missed).exists()).await;
@@ -129,11 +128,11 @@ async fn restarted_origin_copies_missed_clips_and_deletes_unreferenced_ones() {
 #[tokio::test]
 async fn large_clips_are_encoded_before_any_fetch() {
     let mut cluster = Cluster::start(1).await;
-    let stored = cluster.upload_clip(10_000_000).await.to_catalog_entry();
-    let absent = Clip { encoding_hash: [0; 32], ..stored.clone() };
+    let stored = cluster.upload_clip(10_000_000).await;
+    let absent = TestClip { hash: [0; 32], content: stored.content.clone(), manifest: stored.manifest.clone() };
     cluster.stop_origin(0).await;
-    cluster.state.lock().unwrap().catalog = vec![absent, stored];
-    cluster.start_origin(0).await;
+    cluster.set_catalog(&[&absent, &stored]);
+    cluster.launch_origin(0);
     let (client, url) = (cluster.create_http_client(Scope::Viewer), cluster.format_url(0, "/metrics"));
     let get_metrics = async || client.get(&url).send().await.unwrap().text().await.unwrap();
     wait_until(async || get_metrics().await.contains("xorcast_origin_unencoded_clips 1\n")).await;
@@ -145,6 +144,7 @@ async fn origin_that_cannot_write_refuses_uploads_and_still_serves_every_clip() 
     let earlier = cluster.upload_clip(10_000).await;
     // Every write starts in this directory, so all of them fail as on a full disk.
     fs::remove_dir(cluster.get_path(0, "temporary")).unwrap();
+    fs::write(cluster.get_path(0, "temporary"), "").unwrap();
     let later = cluster.upload_clip(20_000).await;
     assert!(!cluster.get_clip_path(0, &later).exists());
     for clip in [earlier, later] {

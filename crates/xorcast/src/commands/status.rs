@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tokio::task::JoinSet;
-use xorcast_api::{ApiClient, ApiError, Status};
+use xorcast_api::{ApiClient, ApiError, Problem, Status};
 use xorcast_proto::ReplicaIndex;
 
 use crate::api_command::{ApiArguments, format_table};
@@ -68,9 +68,15 @@ fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
 fn format_summary(status: &Status) -> String {
     let Status { clip_count, enrolled_phone_count, open_request_count, .. } = status;
     let (phase, peering) = (status.phase.as_str(), if status.is_peering_enabled { "on" } else { "off" });
+    let (origin_count, alive_count) =
+        (status.origins.len(), status.origins.iter().filter(|origin| origin.is_alive).count());
+    let format_problem = |Problem { summary, remedy }: &Problem| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n");
+    let problems: String = status.problems.iter().map(format_problem).collect();
     format!(
-        "Phase:            {phase}\n\
+        "{problems}\
+         Phase:            {phase}\n\
          Peering:          {peering}\n\
+         Origins:          {alive_count} of {origin_count} running\n\
          Clips:            {clip_count}\n\
          Enrolled phones:  {enrolled_phone_count}\n\
          Open requests:    {open_request_count}\n\n"

@@ -1,0 +1,36 @@
+//! What origins and the coordinator tell each other about the clips that origins hold.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{ContentId, Hash};
+
+/// An origin that can serve sends each replica an [`OriginReport`] at this interval.
+pub const ORIGIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A file that every origin must hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OriginClip {
+    pub clip_id: String,
+    pub content: ContentId,
+    #[serde(with = "hex")]
+    pub encoding_hash: Hash,
+    pub size_bytes: u64,
+    pub forecast_weight: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginReport {
+    pub origin_index: u8,
+    /// The files of the catalog that are absent or damaged on this origin.
+    pub missing_contents: BTreeSet<ContentId>,
+}
+
+/// The committed view of one origin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginStatus {
+    /// Some replica receives the origin's reports.
+    pub is_alive: bool,
+    pub missing_clip_count: usize,
+}

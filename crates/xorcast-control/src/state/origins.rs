@@ -1,0 +1,67 @@
+//! Which origins are alive, and which clips they lack.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::{OriginClip, OriginStatus};
+use xorcast_coding::hash_encoding;
+use xorcast_proto::ContentId;
+
+use super::VenueState;
+use super::catalog::VersionEntry;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginHealth {
+    pub is_alive: bool,
+    /// According to its latest report. A clip that is newer than the report has just been uploaded, and counts as held.
+    pub missing_contents: BTreeSet<ContentId>,
+}
+
+impl VenueState {
+    /// Indexed by origin. It is empty until the first leader has observed the origins.
+    pub fn get_origin_health(&self) -> &[OriginHealth] {
+        &self.origin_health
+    }
+
+    pub(super) fn is_held_by_origin(&self, content: ContentId) -> bool {
+        let holds_content = |origin: &OriginHealth| origin.is_alive && !origin.missing_contents.contains(&content);
+        self.origin_health.is_empty() || self.origin_health.iter().any(holds_content)
+    }
+
+    pub fn list_origin_statuses(&self) -> Vec<OriginStatus> {
+        let describe_origin = |origin: &OriginHealth| OriginStatus {
+            is_alive: origin.is_alive,
+            missing_clip_count: self.list_clip_ids(origin.missing_contents.iter().copied()).len(),
+        };
+        self.origin_health.iter().map(describe_origin).collect()
+    }
+
+    /// Returns the clips with a file that every live origin lacks. Without a live origin, it returns none.
+    pub fn list_lost_clips(&self) -> BTreeSet<&str> {
+        let candidates = self.origin_health.iter().find(|origin| origin.is_alive).into_iter();
+        let candidates = candidates.flat_map(|origin| origin.missing_contents.iter().copied());
+        self.list_clip_ids(candidates.filter(|&content| !self.is_held_by_origin(content)))
+    }
+
+    fn list_clip_ids(&self, contents: impl Iterator<Item = ContentId>) -> BTreeSet<&str> {
+        let entries = contents.filter_map(|content| self.catalog.versions.get(&content));
+        entries.filter(|entry| !entry.is_retired).map(|entry| entry.clip_id.as_str()).collect()
+    }
+
+    /// Lists every rendition of every current version.
+    pub fn list_origin_clips(&self) -> Vec<OriginClip> {
+        let describe_entry = |entry: &VersionEntry| OriginClip {
+            clip_id: entry.clip_id.clone(),
+            content: entry.version.content,
+            encoding_hash: hash_encoding(&entry.version.manifest.payload),
+            size_bytes: entry.version.manifest.payload.size_bytes,
+            forecast_weight: entry.forecast_weight,
+        };
+        self.catalog.versions.values().filter(|entry| !entry.is_retired).map(describe_entry).collect()
+    }
+
+    /// Returns the ID of the next file to be published.
+    pub fn get_next_content(&self) -> ContentId {
+        self.catalog.next_content
+    }
+}

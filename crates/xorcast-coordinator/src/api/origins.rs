@@ -1,0 +1,53 @@
+//! The handlers that track which clips the origins hold, and the problems that follow from it.
+
+use axum::Json;
+use axum::extract::State;
+use xorcast_api::{OriginClip, OriginReport, Problem};
+use xorcast_control::{ReplicaInput, VenueState};
+use xorcast_proto::ContentId;
+
+use super::{ContextState, JsonResult, query_state};
+
+const MAX_NAMED_CLIPS: usize = 5;
+
+pub async fn list_origin_clips(State(context): ContextState) -> JsonResult<Vec<OriginClip>> {
+    query_state(context, |_, state| state.list_origin_clips()).await
+}
+
+/// Returns the next content ID, from whose change an origin learns of a publication.
+pub async fn record_origin_report(State(context): ContextState, Json(report): Json<OriginReport>) -> Json<ContentId> {
+    context.replica_mailbox.send_internal(ReplicaInput::OriginReport(report));
+    Json(context.venue.read_state().get_next_content())
+}
+
+/// Returns the most severe first.
+pub fn list_origin_problems(state: &VenueState) -> Vec<Problem> {
+    let (origins, lost_clips, mut problems) = (state.list_origin_statuses(), state.list_lost_clips(), Vec::new());
+    let mut add_problem = |summary: String, remedy: &str| problems.push(Problem { summary, remedy: remedy.to_owned() });
+    if !origins.is_empty() && !origins.iter().any(|origin| origin.is_alive) {
+        add_problem("No origin is running, so requests that need one are refused".to_owned(), "Start an origin");
+    }
+    if !lost_clips.is_empty() {
+        let names = Vec::from_iter(lost_clips.iter().take(MAX_NAMED_CLIPS).map(|clip_id| format!("{clip_id:?}")));
+        let others = match lost_clips.len() - names.len() {
+            0 => String::new(),
+            count => format!(" and {count} other clips"),
+        };
+        add_problem(
+            format!(
+                "No running origin has an intact copy of {}{others}; requests that need one are refused",
+                names.join(", ")
+            ),
+            "Start an origin that has the files, or publish them again",
+        );
+    }
+    for (index, origin) in origins.iter().enumerate() {
+        if !origin.is_alive {
+            add_problem(format!("Origin {index} is down"), "Start it, or restore its connection to the replicas");
+        } else if origin.missing_clip_count > 0 {
+            let summary = format!("Origin {index} lacks {} of the clips", origin.missing_clip_count);
+            add_problem(summary, "Keep the other origins running while it copies them. If this lasts, read its log");
+        }
+    }
+    problems
+}

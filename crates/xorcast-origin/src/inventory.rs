@@ -1,0 +1,51 @@
+//! What is known about the files of the store.
+
+use std::sync::Mutex;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
+use xorcast_proto::Hash;
+
+use crate::lock_mutex;
+use crate::store::{FileStamp, StoreError};
+
+#[derive(Default)]
+pub struct Inventory {
+    /// Notified after each change that can make a clip missing or intact.
+    pub change_signal: Notify,
+    /// Clips that were found damaged and have not been verified or replaced since.
+    damaged: Mutex<FxHashSet<Hash>>,
+    /// Each file's stamp before its latest verification, whatever the result.
+    verified_stamps: Mutex<FxHashMap<Hash, FileStamp>>,
+}
+
+impl Inventory {
+    pub fn record_damage(&self, encoding_hash: Hash, error: &StoreError) {
+        if lock_mutex(&self.damaged).insert(encoding_hash) {
+            tracing::error!(%error, "cannot read a clip");
+            self.change_signal.notify_one();
+        }
+    }
+
+    pub fn clear_damage(&self, encoding_hash: &Hash) {
+        lock_mutex(&self.damaged).remove(encoding_hash);
+        self.change_signal.notify_one();
+    }
+
+    pub fn is_damaged(&self, encoding_hash: &Hash) -> bool {
+        lock_mutex(&self.damaged).contains(encoding_hash)
+    }
+
+    pub fn record_verification(&self, encoding_hash: Hash, stamp: FileStamp) {
+        lock_mutex(&self.verified_stamps).insert(encoding_hash, stamp);
+    }
+
+    pub fn is_verified(&self, encoding_hash: &Hash, stamp: FileStamp) -> bool {
+        lock_mutex(&self.verified_stamps).get(encoding_hash) == Some(&stamp)
+    }
+
+    pub fn remove_clip(&self, encoding_hash: &Hash) {
+        lock_mutex(&self.damaged).remove(encoding_hash);
+        lock_mutex(&self.verified_stamps).remove(encoding_hash);
+    }
+}

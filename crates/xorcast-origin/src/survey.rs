@@ -1,0 +1,137 @@
+//! Compares the store with the catalog, and tells the replicas what is missing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+use xorcast_api::{ApiClient, ORIGIN_REPORT_INTERVAL, OriginClip, OriginReport};
+
+use crate::library::Library;
+use crate::run_blocking;
+use crate::server::Context;
+
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
+/// The catalog is also read whenever a replica announces a publication.
+const CATALOG_INTERVAL: Duration = Duration::from_secs(5);
+const CATALOG_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// Limits the CPU time of surveys while many clips change.
+const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Each list has the most popular clip first.
+#[derive(Default, PartialEq)]
+pub struct Survey {
+    pub catalog: Arc<[OriginClip]>,
+    /// Absent or damaged.
+    pub missing: Vec<OriginClip>,
+    /// Files that have changed since their verification, or have had none.
+    pub unverified: Vec<OriginClip>,
+    /// Every file that the origin had at its start has been verified.
+    pub is_start_complete: bool,
+}
+
+#[derive(Default)]
+pub struct Surveyor {
+    /// `None` until the catalog has arrived.
+    pub survey: watch::Sender<Option<Arc<Survey>>>,
+    /// The first read of the catalog has failed, or every missing clip has been copied or tried.
+    pub is_caught_up: watch::Sender<bool>,
+    catalog: watch::Sender<Option<Arc<[OriginClip]>>>,
+    publication_signal: Notify,
+}
+
+impl Surveyor {
+    pub fn get_survey(&self) -> Option<Arc<Survey>> {
+        self.survey.borrow().clone()
+    }
+
+    /// Returns why the origin is not ready, unless it holds every clip.
+    pub fn check_completeness(&self) -> Result<(), String> {
+        let survey = self.get_survey().ok_or("the origin has not read the catalog yet")?;
+        match (&survey.missing[..], survey.unverified.len()) {
+            (missing @ [first, ..], _) => Err(format!(
+                "{} of the catalog's files are missing or damaged, first {:?}",
+                missing.len(),
+                first.clip_id
+            )),
+            (_, count) if !survey.is_start_complete => {
+                Err(format!("{count} of the catalog's files await verification"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
+    let (Context { surveyor, library, .. }, mut is_failing) = (&*context, false);
+    loop {
+        let result = timeout(CATALOG_TIMEOUT, api.list_origin_clips()).await;
+        match result.map_or_else(|elapsed| Err(elapsed.to_string()), |result| result.map_err(|error| error.to_string()))
+        {
+            Ok(mut clips) => {
+                is_failing = false;
+                clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight).then(b.content.cmp(&a.content)));
+                surveyor.catalog.send_replace(Some(clips.into()));
+                library.inventory.change_signal.notify_one();
+                _ = timeout(CATALOG_INTERVAL, surveyor.publication_signal.notified()).await;
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(error, "cannot read the catalog");
+                }
+                surveyor.is_caught_up.send_replace(true);
+                sleep(CATALOG_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+pub async fn survey_store(context: Arc<Context>) {
+    let Context { surveyor, library, metrics, .. } = &*context;
+    loop {
+        _ = timeout(SURVEY_INTERVAL, library.inventory.change_signal.notified()).await;
+        let Some(catalog) = surveyor.catalog.borrow().clone() else { continue };
+        let (library, previous) = (library.clone(), surveyor.get_survey());
+        let mut survey = run_blocking(move || inspect_files(&library, catalog)).await;
+        survey.is_start_complete |= previous.as_ref().is_some_and(|previous| previous.is_start_complete);
+        metrics.missing_clips.set(survey.missing.len() as i64);
+        metrics.unverified_clips.set(survey.unverified.len() as i64);
+        if previous.as_deref() != Some(&survey) {
+            surveyor.survey.send_replace(Some(Arc::new(survey)));
+        }
+        sleep(MIN_SURVEY_INTERVAL).await;
+    }
+}
+
+fn inspect_files(Library { store, inventory, .. }: &Library, catalog: Arc<[OriginClip]>) -> Survey {
+    let (mut missing, mut unverified) = (Vec::new(), Vec::new());
+    for clip in catalog.iter() {
+        match store.get_stamp(&clip.encoding_hash).filter(|_| !inventory.is_damaged(&clip.encoding_hash)) {
+            None => missing.push(clip.clone()),
+            Some(stamp) if !inventory.is_verified(&clip.encoding_hash, stamp) => unverified.push(clip.clone()),
+            Some(_) => {}
+        }
+    }
+    Survey { catalog, missing, is_start_complete: unverified.is_empty(), unverified }
+}
+
+/// Reports to one replica forever. `api` has only that replica's address.
+///
+/// An origin that has neither the cap lease nor the majority that could give it the lease cannot serve, and is silent.
+pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: ApiClient) {
+    let (Context { surveyor, access, metrics, .. }, mut next_content) = (&*context, None);
+    let mut ticks = tokio::time::interval(ORIGIN_REPORT_INTERVAL);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let can_serve = metrics.holds_lease.get() == 1 || access.get_phase().is_some();
+        let Some(survey) = surveyor.get_survey().filter(|_| can_serve) else { continue };
+        let missing_contents = survey.missing.iter().map(|clip| clip.content).collect();
+        match api.send_origin_report(&OriginReport { origin_index, missing_contents }).await {
+            Ok(answer) if next_content.replace(answer) != Some(answer) => surveyor.publication_signal.notify_one(),
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "cannot report to a replica"),
+        }
+    }
+}
