@@ -23,34 +23,6 @@ pub fn digest_piece(encoding_hash: &Hash, piece: PieceIndex, bytes: &[u8]) -> [u
     Sha256::new().chain_update(bytes).chain_update(encoding_hash).chain_update(piece.to_le_bytes()).finalize().into()
 }
 
-/// [`digest_pieces`] is fastest on a multiple of this many pieces.
-pub const DIGEST_GROUP_LENGTH: usize = 16;
-
-/// The arguments of [`digest_piece`].
-#[derive(Clone, Copy, Debug)]
-pub struct PieceInput<'a> {
-    pub encoding_hash: &'a Hash,
-    pub piece: PieceIndex,
-    pub bytes: &'a [u8],
-}
-
-/// Returns [`digest_piece`] of each input, hashing several at once where the processor can.
-pub fn digest_pieces(inputs: &[PieceInput]) -> Vec<[u8; 32]> {
-    let mut digests = Vec::with_capacity(inputs.len());
-    #[cfg(target_arch = "x86_64")]
-    {
-        use crate::hash_x86::{LANE_COUNT, digest_group};
-        // A group costs the same with idle lanes, so a small one is faster sequentially.
-        for group in inputs.chunks(LANE_COUNT).take_while(|group| group.len() >= LANE_COUNT / 2) {
-            let Some(group_digests) = digest_group(group) else { break };
-            digests.extend_from_slice(&group_digests[..group.len()]);
-        }
-    }
-    let remaining_inputs = &inputs[digests.len()..];
-    digests.extend(remaining_inputs.iter().map(|input| digest_piece(input.encoding_hash, input.piece, input.bytes)));
-    digests
-}
-
 /// Returns the truncated SHA-256 of `key` followed by `symbol`. Symbols have one length, so extension is impossible.
 pub fn hash_symbol(key: &SymbolHashKey, symbol: &[u8]) -> SymbolHash {
     let digest = Sha256::new().chain_update(key).chain_update(symbol).finalize();

@@ -6,8 +6,6 @@
 
 mod code;
 mod hash;
-#[cfg(target_arch = "x86_64")]
-mod hash_x86;
 mod manifest;
 mod signature;
 mod synthetic;

@@ -12,7 +12,7 @@ use tokio::io::BufReader;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use xorcast_api::ErrorBody;
-use xorcast_coding::{DIGEST_GROUP_LENGTH, PieceInput, VerifyingKey, digest_piece_list, digest_pieces};
+use xorcast_coding::{VerifyingKey, digest_piece, digest_piece_list};
 use xorcast_net::{Address, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, ServerRole, Token, build_client_tls};
 use xorcast_proto::{FillGrant, Geometry, Hash, PieceIndex, Signed};
 
@@ -113,7 +113,7 @@ impl FillClient {
         grant: Option<&Signed<FillGrant>>,
     ) -> Result<Vec<PieceIndex>, FillError> {
         let mut verifier = FillVerifier::new(self.geometry, parts);
-        verifier.digests = digest_pieces(&verifier.list_inputs(data));
+        verifier.digest_pieces(data);
         let mut result = self.compare_digests(parts, &verifier, grant).await;
         for _ in 1..self.addresses.len() {
             if result.is_err() {
@@ -250,12 +250,9 @@ impl<'a> FillVerifier<'a> {
     }
 
     /// `data` starts with the first piece that has no digest yet.
-    fn list_inputs<'b>(&self, data: &'b [u8]) -> Vec<PieceInput<'b>>
-    where
-        'a: 'b,
-    {
+    fn digest_pieces(&mut self, data: &[u8]) {
         let pieces = self.pieces[self.digests.len()..].iter().zip(data.chunks_exact(self.piece_bytes));
-        pieces.map(|(&(encoding_hash, piece), bytes)| PieceInput { encoding_hash, piece, bytes }).collect()
+        self.digests.extend(pieces.map(|(&(encoding_hash, piece), bytes)| digest_piece(encoding_hash, piece, bytes)));
     }
 
     /// Returns whether `digests` has one element per piece, and `body` starts with the origin's signature over them.
@@ -271,11 +268,7 @@ impl<'a> FillVerifier<'a> {
     /// `body_prefix` extends that of the previous call.
     fn hash_new_pieces(&mut self, body_prefix: &[u8]) {
         let data = body_prefix.get(FILL_SIGNATURE_BYTES + self.digests.len() * self.piece_bytes..).unwrap_or_default();
-        let mut inputs = self.list_inputs(data);
-        if body_prefix.len() < self.count_body_bytes() {
-            inputs.truncate(inputs.len() - inputs.len() % DIGEST_GROUP_LENGTH);
-        }
-        self.digests.extend(digest_pieces(&inputs));
+        self.digest_pieces(data);
     }
 
     fn verify_body(mut self, origin_key: &VerifyingKey, body: Bytes) -> Option<Bytes> {

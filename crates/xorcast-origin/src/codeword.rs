@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
-use xorcast_coding::{DIGEST_GROUP_LENGTH, PieceInput, digest_pieces};
+use xorcast_coding::digest_piece;
 use xorcast_proto::{Hash, Manifest, PieceIndex};
 
 use crate::region::Region;
 use crate::store::{Damage, StoreError};
 use crate::stripes::{PartialChecksums, locate_rows, process_groups, visit_stripes};
 
+/// Pieces that one read takes for hashing.
+const DIGEST_GROUP_LENGTH: usize = 16;
 /// Waking other threads costs more than it saves on less data.
 const MIN_HASHED_BYTES_PER_JOB: usize = 4 << 20;
 
@@ -182,12 +184,8 @@ impl Codeword {
             let index = group * DIGEST_GROUP_LENGTH;
             buffer.resize(checksums.len() * piece_bytes, 0);
             block.read_pieces(index, piece_bytes, buffer)?;
-            let inputs = (first_piece + index..).zip(buffer.chunks(piece_bytes)).map(|(piece, bytes)| PieceInput {
-                encoding_hash,
-                piece: get_version_piece(piece as PieceIndex),
-                bytes,
-            });
-            Ok(digest_pieces(&Vec::from_iter(inputs)))
+            let digest = |(piece, bytes)| digest_piece(encoding_hash, get_version_piece(piece as PieceIndex), bytes);
+            Ok(Vec::from_iter((first_piece + index..).zip(buffer.chunks(piece_bytes)).map(digest)))
         });
         let digests = digests.collect::<Result<Vec<_>, Damage>>()?.concat();
         block.digests.get_or_init(|| digests);
