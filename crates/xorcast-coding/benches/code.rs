@@ -2,14 +2,15 @@
 //! argument is the code's length over the source piece count.
 
 use std::process::Command;
+use std::time::Duration;
 
 use divan::Bencher;
 use divan::counter::BytesCount;
 use xorcast_coding::{
-    Backend, ClipVerifier, Coder, ErrorLocator, build_manifest, digest_piece, generate_clip, get_stripe_range,
-    hash_bytes,
+    Backend, Coder, ErrorLocator, build_manifest, digest_piece, generate_clip, get_stripe_range, hash_bytes,
+    verify_clip,
 };
-use xorcast_proto::{Geometry, Manifest, PieceIndex, count_code_pieces};
+use xorcast_proto::{Geometry, Manifest, PieceIndex, Playback, count_code_pieces};
 
 const CLIP_BYTES: usize = 150_000_000;
 /// Makes this program decode one clip with the given redundancy, and exit.
@@ -45,23 +46,33 @@ fn draw_pieces(manifest: &Manifest, redundancy: f64) -> Vec<PieceIndex> {
     fastrand::Rng::with_seed(1).choose_multiple(pieces, manifest.source_piece_count as usize)
 }
 
-#[divan::bench(consts = [50, 1], args = [1.25, 2.5, 5.0], max_time = 3)]
-fn decode_clip<const SCALE: usize>(bencher: Bencher, redundancy: f64) {
-    let (mut clip, manifest) = create_clip(CLIP_BYTES / SCALE);
-    let code = create_coder().encode_pieces(&manifest, &clip, 0..count_pieces(&manifest, redundancy));
-    let Geometry { symbol_bytes, stripe_count } = manifest.geometry;
-    let (symbols, pieces) = (Vec::from_iter(code.chunks(symbol_bytes as usize)), draw_pieces(&manifest, redundancy));
+/// `DURATION_S` is the clip's duration, or 0 for one segment.
+#[divan::bench(consts = [60, 0], args = [1.25, 2.5, 5.0], max_time = 3)]
+fn decode_clip<const DURATION_S: u64>(bencher: Bencher, redundancy: f64) {
+    let (mut clip, Manifest { geometry, size_bytes, .. }) = create_clip(CLIP_BYTES);
+    let duration = Duration::from_secs(DURATION_S);
+    let playback = (DURATION_S > 0).then(|| Playback::at_constant_rate(geometry, size_bytes, duration));
+    let manifest = build_manifest(&clip, geometry, playback).unwrap();
+    let encode_segment = |segment| {
+        let (codeword, range) = (manifest.extract_segment(segment), manifest.get_segment_range(segment));
+        let range = range.start as usize..range.end as usize;
+        let code =
+            create_coder().encode_pieces(&codeword, &clip[range.clone()], 0..count_pieces(&codeword, redundancy));
+        (draw_pieces(&codeword, redundancy), codeword, range, code)
+    };
+    let segments = Vec::from_iter((0..manifest.list_segments().len()).map(encode_segment));
+    let (symbol_bytes, piece_bytes) = (geometry.symbol_bytes as usize, geometry.piece_bytes() as usize);
     bencher.counter(BytesCount::new(clip.len())).bench_local(|| {
-        let (mut coder, mut verifier) = (create_coder(), ClipVerifier::default());
-        for stripe in 0..stripe_count {
-            let output = &mut clip[get_stripe_range(&manifest, stripe)];
-            let stripe_symbols = pieces
-                .iter()
-                .map(|&piece| (piece, symbols[usize::from(piece) * usize::from(stripe_count) + usize::from(stripe)]));
-            coder.decode_stripe(&manifest, stripe, stripe_symbols, output).unwrap();
-            verifier.add_stripe(&manifest, output);
+        let mut coder = create_coder();
+        for (pieces, codeword, range, code) in &segments {
+            for stripe in 0..geometry.stripe_count {
+                let output = &mut clip[range.clone()][get_stripe_range(codeword, stripe)];
+                let get_offset = |piece| usize::from(piece) * piece_bytes + usize::from(stripe) * symbol_bytes;
+                let symbols = pieces.iter().map(|&piece| (piece, &code[get_offset(piece)..][..symbol_bytes]));
+                coder.decode_stripe(codeword, stripe, symbols, output).unwrap();
+            }
         }
-        verifier.finish(&manifest).unwrap();
+        verify_clip(&manifest, &clip).unwrap();
     });
 }
 
@@ -122,4 +133,19 @@ fn hash_stripe(bencher: Bencher) {
 fn hash_piece(bencher: Bencher, piece_bytes: usize) {
     let piece = vec![1; piece_bytes];
     bencher.counter(BytesCount::new(piece_bytes)).bench(|| digest_piece(&[0; 32], 0, divan::black_box(&piece)));
+}
+
+/// One stripe of a typical clip's first segment, of its last, and of the whole clip, at redundancy 2.
+#[divan::bench(args = [45, 1541, 2233], max_time = 1, sample_count = 1000)]
+fn decode_stripe(bencher: Bencher, source_piece_count: usize) {
+    let geometry = Geometry { stripe_count: 1, ..Geometry::for_clip_size(CLIP_BYTES as u64) };
+    let symbol_bytes = geometry.symbol_bytes as usize;
+    let mut clip = generate_clip(1, "clip", 1, source_piece_count * symbol_bytes);
+    let (manifest, mut coder) = (build_manifest(&clip, geometry, None).unwrap(), create_coder());
+    let (code, pieces) =
+        (coder.encode_pieces(&manifest, &clip, 0..count_pieces(&manifest, 2.0)), draw_pieces(&manifest, 2.0));
+    bencher.counter(BytesCount::new(clip.len())).bench_local(|| {
+        let symbols = pieces.iter().map(|&piece| (piece, &code[usize::from(piece) * symbol_bytes..][..symbol_bytes]));
+        coder.decode_stripe(&manifest, 0, symbols, &mut clip).unwrap();
+    });
 }

@@ -2,8 +2,12 @@
 
 mod backend;
 mod field;
+#[cfg(any(target_arch = "aarch64", target_arch = "x86_64"))]
+mod kernel;
 mod locator;
 mod matrix;
+#[cfg(any(target_arch = "aarch64", target_arch = "x86_64"))]
+mod simd128;
 mod transform;
 #[cfg(target_arch = "x86_64")]
 mod x86;

@@ -130,10 +130,7 @@ pub fn verify_manifest<'a>(
 
 /// Checks the whole clip against the manifest's clip hash.
 pub fn verify_clip(manifest: &Manifest, clip: &[u8]) -> Result<(), ManifestError> {
-    compare_clip_hashes(manifest.clip_hash, hash_bytes(clip))
-}
-
-fn compare_clip_hashes(expected: Hash, actual: Hash) -> Result<(), ManifestError> {
+    let (expected, actual) = (manifest.clip_hash, hash_bytes(clip));
     if expected == actual { Ok(()) } else { Err(ManifestError::ClipHashMismatch { expected, actual }) }
 }
 
@@ -143,24 +140,4 @@ pub fn get_stripe_range(manifest: &Manifest, stripe: StripeIndex) -> Range<usize
     let stripe_bytes = u64::from(manifest.source_piece_count) * u64::from(manifest.geometry.symbol_bytes);
     let get_offset = |stripe: u64| (stripe * stripe_bytes).min(manifest.size_bytes) as usize;
     get_offset(stripe.into())..get_offset(u64::from(stripe) + 1)
-}
-
-/// Checks the clip hash of stripes that [`crate::Coder::decode_stripe`] has verified, without holding the clip.
-#[derive(Clone, Debug, Default)]
-pub struct ClipVerifier(blake3::Hasher);
-
-impl ClipVerifier {
-    /// Adds the next verified stripe, in ascending order.
-    pub fn add_stripe(&mut self, manifest: &Manifest, stripe_bytes: &[u8]) {
-        if manifest.stripe_hashes.len() > 1 {
-            self.0.update(stripe_bytes);
-        }
-    }
-
-    /// Call after the last stripe.
-    pub fn finish(&self, manifest: &Manifest) -> Result<(), ManifestError> {
-        // A single stripe is the clip, and its hash has already been computed.
-        let actual = if let [hash] = manifest.stripe_hashes[..] { hash } else { self.0.finalize().into() };
-        compare_clip_hashes(manifest.clip_hash, actual)
-    }
 }

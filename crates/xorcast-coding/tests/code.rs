@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{LowRateEncoder, RateEncoder};
-use xorcast_coding::{Backend, ClipVerifier, Coder, DecodeError, build_manifest, generate_clip, get_stripe_range};
+use xorcast_coding::{Backend, Coder, DecodeError, build_manifest, generate_clip, get_stripe_range, verify_clip};
 use xorcast_proto::{Geometry, MAX_SOURCE_PIECES, Manifest, PieceIndex};
 
 struct EncodedClip {
@@ -31,15 +31,13 @@ impl EncodedClip {
     fn decode_from(&self, pieces: &[PieceIndex]) -> Result<Vec<u8>, DecodeError> {
         let Geometry { symbol_bytes, stripe_count } = self.manifest.geometry;
         let symbols: Vec<_> = self.code.chunks(symbol_bytes as usize).collect();
-        let (mut coder, mut verifier, mut clip) =
-            (Coder::with_backend(self.backend), ClipVerifier::default(), vec![7; self.clip.len()]);
+        let (mut coder, mut clip) = (Coder::with_backend(self.backend), vec![7; self.clip.len()]);
         for stripe in 0..stripe_count {
             let output = &mut clip[get_stripe_range(&self.manifest, stripe)];
             let get_symbol = |&piece| (piece, symbols[piece as usize * stripe_count as usize + stripe as usize]);
             coder.decode_stripe(&self.manifest, stripe, pieces.iter().map(get_symbol), output)?;
-            verifier.add_stripe(&self.manifest, output);
         }
-        verifier.finish(&self.manifest).unwrap();
+        verify_clip(&self.manifest, &clip).unwrap();
         Ok(clip)
     }
 }

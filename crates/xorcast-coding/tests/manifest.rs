@@ -43,15 +43,10 @@ fn signature_is_invalid_for_another_type_with_the_same_encoding() {
 }
 
 #[test]
-fn clip_verifier_refuses_stripes_of_another_clip() {
-    for stripe_count in [1, 2] {
-        let manifest = build_manifest(&[1; 1000], Geometry { stripe_count, ..GEOMETRY }, None).unwrap();
-        let mut verifier = ClipVerifier::default();
-        (0..stripe_count)
-            .for_each(|stripe| verifier.add_stripe(&manifest, &[1; 1000][get_stripe_range(&manifest, stripe)]));
-        assert_eq!(verifier.finish(&manifest), Ok(()));
-        assert!(verifier.finish(&Manifest { clip_hash: [0; 32], ..manifest }).is_err());
-    }
+fn another_clip_fails_verification() {
+    let manifest = build_manifest(&[1; 1000], GEOMETRY, None).unwrap();
+    assert_eq!(verify_clip(&manifest, &[1; 1000]), Ok(()));
+    assert!(matches!(verify_clip(&manifest, &[2; 1000]), Err(ManifestError::ClipHashMismatch { .. })));
 }
 
 /// Caches keep signatures over this hash, so a change needs new fill URLs.
