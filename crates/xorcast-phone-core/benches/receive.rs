@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use divan::Bencher;
 use divan::counter::{BytesCount, ItemsCount};
-use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip};
+use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_encoding};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
 use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioEvent};
@@ -61,21 +61,27 @@ impl Storage for UniformCache {
 struct Delivery {
     key: SigningKey,
     manifest: Arc<Signed<Manifest>>,
-    /// A random `k` of the first `1.25 k` pieces.
+    /// A random `k` of the first `1.25 k` pieces of each segment.
     frames: FrameBatch,
 }
 
 impl Delivery {
-    fn new(scale: u64) -> Self {
+    fn new(scale: u64, is_segmented: bool) -> Self {
         let (key, geometry) = (SigningKey::from_seed([0; 32]), VenueParameters::reference(scale).geometry);
         let clip = generate_clip(0, "clip", 1, 150_000_000 / scale as usize);
-        let manifest = build_manifest(&clip, geometry, None).unwrap();
+        let playback =
+            is_segmented.then(|| Playback::at_constant_rate(geometry, clip.len() as u64, Duration::from_secs(60)));
+        let manifest = build_manifest(&clip, geometry, playback).unwrap();
         let placed_count = manifest.source_piece_count * 5 / 4;
         let encoded = Coder::default().encode_pieces(&manifest, &clip, 0..placed_count);
         let mut pieces = Vec::from_iter((0..).zip(encoded.chunks(geometry.piece_bytes() as usize)));
         fastrand::Rng::with_seed(0).shuffle(&mut pieces);
         let mut frames = FrameBatchBuilder::default();
-        for &(piece, bytes) in &pieces[..manifest.source_piece_count as usize] {
+        let (map, mut segments) = (manifest.build_piece_map(), manifest.list_segments());
+        for (piece, bytes) in pieces {
+            let missing_count = &mut segments[map.locate_piece(piece).0].source_piece_count;
+            let Some(remaining_count) = missing_count.checked_sub(1) else { continue };
+            *missing_count = remaining_count;
             let terms = Terms::from_iter([TARGET, ContentId(1), ContentId(2)].map(|content| Term { content, piece }));
             for (stripe, symbol) in (0..).zip(bytes.chunks(geometry.symbol_bytes as usize)) {
                 frames.push_frame(None, &FrameHeader { round: RoundTag(0), stripe, terms: terms.clone() }, symbol);
@@ -85,7 +91,7 @@ impl Delivery {
     }
 
     fn create_requester(&self) -> Phone {
-        let Manifest { geometry, clip_hash, .. } = self.manifest.payload;
+        let geometry = self.manifest.payload.geometry;
         let (request, cell) = (RequestId { phone: PhoneId(0), serial: RequestSerial(0) }, CellId(0));
         let config = PhoneConfig {
             phone: request.phone,
@@ -105,7 +111,7 @@ impl Delivery {
             content: TARGET,
             version: 1,
             rendition: Default::default(),
-            encoding_hash: clip_hash,
+            encoding_hash: hash_encoding(&self.manifest.payload),
             deadline: NOW,
         });
         let accepted = Box::new(Accepted {
@@ -130,9 +136,9 @@ impl Delivery {
 }
 
 /// The event loop's work.
-#[divan::bench(args = [50, 1], sample_count = 7, sample_size = 1)]
-fn receive_frames(bencher: Bencher, scale: u64) {
-    let delivery = Delivery::new(scale);
+#[divan::bench(consts = [true, false], args = [50, 1], sample_count = 7, sample_size = 1)]
+fn receive_frames<const IS_SEGMENTED: bool>(bencher: Bencher, scale: u64) {
+    let delivery = Delivery::new(scale, IS_SEGMENTED);
     bencher
         .counter(ItemsCount::new(delivery.frames.iter().count()))
         .counter(BytesCount::new(delivery.manifest.payload.size_bytes))
@@ -141,9 +147,9 @@ fn receive_frames(bencher: Bencher, scale: u64) {
 }
 
 /// The jobs between the last frame and the completion.
-#[divan::bench(args = [50, 1], sample_count = 7, sample_size = 1)]
-fn decode_and_verify(bencher: Bencher, scale: u64) {
-    let delivery = Delivery::new(scale);
+#[divan::bench(consts = [true, false], args = [50, 1], sample_count = 7, sample_size = 1)]
+fn decode_and_verify<const IS_SEGMENTED: bool>(bencher: Bencher, scale: u64) {
+    let delivery = Delivery::new(scale, IS_SEGMENTED);
     bencher
         .counter(BytesCount::new(delivery.manifest.payload.size_bytes))
         .with_inputs(|| delivery.deliver_frames(delivery.create_requester()))
@@ -182,7 +188,7 @@ mod roofline {
     /// Decodes and hashes one stripe from memory to memory.
     #[divan::bench(sample_count = 50, sample_size = 1)]
     fn decode_stripe(bencher: Bencher) {
-        let Delivery { manifest, frames, .. } = Delivery::new(50);
+        let Delivery { manifest, frames, .. } = Delivery::new(50, false);
         let parsed_frames = frames.iter().map(|frame| FrameHeader::parse(frame.bytes).unwrap());
         let symbols = Vec::from_iter(parsed_frames.map(|(header, symbol)| (header.terms[0].piece, symbol)));
         let (mut coder, mut output) = (Coder::default(), vec![0; manifest.payload.size_bytes as usize]);

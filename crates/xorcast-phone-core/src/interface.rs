@@ -29,7 +29,7 @@ pub struct PhoneConfig {
     pub origin_count: usize,
     /// The cap of all origins together.
     pub origin_mbit_s: f64,
-    /// The decoding rate in MB/s until the phone's jobs have measured it.
+    /// The decoding rate in MB/s until the phone's jobs have measured it, from [`crate::measure_decode_rate`].
     pub decode_mb_s: u32,
     /// Verifies manifests.
     pub origin_key: Arc<VerifyingKey>,

@@ -11,7 +11,7 @@ use xorcast_proto::{
 
 use crate::codeword::Codeword;
 use crate::correction::Correction;
-use crate::decode_rate::MIN_SAMPLE_SOURCE_PIECES;
+use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
 use crate::seed::RecoveryPieces;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
@@ -19,8 +19,8 @@ use crate::{Buffer, PieceRead, Storage};
 
 /// Bytes that a job hashes in one step.
 const CHUNK_BYTES: usize = 2 << 20;
-/// One job hashes this many chunks of the whole file, so that it does not delay the first segment of another download.
-const HASHED_CHUNKS_PER_JOB: usize = 4;
+/// One job hashes this much of the whole file, so that it does not delay the first segment of another download.
+const HASHED_BYTES_PER_JOB: u64 = 4 * CHUNK_BYTES as u64;
 /// The duration of a correction as a multiple of that of decoding its symbols. See journal/lying-senders.md.
 const CORRECTION_COST_FACTOR: usize = 3;
 
@@ -110,8 +110,7 @@ pub struct JobResult {
     pub(crate) content: ContentId,
     pub(crate) download: Option<DownloadId>,
     pub(crate) outcome: io::Result<TaskOutcome>,
-    /// The number of source symbols for which `duration` is a sample of the decoding rate, or 0.
-    pub(crate) timed_symbol_count: usize,
+    pub(crate) rate_sample: Option<RateSample>,
     /// The time that the job took, from which the phone measures its decoding rate. A simulator overwrites it.
     pub duration: Duration,
 }
@@ -149,18 +148,28 @@ impl Job {
         }
     }
 
-    /// Returns whether the job's speed is that of decoding a large clip.
-    fn is_decode_rate_sample(&self) -> bool {
-        let Task::Segment { codeword, task: SegmentTask::Decode(selections), .. } = &self.0.task else { return false };
-        let source_piece_count = codeword.manifest.source_piece_count;
-        let has_recovery_symbol = |selection: &Selection| {
-            selection.entries.iter().any(|(_, entry)| u32::from(entry.piece) >= source_piece_count)
-        };
-        source_piece_count >= MIN_SAMPLE_SOURCE_PIECES && selections.iter().all(has_recovery_symbol)
+    /// Returns what the job's duration measures, if its speed is that of a large clip.
+    fn classify_rate_sample(&self) -> Option<RateSample> {
+        match &self.0.task {
+            Task::Segment { codeword, task: SegmentTask::Decode(selections), .. } => {
+                let Manifest { source_piece_count, geometry, .. } = codeword.manifest;
+                let has_recovery_symbol = |selection: &Selection| {
+                    selection.entries.iter().any(|(_, entry)| u32::from(entry.piece) >= source_piece_count)
+                };
+                let byte_count = self.count_decoded_symbols() as u64 * u64::from(geometry.symbol_bytes);
+                let is_large = source_piece_count >= MIN_SAMPLE_SOURCE_PIECES;
+                (is_large && selections.iter().all(has_recovery_symbol)).then_some(RateSample::Decoding(byte_count))
+            }
+            Task::VerifyClip { manifest, hasher, .. } => {
+                let byte_count = (manifest.payload.size_bytes - hasher.count()).min(HASHED_BYTES_PER_JOB);
+                (byte_count >= CHUNK_BYTES as u64).then_some(RateSample::Hashing(byte_count))
+            }
+            _ => None,
+        }
     }
 
     pub fn run(self, workspace: &mut JobWorkspace) -> JobResult {
-        let timed_symbol_count = if self.is_decode_rate_sample() { self.count_decoded_symbols() } else { 0 };
+        let rate_sample = self.classify_rate_sample();
         let (JobDescription { content, download, storage, task }, started_at) = (*self.0, Instant::now());
         let outcome = match task {
             Task::Segment { segment, codeword, log, task } => match task {
@@ -180,7 +189,7 @@ impl Job {
                 .collect::<io::Result<_>>()
                 .map(TaskOutcome::SeedEncoded),
         };
-        JobResult { content, download, outcome, timed_symbol_count, duration: started_at.elapsed() }
+        JobResult { content, download, outcome, rate_sample, duration: started_at.elapsed() }
     }
 }
 
@@ -292,7 +301,9 @@ impl JobWorkspace {
         clip: &dyn Buffer,
         mut hasher: Box<blake3::Hasher>,
     ) -> io::Result<TaskOutcome> {
-        for offset in (hasher.count()..manifest.size_bytes).step_by(CHUNK_BYTES).take(HASHED_CHUNKS_PER_JOB) {
+        for offset in
+            (hasher.count()..manifest.size_bytes.min(hasher.count() + HASHED_BYTES_PER_JOB)).step_by(CHUNK_BYTES)
+        {
             let chunk = get_scratch(&mut self.input, (manifest.size_bytes - offset).min(CHUNK_BYTES as u64) as usize);
             clip.read_at(offset, chunk)?;
             hasher.update(chunk);

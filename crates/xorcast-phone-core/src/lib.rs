@@ -21,6 +21,7 @@ mod symbol_check;
 mod symbol_store;
 mod withholding;
 
+pub use decode_rate::measure_decode_rate;
 pub use interface::*;
 pub use job::{Job, JobResult, JobWorkspace};
 pub use phone::Phone;

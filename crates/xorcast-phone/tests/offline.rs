@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use xorcast_net::{ClusterSetup, Scope, Topology};
 use xorcast_phone::console::{Console, Event};
 use xorcast_phone::{CellId, Phone, PhoneOptions, RefusalReason, RequestError, SharingLimits};
-use xorcast_proto::{PhoneId, VenueParameters};
+use xorcast_proto::{MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, VenueParameters};
 
 fn build_options(directory: &Path, scope: Scope) -> PhoneOptions {
     let venue = VenueParameters::reference(50);
@@ -71,12 +71,12 @@ async fn every_request_ends_with_a_typed_error() {
     let error = phone.fetch_clip(&"x".repeat(256), Duration::MAX).await.unwrap_err();
     assert!(matches!(error, RequestError::Refused { reason: RefusalReason::UnknownClip, .. }));
 
-    let requests: Vec<_> = (0..9).map(|_| phone.request_clip("goal")).collect();
+    let requests: Vec<_> = (0..=MAX_OPEN_REQUESTS_PER_PHONE).map(|_| phone.request_clip("goal")).collect();
     requests[0].cancel();
     phone.stop().await.unwrap();
     assert!(matches!(requests[0].wait_for_clip().await, Err(RequestError::Cancelled)));
     assert!(matches!(requests[1].wait_for_acceptance().await, Err(RequestError::Stopped)));
-    let result = requests[8].wait_for_clip().await;
+    let result = requests[MAX_OPEN_REQUESTS_PER_PHONE].wait_for_clip().await;
     assert!(matches!(result, Err(RequestError::Refused { reason: RefusalReason::TooManyRequests, .. })));
 }
 

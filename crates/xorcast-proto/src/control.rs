@@ -12,17 +12,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest, MediaType,
-    PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial, Role, RoundTag, Signed, Terms,
+    PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial, Role, RoundTag, Signed,
+    TYPICAL_SOURCE_PIECES, Terms,
 };
 
-/// A phone has at most this many open requests; further ones are refused.
-pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 8;
-/// A phone offers at most this many completed clips.
-pub const MAX_SEEDS_PER_PHONE: usize = 8;
+/// A phone has at most this many open requests, within [`fits_phone_size_limit`]; further ones are refused.
+pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 64;
+/// A phone offers at most this many completed clips, within [`fits_phone_size_limit`].
+pub const MAX_SEEDS_PER_PHONE: usize = 64;
 /// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
 pub const RELAY_BUFFER_PIECES: usize = 256;
 /// Limit on the UTF-8 length of a clip ID.
 pub const MAX_CLIP_ID_BYTES: usize = 255;
+
+/// Returns whether one phone may download, or keep, clips with these `source_piece_counts` at the same time.
+/// The limit is the size of 8.5 typical clips, and a larger clip counts as a typical one.
+pub fn fits_phone_size_limit(source_piece_counts: impl IntoIterator<Item = u32>) -> bool {
+    let counts = source_piece_counts.into_iter().map(|count| u64::from(count).min(TYPICAL_SOURCE_PIECES));
+    counts.sum::<u64>() <= TYPICAL_SOURCE_PIECES * 17 / 2
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PhoneMessage {

@@ -11,11 +11,15 @@ const MAX_RESTARTS: u32 = 2;
 
 impl Phone {
     pub fn handle_job_result(&mut self, now: Timestamp, result: JobResult, outputs: &mut Vec<Output>) {
-        let JobResult { content, download: download_id, outcome, timed_symbol_count, duration } = result;
+        let JobResult { content, download: download_id, outcome, rate_sample, duration } = result;
         let Some(download_id) = download_id else { return self.finish_seed_encoding(content, outcome, outputs) };
-        let timed_bytes = timed_symbol_count as u64 * u64::from(self.config.nominal_symbol_bytes);
-        let is_decoded = matches!(outcome, Ok(TaskOutcome::Segment(_, SegmentOutcome::Decoded { mismatch: None, .. })));
-        if is_decoded && timed_bytes > 0 && self.decode_rate.record_sample(timed_bytes, duration) {
+        // A job that fails ends early, so it would overstate the rate.
+        let has_failed =
+            matches!(outcome, Err(_) | Ok(TaskOutcome::Segment(_, SegmentOutcome::Decoded { mismatch: Some(_), .. })));
+        if let Some(sample) = rate_sample
+            && !has_failed
+            && self.decode_rate.record_sample(sample, duration, &self.config)
+        {
             self.broadcast_status(outputs);
         }
         let Some(index) = self.downloads.iter().position(|download| download.id == download_id) else { return };

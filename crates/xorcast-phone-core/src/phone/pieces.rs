@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ContentId, FILL_RELAY_PIECES, MAX_OPEN_REQUESTS_PER_PHONE, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap,
-    RELAY_BUFFER_PIECES, Seed, Signed, Term, Timestamp,
+    ContentId, FILL_RELAY_PIECES, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES, Seed,
+    Signed, Term, Timestamp, fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -20,6 +20,7 @@ use crate::{Buffer, Output, PieceRead};
 /// The symbols of a download that has ended. Orders can still name the pieces that it fetched under a grant.
 struct RetainedStore {
     content: ContentId,
+    source_piece_count: u32,
     map: PieceMap,
     /// One element per segment.
     stores: Vec<SymbolStore>,
@@ -61,10 +62,10 @@ impl RetainedPieces {
         if stores.iter_mut().any(|store| store.flush_tails().is_err()) {
             return;
         }
-        if self.stores.len() == MAX_OPEN_REQUESTS_PER_PHONE {
-            self.stores.remove(0);
-        }
-        self.stores.push(RetainedStore { content: download.content, map: download.map, stores, expires_at });
+        let Download { content, manifest, map, .. } = download;
+        let source_piece_count = manifest.payload.source_piece_count;
+        self.stores.push(RetainedStore { content, source_piece_count, map, stores, expires_at });
+        evict_excess(&mut self.stores, |retained| retained.source_piece_count);
     }
 
     pub fn push_relay_piece(&mut self, term: Term, data: &[u8]) {
@@ -103,6 +104,21 @@ impl RetainedPieces {
                 retained.stores[segment].read_verified_piece(local_piece, output)
             })
     }
+}
+
+/// Applies a phone's limits to `clips`, whose last element is new and stays. Returns whether it has removed one.
+///
+/// Too many clips lose the smallest, so that a stream of small files evicts no large one. Too many bytes lose the oldest.
+fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> bool {
+    let previous_count = clips.len();
+    while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {
+        clips.remove(0);
+    }
+    if clips.len() > MAX_SEEDS_PER_PHONE {
+        let smallest = (0..MAX_SEEDS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
+        clips.remove(smallest.unwrap_or(0));
+    }
+    clips.len() < previous_count
 }
 
 impl Phone {
@@ -155,13 +171,10 @@ impl Phone {
             .filter(|seed| Arc::ptr_eq(&seed.clip, &clip))
             .unwrap_or_else(|| SeedClip::new(content, manifest, clip));
         seed.pending_piece_count = (piece_count > seed.count_pieces() && !seed.is_encoding).then_some(piece_count);
-        let is_full = seeds.len() == MAX_SEEDS_PER_PHONE;
-        if is_full {
-            seeds.remove(0);
-        }
         seeds.push(seed);
+        let has_evicted = evict_excess(seeds, |seed| seed.manifest.payload.source_piece_count);
         // The end of an encoding job sends the status too.
-        if !self.start_seed_encoding(outputs) || is_full {
+        if !self.start_seed_encoding(outputs) || has_evicted {
             self.broadcast_status(outputs);
         }
     }

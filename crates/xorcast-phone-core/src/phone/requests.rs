@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use xorcast_coding::verify_manifest;
+use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, CloseOutcome, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    MediaType, PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp,
+    MediaType, PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp, fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -202,7 +202,7 @@ impl Phone {
         accepted: Accepted,
         outputs: &mut Vec<Output>,
     ) {
-        let Acceptance { request: id, content, encoding_hash, .. } = accepted.acceptance.payload;
+        let Acceptance { request: id, content, .. } = accepted.acceptance.payload;
         let (serial, is_from_planner) = (id.serial, self.link.get_planner() == Some(replica));
         let Some(undecided) = self.take_undecided_request(serial) else {
             match self.find_accepted_request(serial) {
@@ -215,11 +215,8 @@ impl Phone {
             }
             return;
         };
-        // A coordinator that was restored from a backup can assign a content ID to a second clip.
-        if self.find_download(content).is_some_and(|index| {
-            xorcast_coding::hash_encoding(&self.downloads[index].manifest.payload) != encoding_hash
-        }) {
-            self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
+        if let Some(reason) = self.find_refusal_reason(&accepted) {
+            self.refuse_locally(now, serial, reason, outputs);
             return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
         }
         let deadline = undecided.requested_at + self.config.deadline;
@@ -253,6 +250,19 @@ impl Phone {
         }
         self.confirm_checked_requests(now, content, outputs);
         self.advance_downloads(now, outputs);
+    }
+
+    /// Returns why the phone cannot add the accepted clip to its downloads, if it cannot.
+    fn find_refusal_reason(&self, accepted: &Accepted) -> Option<RefusalReason> {
+        let Acceptance { content, encoding_hash, .. } = accepted.acceptance.payload;
+        if let Some(index) = self.find_download(content) {
+            // A coordinator that was restored from a backup can assign a content ID to a second clip.
+            let is_other_clip = hash_encoding(&self.downloads[index].manifest.payload) != encoding_hash;
+            return is_other_clip.then_some(RefusalReason::Unavailable);
+        }
+        let manifests = self.downloads.iter().map(|download| &download.manifest).chain([&accepted.manifest]);
+        let is_allowed = fits_phone_size_limit(manifests.map(|manifest| manifest.payload.source_piece_count));
+        (!is_allowed).then_some(RefusalReason::TooManyRequests)
     }
 
     pub(super) fn get_download(&self, content: ContentId) -> &Download {

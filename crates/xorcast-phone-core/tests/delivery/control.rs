@@ -137,3 +137,11 @@ fn planner_that_sends_orders_but_no_replies_is_reported_to_the_other_replicas() 
     fixture.advance_time(MICROSECOND);
     assert_eq!([0, 1, 2].map(|replica| fixture.has_sent(replica, report.clone())), [false, true, true]);
 }
+
+#[test]
+fn calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols() {
+    for symbol_bytes in [2, MAX_SYMBOL_BYTES] {
+        let decode_mb_s = xorcast_phone_core::measure_decode_rate(Geometry { symbol_bytes, ..GEOMETRY });
+        assert!((1..100_000).contains(&decode_mb_s), "{decode_mb_s} MB/s");
+    }
+}

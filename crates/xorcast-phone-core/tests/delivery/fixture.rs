@@ -55,8 +55,12 @@ impl Clip {
     }
 
     pub fn with_playback(content: u32, size_bytes: u64, playback: Option<Playback>) -> Self {
+        Self::with_geometry(content, size_bytes, GEOMETRY, playback)
+    }
+
+    pub fn with_geometry(content: u32, size_bytes: u64, geometry: Geometry, playback: Option<Playback>) -> Self {
         let bytes = generate_clip(0, "clip", content, size_bytes as usize);
-        let manifest = build_manifest(&bytes, GEOMETRY, playback).unwrap();
+        let manifest = build_manifest(&bytes, geometry, playback).unwrap();
         let pieces = Coder::default().encode_pieces(&manifest, &bytes, 0..manifest.code_piece_count);
         Self { content: ContentId(content), bytes, manifest: Arc::new(KEY.sign(manifest)), pieces }
     }
@@ -72,11 +76,11 @@ impl Clip {
     }
 
     pub fn get_piece(&self, piece: PieceIndex) -> &[u8] {
-        self.pieces.chunks(PIECE_BYTES as usize).nth(piece.into()).unwrap()
+        self.pieces.chunks(self.manifest.payload.geometry.piece_bytes() as usize).nth(piece.into()).unwrap()
     }
 
     pub fn get_symbol(&self, piece: PieceIndex, stripe: StripeIndex) -> &[u8] {
-        self.get_piece(piece).chunks(GEOMETRY.symbol_bytes as usize).nth(stripe.into()).unwrap()
+        self.get_piece(piece).chunks(self.manifest.payload.geometry.symbol_bytes as usize).nth(stripe.into()).unwrap()
     }
 
     pub fn build_accepted(&self, serial: u64) -> Accepted {
@@ -141,9 +145,9 @@ pub fn build_playback(source_piece_counts: &[u32], extents: Vec<Range<u64>>) -> 
 
 /// Returns the frames of the XOR of `operands`.
 pub fn build_frames(round: u16, operands: &[(&Clip, PieceIndex)]) -> FrameBatch {
-    let mut builder = FrameBatchBuilder::default();
-    for stripe in 0..GEOMETRY.stripe_count {
-        let mut payload = vec![0; GEOMETRY.symbol_bytes as usize];
+    let (mut builder, geometry) = (FrameBatchBuilder::default(), operands[0].0.manifest.payload.geometry);
+    for stripe in 0..geometry.stripe_count {
+        let mut payload = vec![0; geometry.symbol_bytes as usize];
         operands.iter().for_each(|(clip, piece)| xor_into(&mut payload, clip.get_symbol(*piece, stripe)));
         let terms = operands.iter().map(|(clip, piece)| clip.get_term(*piece)).collect();
         builder.push_frame(None, &FrameHeader { round: RoundTag(round), stripe, terms }, &payload);
@@ -309,7 +313,15 @@ impl Fixture {
     }
 
     pub fn with_origin_cap(origin_mbit_s: f64) -> Self {
-        let mut fixture = Self::create_disconnected(origin_mbit_s);
+        Self::create_connected(GEOMETRY, origin_mbit_s)
+    }
+
+    pub fn with_geometry(geometry: Geometry) -> Self {
+        Self::create_connected(geometry, ORIGIN_MBIT_S)
+    }
+
+    fn create_connected(geometry: Geometry, origin_mbit_s: f64) -> Self {
+        let mut fixture = Self::create_disconnected(geometry, origin_mbit_s);
         fixture.move_to_cell(Some(CELL));
         fixture.set_consent(true);
         (0..3).for_each(|replica| fixture.connect_replica(replica));
@@ -318,15 +330,15 @@ impl Fixture {
     }
 
     pub fn new_disconnected() -> Self {
-        Self::create_disconnected(ORIGIN_MBIT_S)
+        Self::create_disconnected(GEOMETRY, ORIGIN_MBIT_S)
     }
 
-    fn create_disconnected(origin_mbit_s: f64) -> Self {
+    fn create_disconnected(geometry: Geometry, origin_mbit_s: f64) -> Self {
         let config = PhoneConfig {
             phone: PHONE,
             ticket_cell: CellId(0),
-            geometry: GEOMETRY,
-            nominal_symbol_bytes: GEOMETRY.symbol_bytes,
+            geometry,
+            nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: DEADLINE,
             origin_count: 2,
             origin_mbit_s,

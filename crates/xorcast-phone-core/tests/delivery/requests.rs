@@ -188,3 +188,37 @@ fn suspended_phone_leaves_the_origin_alone_until_its_new_deadline() {
     fixture.serve_fetch(&clip);
     assert_eq!(fixture.verify_completion(1, &clip), [0.0, 8.0, 0.0, 0.0]);
 }
+
+#[test]
+fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
+    let geometry = Geometry { symbol_bytes: 2, stripe_count: 1 };
+    let create_clip = |content, piece_count| Clip::with_geometry(content, 2 * piece_count, geometry, None);
+    let clips = Vec::from_iter((0..9).map(|content| create_clip(content, TYPICAL_SOURCE_PIECES)));
+    let posters = Vec::from_iter((9..109).map(|content| create_clip(content, 3)));
+    let mut fixture = Fixture::with_geometry(geometry);
+    let start_downloads = |fixture: &mut Fixture, clips: &[Clip]| {
+        clips.iter().for_each(|clip| fixture.start_download(clip.content.0.into(), clip));
+    };
+    start_downloads(&mut fixture, &clips);
+    start_downloads(&mut fixture, &posters[..20]);
+    assert_eq!(
+        (fixture.phone.count_open_requests(), get_refusal(&fixture, 8)),
+        (28, Some(RefusalReason::TooManyRequests))
+    );
+
+    let finish_downloads = |fixture: &mut Fixture, clips: &[Clip]| {
+        for clip in clips {
+            fixture.deliver_pieces(PEER, clip, 0..clip.manifest.payload.source_piece_count as PieceIndex);
+        }
+        Vec::from_iter(fixture.phone.get_status().seeds.iter().map(|seed| seed.content.0))
+    };
+    finish_downloads(&mut fixture, &clips[..8]);
+    let mut seeds = finish_downloads(&mut fixture, &posters[..20]);
+    for group in posters[20..].chunks(20) {
+        start_downloads(&mut fixture, group);
+        seeds = finish_downloads(&mut fixture, group);
+    }
+    assert_eq!(seeds, Vec::from_iter((0..8).chain(53..109)));
+    fixture.start_download(109, &clips[8]);
+    assert_eq!(finish_downloads(&mut fixture, &clips[8..]), Vec::from_iter((1..8).chain(53..109).chain([8])));
+}

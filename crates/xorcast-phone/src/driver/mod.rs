@@ -58,18 +58,19 @@ impl Driver {
             DiskStorage::open(&path, piece_bytes).map_err(|cause| StartError::DataDirectory { path, cause })
         })
         .await?;
-        let storage = Arc::new(storage);
+        let (storage, geometry) = (Arc::new(storage), cluster.venue.geometry);
+        let decode_mb_s = run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry)).await;
         let (gateway, listener) = Gateway::bind(options.gateway_port).map_err(StartError::Gateway)?;
 
         let config = PhoneConfig {
             phone,
             ticket_cell: options.ticket_cell,
-            geometry: cluster.venue.geometry,
-            nominal_symbol_bytes: cluster.venue.geometry.symbol_bytes,
+            geometry,
+            nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: cluster.venue.deadline(),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,
-            decode_mb_s: xorcast_proto::timing::DEFAULT_DECODE_MB_S,
+            decode_mb_s,
             origin_key: Arc::new(cluster.trust.origin_key),
             secret: generate_random_bytes(),
         };
