@@ -12,7 +12,7 @@ use divan::counter::{BytesCount, ItemsCount};
 use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_encoding};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
-use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioEvent};
+use xorcast_radio_core::{FrameBatch, FrameBatchBuilder, RadioEvent};
 
 #[global_allocator]
 static ALLOCATOR: divan::AllocProfiler = divan::AllocProfiler::system();

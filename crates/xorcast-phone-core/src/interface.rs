@@ -9,7 +9,7 @@ use xorcast_proto::{
     CellId, ContentId, Geometry, Hash, Manifest, MediaType, OriginRequest, PhoneId, PhoneMessage, RefusalReason,
     Rendition, ReplicaIndex, RequestSerial, Signed, SourceBytes, Term, to_bytes_per_second,
 };
-use xorcast_radio::RadioCommand;
+use xorcast_radio_core::RadioCommand;
 
 use crate::{Buffer, Job};
 

@@ -19,8 +19,8 @@ use xorcast_net::{ROUTE_POLL_INTERVAL, get_timestamp, sleep_until};
 use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, FrameHeader, PhoneId, Timestamp};
 
+use crate::PieceFilter;
 use crate::event_batch::append_event;
-use crate::piece_filter::PieceFilter;
 use crate::radio::CommandQueue;
 use crate::{
     BatchedFrame, Bus, BusConfig, BusSink, EventBatch, Radio, RadioCommand, RadioEvent, Station, TransmitOutcome,

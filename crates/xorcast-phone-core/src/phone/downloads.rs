@@ -2,7 +2,7 @@
 
 use xorcast_proto::timing::{FINAL_FETCH_MARGIN, estimate_decode_time};
 use xorcast_proto::{Accepted, ContentId, SourceBytes, Timestamp};
-use xorcast_radio::RadioCommand;
+use xorcast_radio_core::RadioCommand;
 
 use super::own_fetches::MAX_FETCH_JITTER;
 use super::{AcceptedRequest, Phone};

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use xorcast_coding::hash_bytes;
 use xorcast_proto::{CellId, Timestamp};
-use xorcast_radio::RadioEvent;
+use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
 use self::fetches::Fetch;

@@ -5,7 +5,7 @@ use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
 use xorcast_proto::{
     FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
 };
-use xorcast_radio::{
+use xorcast_radio_core::{
     ConfirmationId, FrameBatchBuilder, MAX_BATCH_BYTES, MAX_FRAME_OVERHEAD_BYTES, RadioCommand, TransmitOutcome,
 };
 

@@ -19,7 +19,7 @@ use xorcast_proto::{
     Assignment, CellId, ContentId, CoordinatorMessage, Geometry, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Role,
     Timestamp,
 };
-use xorcast_radio::RadioCommand;
+use xorcast_radio_core::RadioCommand;
 
 pub use self::collection::ReceivedPieces;
 use self::exchange::Exchange;

@@ -11,7 +11,7 @@ use xorcast_proto::{
     ContentId, FILL_DEMAND_INTERVAL, FillCommand, FillReport, FrameHeader, MAX_COLLECTIONS, PhoneId, PhoneMessage,
     PieceIndex, PieceSet, ReplicaIndex, Timestamp,
 };
-use xorcast_radio::{RadioCommand, RadioEvent};
+use xorcast_radio_core::{RadioCommand, RadioEvent};
 
 use super::collection::Collection;
 use super::{Placement, PlacementOutput};

@@ -12,7 +12,7 @@ use std::time::Duration;
 use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_encoding, hash_symbol, xor_into};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
-use xorcast_radio::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
+use xorcast_radio_core::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
 
 pub const PHONE: PhoneId = PhoneId(7);
 pub const PEER: PhoneId = PhoneId(100);

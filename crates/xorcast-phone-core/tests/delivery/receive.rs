@@ -1,6 +1,6 @@
 use xorcast_proto::timing::PROGRESS_INTERVAL;
 use xorcast_proto::*;
-use xorcast_radio::{FrameBatchBuilder, RadioEvent};
+use xorcast_radio_core::{FrameBatchBuilder, RadioEvent};
 
 use crate::fixture::*;
 

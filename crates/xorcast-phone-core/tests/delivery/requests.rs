@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use xorcast_phone_core::{Buffer, DownloadError, RequestEvent};
 use xorcast_proto::timing::*;
 use xorcast_proto::*;
-use xorcast_radio::RadioCommand;
+use xorcast_radio_core::RadioCommand;
 
 use crate::fixture::*;
 

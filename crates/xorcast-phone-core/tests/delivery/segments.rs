@@ -3,7 +3,7 @@ use std::time::Duration;
 use xorcast_phone_core::{Buffer, JobWorkspace, RequestEvent};
 use xorcast_proto::timing::*;
 use xorcast_proto::*;
-use xorcast_radio::RadioEvent;
+use xorcast_radio_core::RadioEvent;
 
 use crate::fixture::*;
 

@@ -1,7 +1,7 @@
 use xorcast_phone_core::{Battery, Output, SharingPolicy};
 use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
 use xorcast_proto::*;
-use xorcast_radio::{RadioCommand, RadioEvent, TransmitOutcome};
+use xorcast_radio_core::{RadioCommand, RadioEvent, TransmitOutcome};
 
 use crate::fixture::*;
 

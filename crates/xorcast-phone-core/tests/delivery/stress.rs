@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use xorcast_phone_core::RequestEvent;
 use xorcast_proto::*;
-use xorcast_radio::RadioEvent;
+use xorcast_radio_core::RadioEvent;
 
 use crate::fixture::*;
 

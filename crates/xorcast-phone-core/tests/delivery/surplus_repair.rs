@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::*;
-use xorcast_radio::RadioEvent;
+use xorcast_radio_core::RadioEvent;
 
 use crate::fixture::*;
 

@@ -183,7 +183,7 @@ impl Bus {
     }
 
     /// Returns about when the next confirmation is due, if no frame is dropped and turnaround takes no time.
-    pub(crate) fn estimate_next_confirmation(&self) -> Option<Timestamp> {
+    pub fn estimate_next_confirmation(&self) -> Option<Timestamp> {
         let mut end_ns = self.idle_since_ns;
         self.queue.iter().find_map(|batch| {
             let airtime_ns = self.compute_airtime_ns((batch.frames.byte_count() - batch.offset) as u32);

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::{ContentId, FrameHeader, MAX_COLLECTIONS, PhoneId, PieceSet, Term};
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct PieceFilter {
+pub struct PieceFilter {
     subscribers: FxHashMap<ContentId, FxHashMap<PhoneId, PieceSet>>,
     subscription_counts: FxHashMap<PhoneId, usize>,
     /// The frames of a piece are consecutive, so its receivers are listed once.
@@ -14,7 +14,7 @@ pub(crate) struct PieceFilter {
 
 impl PieceFilter {
     /// Applies [`crate::RadioCommand::SubscribePieces`].
-    pub(crate) fn set_pieces(&mut self, phone: PhoneId, content: ContentId, pieces: PieceSet) {
+    pub fn set_pieces(&mut self, phone: PhoneId, content: ContentId, pieces: PieceSet) {
         self.last_term = None;
         let count = self.subscription_counts.entry(phone).or_default();
         let subscribers = self.subscribers.entry(content).or_default();
@@ -27,7 +27,7 @@ impl PieceFilter {
         }
     }
 
-    pub(crate) fn remove_phone(&mut self, phone: PhoneId) {
+    pub fn remove_phone(&mut self, phone: PhoneId) {
         if self.subscription_counts.remove(&phone).is_some_and(|count| count > 0) {
             self.last_term = None;
             self.subscribers.retain(|_, subscribers| {
@@ -38,7 +38,7 @@ impl PieceFilter {
     }
 
     /// Returns the phones that have subscribed to the only term of `header`.
-    pub(crate) fn list_receivers(&mut self, header: &FrameHeader) -> &[PhoneId] {
+    pub fn list_receivers(&mut self, header: &FrameHeader) -> &[PhoneId] {
         let [term] = header.terms[..] else { return &[] };
         if self.last_term.replace(term) != Some(term) {
             let subscribers = self.subscribers.get(&term.content).into_iter().flatten();

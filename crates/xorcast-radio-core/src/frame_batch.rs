@@ -48,7 +48,7 @@ impl FrameBatch {
     }
 
     /// Returns the entry at `offset` and the offset of the next one.
-    pub(crate) fn read_frame(&self, offset: usize) -> Option<(BatchedFrame<'_>, usize)> {
+    pub fn read_frame(&self, offset: usize) -> Option<(BatchedFrame<'_>, usize)> {
         let mut remainder = self.0.get(offset..)?;
         let prefix = remainder.try_get_u16_le().ok()?;
         let addressee = if prefix & ADDRESSEE_FLAG == 0 { None } else { Some(remainder.try_get_u64_le().ok()?) };
