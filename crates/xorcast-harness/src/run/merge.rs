@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
-    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, Record,
-    RecordWriter, Report, RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory, read_records,
-    visit_records, write_records, write_report,
+    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
+    Record, RecordWriter, Report, RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory,
+    read_records, visit_records, write_records, write_report,
 };
 
 use super::HostOptions;
@@ -84,13 +84,19 @@ pub fn merge_results(
     let summaries =
         host_directories.iter().map(|directory| HostSummary::load(directory)).collect::<Result<Vec<_>>>()?;
     let settings = &summaries.first().context("no host directory was given")?.settings;
-    let (mut statistics, mut requests) = (BTreeMap::new(), BTreeMap::new());
+    let (mut statistics, mut requests, mut progress) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     for (HostSummary { host, settings: other, request_indexes, statistics: host_statistics }, directory) in
         summaries.iter().zip(host_directories)
     {
         ensure!(other == settings, "the results of {host} belong to another run: {other:?}; expected {settings:?}");
         ensure!(statistics.insert(host, host_statistics).is_none(), "the results of {host} were given twice");
         requests.extend(request_indexes.iter().zip(read_records::<RequestRecord>(directory)?));
+        for row in read_records::<PlaybackRecord>(directory)? {
+            let event_index = request_indexes.get(row.request_index).with_context(|| {
+                format!("playback.csv of {host} has the unknown request_index {}", row.request_index)
+            })?;
+            progress.entry(event_index).or_default().push((row.time_s, row.readable_bytes));
+        }
     }
     let missing_hosts: Vec<_> = settings.hosts.iter().filter(|host| !statistics.contains_key(host)).collect();
     ensure!(
@@ -102,6 +108,8 @@ pub fn merge_results(
     let workload = Workload::load(workload_directory, &settings.overrides, settings.scale)?;
 
     prepare_output_directory(output_directory)?;
+    let progress = requests.keys().map(|index| progress.get(index).map_or(&[][..], Vec::as_slice));
+    write_records(output_directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
     write_records(output_directory, &workload.phone_labels, &Vec::from_iter(requests.into_values()))?;
     for concatenate in [
         concatenate_records::<VersionRecord>,

@@ -1,14 +1,14 @@
 //! A workload on real processes: publish, place, go live, replay, and collect the records.
 
 mod clock;
-mod crowd;
 mod editor;
-mod fan;
 mod faults;
+mod host_assignment;
 mod merge;
+mod phone_pool;
+mod phone_replay;
 mod preflight;
 mod records;
-mod share;
 mod statistics;
 
 use std::path::PathBuf;
@@ -23,11 +23,11 @@ use xorcast_proto::Scheme;
 use xorcast_workload::{Report, VersionRecord, Workload, write_records, write_report};
 
 use self::clock::MatchClock;
-use self::crowd::Crowd;
 use self::editor::{Editor, list_library_clips};
+use self::host_assignment::HostAssignment;
+pub use self::host_assignment::HostOptions;
 pub use self::merge::merge_results;
-pub use self::share::HostOptions;
-use self::share::HostShare;
+use self::phone_pool::PhonePool;
 use self::statistics::Statistics;
 use crate::operator::{PHASE_PROPAGATION_DELAY, POLL_INTERVAL};
 use crate::{ClusterOptions, LocalCluster, wait_until};
@@ -102,11 +102,11 @@ pub struct Progress {
 
 /// Dropping a run kills its processes and removes its work directory.
 pub struct Run {
-    crowd: Crowd,
+    phone_pool: PhonePool,
     pub cluster: LocalCluster,
     workload: Arc<Workload>,
     options: RunOptions,
-    share: HostShare,
+    assignment: HostAssignment,
     versions: Vec<VersionRecord>,
     statistics: Statistics,
 }
@@ -135,30 +135,30 @@ impl Run {
             loss_burst_frames: scenario.bus_loss_burst_frames,
             ..ClusterOptions::new(&options.executable, workload.get_venue_parameters(options.scheme))
         };
-        let prepare_host = |share: HostShare| -> Result<HostShare> {
+        let prepare_host = |assignment: HostAssignment| -> Result<HostAssignment> {
             records::create_directory(&options.work_directory)?;
-            preflight::check_resources(&workload, &options.work_directory, &share)?;
+            preflight::check_resources(&workload, &options.work_directory, &assignment)?;
             options.output_directory.as_deref().map(records::prepare_output).transpose()?;
-            Ok(share)
+            Ok(assignment)
         };
         let mut statistics = Statistics::default();
-        let (share, cluster) = match &options.host {
+        let (assignment, cluster) = match &options.host {
             None => (
-                prepare_host(HostShare::for_single_host(&workload, options.replicas_per_phone))?,
+                prepare_host(HostAssignment::for_single_host(&workload, options.replicas_per_phone))?,
                 LocalCluster::start(cluster_options).await?,
             ),
             Some(host) => {
                 let setup = host.load_setup(&workload, &cluster_options.venue)?;
-                let share = prepare_host(HostShare::for_host(&workload, &setup.config, &host.host)?)?;
+                let assignment = prepare_host(HostAssignment::for_host(&workload, &setup.config, &host.host)?)?;
                 // The same command finds the servers' data again after the host has lost power.
                 let directory = options.work_directory.join(format!("xorcast-{}-{}", host.host, host.start_unix_s));
                 records::create_directory(&directory)?;
-                (share, LocalCluster::start_nodes(cluster_options, setup, directory, Some(&host.host)).await?)
+                (assignment, LocalCluster::start_nodes(cluster_options, setup, directory, Some(&host.host)).await?)
             }
         };
         statistics.end_stage(Stage::Startup, &cluster);
-        let (crowd, workload, versions) = (Crowd::default(), Arc::new(workload), Vec::new());
-        Ok(Self { crowd, cluster, workload, options, share, versions, statistics })
+        let (phone_pool, workload, versions) = (PhonePool::default(), Arc::new(workload), Vec::new());
+        Ok(Self { phone_pool, cluster, workload, options, assignment, versions, statistics })
     }
 
     /// Runs all stages and writes the result files. Returns the report, or `None` for one host of several,
@@ -187,7 +187,7 @@ impl Run {
 
     /// Returns the gateway URL of a running phone that has requested nothing.
     pub fn find_gateway_url(&self) -> Option<String> {
-        self.crowd
+        self.phone_pool
             .map_observations(|phone| phone.gateway_url.clone().filter(|_| phone.requests.is_empty()))
             .flatten()
             .next()
@@ -205,8 +205,8 @@ impl Run {
             self.options.progress.send_replace(Progress { stage: Stage::Publishing, completed_count, total_count });
         };
         match &self.options.host {
-            Some(_) if !self.share.is_operator && self.share.phones.is_empty() => return Ok(()),
-            Some(host) if !self.share.is_operator => {
+            Some(_) if !self.assignment.is_operator && self.assignment.phones.is_empty() => return Ok(()),
+            Some(host) if !self.assignment.is_operator => {
                 let is_published = || async { Ok(operator.api.get_status().await?.clip_count >= total_count) };
                 wait_until("the clips", host.get_start_time() - get_timestamp(), is_published).await?;
             }
@@ -219,19 +219,19 @@ impl Run {
         let cells: Vec<_> =
             self.workload.phones.iter().filter_map(|phone| Some((phone.id, Some(phone.cell?)))).collect();
         self.cluster.connect_radios().await?.set_phone_cells(&cells).await?;
-        let Self { crowd, cluster, options, .. } = self;
-        crowd.start_phones(self.workload.clone(), cluster.phone_launcher.clone(), &self.share);
-        let total_count = self.share.phones.len();
+        let Self { phone_pool, cluster, options, .. } = self;
+        phone_pool.start_phones(self.workload.clone(), cluster.phone_launcher.clone(), &self.assignment);
+        let total_count = self.assignment.phones.len();
         let wait_for_fills = async {
             let (mut last_state, mut last_progress_at) = ((0, 0), get_timestamp());
             loop {
-                crowd.check_phones()?;
-                let completed_count = crowd.count_phones(|phone| phone.is_filled && phone.is_connected);
+                phone_pool.check_phones()?;
+                let completed_count = phone_pool.count_phones(|phone| phone.is_filled && phone.is_connected);
                 options.progress.send_replace(Progress { stage: Stage::Placement, completed_count, total_count });
                 if completed_count == total_count {
                     return Ok(());
                 }
-                let state = (completed_count, crowd.map_observations(|phone| phone.stored_bytes).sum::<u64>());
+                let state = (completed_count, phone_pool.map_observations(|phone| phone.stored_bytes).sum::<u64>());
                 if state != last_state {
                     (last_state, last_progress_at) = (state, get_timestamp());
                 }
@@ -240,7 +240,7 @@ impl Run {
                     None => (last_progress_at + PLACEMENT_STALL_TIMEOUT, "has stalled"),
                 };
                 if get_timestamp() > deadline {
-                    let error = crowd.map_observations(|phone| phone.last_error.clone()).flatten().next();
+                    let error = phone_pool.map_observations(|phone| phone.last_error.clone()).flatten().next();
                     let error = error.map(|error| format!("; a phone reports: {error}")).unwrap_or_default();
                     bail!("placement {cause}: {completed_count} of {total_count} phones are filled{error}");
                 }
@@ -256,7 +256,7 @@ impl Run {
             xorcast_net::sleep_until(start_time - 2 * PHASE_PROPAGATION_DELAY).await;
             self.statistics.end_stage(Stage::Waiting, &self.cluster);
         }
-        if self.share.is_operator {
+        if self.assignment.is_operator {
             self.cluster.operator.start_match().await.context("cannot start the match")?;
         }
         let replay_delay_s = if start_time.is_some() { clock::CLOCK_TOLERANCE_S } else { 0.0 };
@@ -265,10 +265,10 @@ impl Run {
 
     /// Returns an error for each process that exited by itself.
     async fn replay_events(&mut self, clock: MatchClock) -> Result<Vec<anyhow::Error>> {
-        let editor = self.share.is_operator.then(|| self.create_editor());
+        let editor = self.assignment.is_operator.then(|| self.create_editor());
         let radios = self.cluster.connect_radios().await?;
-        let Self { crowd, cluster, options, workload, .. } = self;
-        crowd.start_replay(clock);
+        let Self { phone_pool, cluster, options, workload, .. } = self;
+        phone_pool.start_replay(clock);
         if workload.get_start_time_s() < 0.0 {
             tracing::info!("the workload has earlier events, so time 0 is in {:.0} s", -clock.get_time_s());
         }
@@ -277,15 +277,16 @@ impl Run {
             workload.list_requests().last().map_or(0.0, |(time_s, ..)| time_s + workload.scenario.deadline_s);
         let end_s = last_deadline_s + if options.host.is_some() { MULTI_HOST_DRAIN_S } else { DRAIN_TIMEOUT_S };
         let total_count =
-            workload.list_requests().filter(|(_, phone, _)| self.share.phones.contains_key(phone)).count();
+            workload.list_requests().filter(|(_, phone, _)| self.assignment.phones.contains_key(phone)).count();
         let wait_for_requests = async {
             loop {
-                crowd.check_phones()?;
-                let completed_count =
-                    crowd.map_observations(|phone| phone.requests.len() - phone.list_open_requests().count()).sum();
+                phone_pool.check_phones()?;
+                let completed_count = phone_pool
+                    .map_observations(|phone| phone.requests.len() - phone.list_open_requests().count())
+                    .sum();
                 options.progress.send_replace(Progress { stage: Stage::Halftime, completed_count, total_count });
                 let is_over = clock.get_time_s() > end_s || (options.host.is_none() && completed_count == total_count);
-                if is_over && crowd.count_phones(|phone| !phone.has_replayed_all_events) == 0 {
+                if is_over && phone_pool.count_phones(|phone| !phone.has_replayed_all_events) == 0 {
                     return Ok(());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
@@ -310,7 +311,7 @@ impl Run {
             Ok(faults::collect_exits(cluster, &mut exits, completion).await?)
         };
         self.versions.extend(tokio::try_join!(run_servers, run_clients)?.0);
-        exits.extend(crowd.map_observations(|phone| phone.unexpected_exit.take()).flatten());
+        exits.extend(phone_pool.map_observations(|phone| phone.unexpected_exit.take()).flatten());
         Ok(exits)
     }
 
@@ -318,9 +319,9 @@ impl Run {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
         let labels = &self.workload.phone_labels;
-        let request_indexes = records::write_client_records(&self.crowd, labels, directory)?;
+        let request_indexes = records::write_client_records(&self.phone_pool, labels, directory)?;
         self.statistics.max_replay_delay_s =
-            self.crowd.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
+            self.phone_pool.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
         self.statistics.time_zero_unix_s = clock.zero_unix_s;
         let read_statistics = async { anyhow::Ok(self.cluster.connect_radios().await?.get_statistics().await?) };
         match read_statistics.await {
@@ -330,10 +331,10 @@ impl Run {
         faults::end_faults(&mut self.cluster).await?;
         let api = self.cluster.operator.api.clone();
         if self.options.host.is_some() {
-            self.crowd.kill_phones().await;
+            self.phone_pool.kill_phones().await;
             tokio::time::sleep(PHASE_PROPAGATION_DELAY).await;
         }
-        if self.share.is_operator {
+        if self.assignment.is_operator {
             write_records(directory, labels, &self.versions)?;
             self.cluster.supervise_nodes(records::write_placement_state(&api, &self.workload, directory)).await?;
         }
@@ -345,9 +346,9 @@ impl Run {
 
         let settings = merge::RunSettings::new(&self.workload, self.options.scheme, host, &self.cluster.setup.config);
         merge::HostSummary { host: host.host.clone(), settings, request_indexes, statistics }.save(directory)?;
-        if self.share.is_operator {
+        if self.assignment.is_operator {
             api.set_phase(Phase::Closed).await?;
-        } else if self.share.coordinator_count > 0 {
+        } else if self.assignment.coordinator_count > 0 {
             let is_closed = || async { Ok(api.get_status().await?.phase == Phase::Closed) };
             wait_until("the operator's host to close the match", CLOSE_TIMEOUT, is_closed).await?;
         }

@@ -1,4 +1,4 @@
-//! Checks, before any process starts, that this host has the disk space and the file limit for its share of a run.
+//! Checks, before any process starts, that this host has the disk space and the file limit for its part of a run.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use xorcast_workload::{EventKind, Workload};
 
-use super::share::HostShare;
+use super::host_assignment::HostAssignment;
 
 /// An origin stores the primary pieces of a clip: two to three times its size.
 const ORIGIN_EXPANSION: f64 = 3.0;
@@ -18,13 +18,14 @@ const SERVER_BYTES: f64 = 50e6;
 const FILES_PER_PHONE: usize = 4;
 const SPARE_FILES: usize = 128;
 
-pub fn check_resources(workload: &Workload, work_directory: &Path, share: &HostShare) -> Result<()> {
-    check_disk_space(work_directory, estimate_disk_bytes(workload, share))?;
+pub fn check_resources(workload: &Workload, work_directory: &Path, assignment: &HostAssignment) -> Result<()> {
+    check_disk_space(work_directory, estimate_disk_bytes(workload, assignment))?;
     let proxy_files = if has_partitions(workload) { 2 * usize::from(workload.scenario.coordinator_count) } else { 0 };
-    let harness_files = share.phones.len() * (FILES_PER_PHONE + proxy_files);
-    let coordinator_files = if share.coordinator_count > 0 { count_replica_connections(workload, share) } else { 0 };
+    let harness_files = assignment.phones.len() * (FILES_PER_PHONE + proxy_files);
+    let coordinator_files =
+        if assignment.coordinator_count > 0 { count_replica_connections(workload, assignment) } else { 0 };
     // A phone connects to an origin only to fetch.
-    let origin_files = if share.origin_count > 0 { workload.list_requests().count() } else { 0 };
+    let origin_files = if assignment.origin_count > 0 { workload.list_requests().count() } else { 0 };
     let server_files = coordinator_files.max(origin_files).min(workload.phones.len());
     let required_files = (harness_files.max(server_files) + SPARE_FILES) as u64;
     let file_limit = xorcast_net::raise_file_limit();
@@ -36,13 +37,13 @@ pub fn check_resources(workload: &Workload, work_directory: &Path, share: &HostS
 }
 
 /// Returns the phone connections of the busiest replica at the start of the replay.
-fn count_replica_connections(workload: &Workload, share: &HostShare) -> usize {
+fn count_replica_connections(workload: &Workload, assignment: &HostAssignment) -> usize {
     let replica_count = workload.scenario.coordinator_count;
     let mut counts = vec![0; replica_count.into()];
     for phone in &workload.phones {
         let replicas = xorcast_proto::list_successors(phone.cell.unwrap_or(phone.ticket_cell), replica_count);
         replicas
-            .take(share.replicas_per_phone.unwrap_or(usize::MAX))
+            .take(assignment.replicas_per_phone.unwrap_or(usize::MAX))
             .for_each(|replica| counts[usize::from(replica.0)] += 1);
     }
     counts.into_iter().max().unwrap_or(0)
@@ -52,24 +53,27 @@ pub fn has_partitions(workload: &Workload) -> bool {
     workload.events.iter().any(|event| matches!(event.kind, EventKind::CoordinatorPartition { .. }))
 }
 
-fn estimate_disk_bytes(workload: &Workload, share: &HostShare) -> f64 {
+fn estimate_disk_bytes(workload: &Workload, assignment: &HostAssignment) -> f64 {
     let get_size = |clip: usize| workload.clips[clip].size_bytes as f64;
     let library_bytes: f64 = (0..workload.clips.len()).map(get_size).sum();
     let (mut version_bytes, mut requested_bytes) = (library_bytes, 0.0);
     for event in &workload.events {
         match event.kind {
             EventKind::Republish { clip } => version_bytes += get_size(clip),
-            EventKind::Request { phone, clip } if share.phones.contains_key(&phone) => {
+            EventKind::Request { phone, clip } if assignment.phones.contains_key(&phone) => {
                 requested_bytes += get_size(clip)
             }
             _ => {}
         }
     }
     let get_cache_bytes = |&phone: &usize| (workload.phones[phone].storage_bytes as f64).min(library_bytes);
-    share.phones.keys().map(get_cache_bytes).sum::<f64>()
+    assignment.phones.keys().map(get_cache_bytes).sum::<f64>()
         + requested_bytes * DOWNLOAD_EXPANSION
-        + version_bytes * (1.0 + workload.scenario.low_rendition_ratio) * ORIGIN_EXPANSION * share.origin_count as f64
-        + SERVER_BYTES * (share.coordinator_count + share.origin_count) as f64
+        + version_bytes
+            * (1.0 + workload.scenario.low_rendition_ratio)
+            * ORIGIN_EXPANSION
+            * assignment.origin_count as f64
+        + SERVER_BYTES * (assignment.coordinator_count + assignment.origin_count) as f64
 }
 
 fn check_disk_space(directory: &Path, required_bytes: f64) -> Result<()> {

@@ -10,13 +10,13 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt};
 use xorcast_api::ApiClient;
 use xorcast_workload::{
-    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, Record, RecordWriter, SenderRecord,
-    Workload, prepare_output_directory, write_records,
+    FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, PlaybackRecord, Record, RecordWriter,
+    SenderRecord, Workload, prepare_output_directory, write_records,
 };
 
 use super::clock::MatchClock;
-use super::crowd::Crowd;
-use super::fan::count_pieces;
+use super::phone_pool::PhonePool;
+use super::phone_replay::count_pieces;
 use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG};
 use crate::{LocalCluster, ProcessKind};
 
@@ -38,10 +38,13 @@ pub fn prepare_output(directory: &Path) -> Result<()> {
 }
 
 /// Returns the event index of each row of requests.csv.
-pub fn write_client_records(crowd: &Crowd, labels: &PhoneLabels, directory: &Path) -> Result<Vec<u64>> {
-    let acks: Vec<_> = crowd.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
+pub fn write_client_records(phone_pool: &PhonePool, labels: &PhoneLabels, directory: &Path) -> Result<Vec<u64>> {
+    let acks: Vec<_> = phone_pool.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
     write_records(directory, labels, &acks)?;
-    let requests: BTreeMap<_, _> = crowd.map_observations(|phone| phone.requests.clone()).flatten().collect();
+    let requests: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.requests.clone()).flatten().collect();
+    let progress: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.progress.clone()).flatten().collect();
+    let progress = requests.keys().map(|tag| progress.get(tag).map_or(&[][..], Vec::as_slice));
+    write_records(directory, labels, &PlaybackRecord::from_progress(progress))?;
     let (event_indexes, records): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     write_records(directory, labels, &records)?;
     Ok(event_indexes)

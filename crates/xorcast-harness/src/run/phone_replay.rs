@@ -1,4 +1,4 @@
-//! Plays one fan: starts the phone, replays its events and records what the client observes.
+//! Starts one phone, replays its events and records what the client observes.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,8 +14,8 @@ use xorcast_workload::{EventKind, FillSetting, Outcome, PlacementAckRecord, Requ
 use super::clock::MatchClock;
 use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
 
-/// What all fans of a run share.
-pub struct FanContext {
+/// What the replays of all phones have in common.
+pub struct ReplayContext {
     pub workload: Arc<Workload>,
     pub launcher: Arc<PhoneLauncher>,
     /// Limits the phones that fill at once, and so the memory of placement.
@@ -29,6 +29,8 @@ pub struct FanContext {
 pub struct Observations {
     /// Keyed by the index of the `request` event.
     pub requests: BTreeMap<RequestTag, RequestRecord>,
+    /// The time and the length of each prefix that the client has read of a request's clip.
+    pub progress: BTreeMap<RequestTag, Vec<(f64, u64)>>,
     pub placement_acks: Vec<PlacementAckRecord>,
     pub stored_bytes: u64,
     pub is_filled: bool,
@@ -61,6 +63,13 @@ impl Observations {
         }
     }
 
+    fn record_progress(&mut self, tag: RequestTag, time_s: f64, readable_bytes: u64) {
+        let progress = self.progress.entry(tag).or_default();
+        if progress.last().is_none_or(|&(_, last_bytes)| readable_bytes > last_bytes) {
+            progress.push((time_s, readable_bytes));
+        }
+    }
+
     /// A refusal after an acceptance is a dropped request.
     fn refuse_request(&mut self, tag: RequestTag, time_s: f64) {
         if let Some(record) = self.close_request(tag, Outcome::Unfinished, time_s)
@@ -84,8 +93,8 @@ pub fn count_pieces(holding: &Holding) -> u64 {
     u64::from(holding.prefix_length).saturating_sub(holding.retracted.len() as u64)
 }
 
-pub struct Fan {
-    context: Arc<FanContext>,
+pub struct PhoneReplay {
+    context: Arc<ReplayContext>,
     observations: SharedObservations,
     phone_index: usize,
     options: PhoneOptions,
@@ -95,8 +104,8 @@ pub struct Fan {
     process: Option<PhoneProcess>,
 }
 
-impl Fan {
-    pub fn new(context: Arc<FanContext>, phone_index: usize, observations: SharedObservations) -> Self {
+impl PhoneReplay {
+    pub fn new(context: Arc<ReplayContext>, phone_index: usize, observations: SharedObservations) -> Self {
         let xorcast_workload::Phone { id, ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, .. } =
             context.workload.phones[phone_index];
         let options = PhoneOptions { id, ticket_cell, quota_bytes: storage_bytes, is_sharing, fill_fraction };
@@ -159,8 +168,8 @@ impl Fan {
                     Some(process) => process.send_command(Command::Request {
                         tag,
                         clip_id,
-                        allows_low_rendition: false,
-                        is_streaming: false,
+                        allows_low_rendition: true,
+                        is_streaming: true,
                     }),
                     None => self.observations.lock().refuse_request(tag, time_s),
                 }
@@ -188,10 +197,11 @@ impl Fan {
                     process.set_paused(matches!(kind, EventKind::PhonePause { .. }));
                 }
             }
-            EventKind::PhoneCorrupt { share, .. } => {
+            EventKind::PhoneCorrupt { share: damaged_share, .. } => {
                 let directory = self.context.launcher.get_data_directory(self.options.id);
                 let seed = workload.scenario.seed ^ tag;
-                tokio::task::spawn_blocking(move || xorcast_phone::damage_cache(&directory, share, seed)).await??;
+                tokio::task::spawn_blocking(move || xorcast_phone::damage_cache(&directory, damaged_share, seed))
+                    .await??;
             }
             EventKind::PhoneMalicious { .. } => {
                 self.is_malicious = true;
@@ -263,7 +273,7 @@ impl Fan {
     }
 
     fn record_event(&self, time: Timestamp, event: ClientEvent) {
-        let phone_id = self.options.id;
+        let (phone_id, workload) = (self.options.id, &self.context.workload);
         let time_s = self.to_time_s(time);
         let mut observations = self.observations.lock();
         let event = match event {
@@ -271,11 +281,19 @@ impl Fan {
             ClientEvent::Received(clip) => {
                 if let Some(record) = observations.close_request(clip.tag, Outcome::Completed, time_s) {
                     (record.version, record.hash) = (Some(clip.version), Some(xorcast_coding::format_hash(&clip.hash)));
+                    record.rendition = clip.rendition;
                     record.set_source_bytes(clip.sources);
+                    let EventKind::Request { clip: index, .. } = workload.events[clip.tag as usize].kind else {
+                        return;
+                    };
+                    observations.record_progress(clip.tag, time_s, workload.get_rendition_size(index, clip.rendition));
                 }
                 return;
             }
-            ClientEvent::Readable { .. } | ClientEvent::Exited => return,
+            ClientEvent::Readable { tag, stream_bytes } => {
+                return observations.record_progress(tag, time_s, stream_bytes);
+            }
+            ClientEvent::Exited => return,
         };
         match event {
             Event::Ready { gateway_url } => observations.gateway_url = Some(gateway_url),

@@ -1,6 +1,6 @@
 //! The division of a run among hosts.
 //!
-//! Hosts exchange no commands. Each derives its share from the cluster configuration and the workload, replays by
+//! Hosts exchange no commands. Each derives its part from the cluster configuration and the workload, replays by
 //! the common start time, and otherwise follows the cluster's own state.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use xorcast_workload::Workload;
 use super::preflight::has_partitions;
 use crate::NodeId;
 
-/// Selects one host's share of a run on several hosts.
+/// Selects one host's part of a run on several hosts.
 #[derive(Clone, Debug)]
 pub struct HostOptions {
     /// A configuration from `xorcast init`, with its secrets beside it. The workload replaces its venue parameters.
@@ -49,7 +49,7 @@ impl HostOptions {
     }
 }
 
-pub struct HostShare {
+pub struct HostAssignment {
     /// This host publishes the clips, sets the phase and reads the placement records.
     pub is_operator: bool,
     pub coordinator_count: usize,
@@ -59,7 +59,7 @@ pub struct HostShare {
     pub phones: BTreeMap<usize, Vec<usize>>,
 }
 
-impl HostShare {
+impl HostAssignment {
     pub fn for_single_host(workload: &Workload, replicas_per_phone: Option<usize>) -> Self {
         Self {
             is_operator: true,

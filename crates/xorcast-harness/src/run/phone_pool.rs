@@ -1,4 +1,4 @@
-//! All fans of this host.
+//! The replays of all phones of this host.
 
 use std::sync::Arc;
 
@@ -8,29 +8,30 @@ use tokio::task::JoinSet;
 use xorcast_workload::Workload;
 
 use super::clock::MatchClock;
-use super::fan::{Fan, FanContext, Observations, SharedObservations};
-use super::share::HostShare;
+use super::host_assignment::HostAssignment;
+use super::phone_replay::{Observations, PhoneReplay, ReplayContext, SharedObservations};
 use crate::PhoneLauncher;
 
 const CONCURRENT_FILLS_PER_CORE: usize = 16;
 
 /// Dropping it kills the phones.
 #[derive(Default)]
-pub struct Crowd {
+pub struct PhonePool {
     observations: Vec<SharedObservations>,
     tasks: JoinSet<Result<()>>,
     clock: watch::Sender<Option<MatchClock>>,
 }
 
-impl Crowd {
+impl PhonePool {
     /// Starts the phones, which enrol and fill their caches.
-    pub fn start_phones(&mut self, workload: Arc<Workload>, launcher: Arc<PhoneLauncher>, share: &HostShare) {
+    pub fn start_phones(&mut self, workload: Arc<Workload>, launcher: Arc<PhoneLauncher>, assignment: &HostAssignment) {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let fill_permits = Semaphore::new(CONCURRENT_FILLS_PER_CORE * core_count);
-        let context = Arc::new(FanContext { workload, launcher, fill_permits, clock: self.clock.subscribe() });
-        for (&phone_index, event_indexes) in &share.phones {
+        let context = Arc::new(ReplayContext { workload, launcher, fill_permits, clock: self.clock.subscribe() });
+        for (&phone_index, event_indexes) in &assignment.phones {
             let observations = SharedObservations::default();
-            self.tasks.spawn(Fan::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone()));
+            self.tasks
+                .spawn(PhoneReplay::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone()));
             self.observations.push(observations);
         }
     }
