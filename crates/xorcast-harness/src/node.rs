@@ -17,6 +17,7 @@ pub(crate) const ORDER_LOG: &str = "orders";
 pub(crate) const EGRESS_LOG: &str = "egress";
 pub(crate) const FRAME_LOG: &str = "frames";
 pub(crate) const SENDER_LOG: &str = "senders";
+pub(crate) const TRAFFIC_LOG: &str = "traffic";
 
 /// A server, by its index in the cluster configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +72,7 @@ impl NodeId {
             Self::Coordinator(_) => command.arg("--order-log").arg(get_path(ORDER_LOG)),
             Self::Origin(_) => command.arg("--egress-log").arg(get_path(EGRESS_LOG)),
             Self::Radio(_) if options.trace_frames => command.arg("--frame-log").arg(get_path(FRAME_LOG)),
-            Self::Radio(_) => &mut command,
+            Self::Radio(_) => command.arg("--traffic-log").arg(get_path(TRAFFIC_LOG)),
         };
         command.args(options.log_filter.iter().map(|filter| format!("--log={filter}")));
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(open_log(log_path)?);

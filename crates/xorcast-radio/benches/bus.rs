@@ -74,7 +74,14 @@ fn server_and_clients(bencher: Bencher, scale: u64) {
     let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(scale) };
     let stripe_count = venue.geometry.stripe_count;
     let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(1, 1, 1).unwrap()).unwrap();
-    let options = BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None };
+    let options = BusServerOptions {
+        index: 0,
+        seed: 0,
+        loss_burst_frames: 1.0,
+        frame_log: None,
+        sender_log: None,
+        traffic_log: None,
+    };
     let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let server =
         server_runtime.block_on(async { BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap() });

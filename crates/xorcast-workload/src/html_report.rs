@@ -129,7 +129,7 @@ fn describe_verdict(verdict: &Verdict) -> Row {
     let (status, health) = match (violations.is_empty(), verdict.is_checked) {
         (false, _) => (violations.join(", "), Health::Failed),
         (true, true) => ("pass".to_owned(), Health::Good),
-        (true, false) => ("not checked".to_owned(), Health::Degraded),
+        (true, false) => (verdict.format_status(), Health::Degraded),
     };
     Row::new(verdict.promise.get_description(), status, Indicator::Health(health))
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xorcast_csv::CsvReader;
 use xorcast_proto::{CellId, PhoneId, Rendition, SourceBytes};
 
+use crate::check::get_window_index;
 use crate::phone_labels::deserialize_phone_id;
 use crate::{PhoneLabels, WorkloadError};
 
@@ -112,6 +113,20 @@ define_records! {
         receiver_count: u32,
     }
 
+    /// Counters of one sender's frames within one rate window, recorded by the bus instead of frames.csv.
+    TrafficRecord in "traffic.csv" {
+        first_frame_s: f64,
+        last_frame_s: f64,
+        cell: CellId,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        sender: PhoneId => get_label,
+        sent_bytes: u64,
+        max_frame_bytes: u32,
+        /// Sum of `frame_bytes` times `receiver_count` over the frames of several clips.
+        xor_received_bytes: u64,
+        plain_received_bytes: u64,
+    }
+
     /// Frame bytes that one phone sent, recorded by the bus. The file is optional; rows of one phone add up.
     SenderRecord in "senders.csv" {
         #[serde(deserialize_with = "deserialize_phone_id")]
@@ -161,6 +176,31 @@ pub enum Outcome {
 
 fn deserialize_rendition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rendition, D::Error> {
     Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
+impl From<&FrameRecord> for TrafficRecord {
+    fn from(frame: &FrameRecord) -> Self {
+        let mut record =
+            Self { first_frame_s: frame.time_s, cell: frame.cell, sender: frame.sender, ..Self::default() };
+        record.add_frame(frame);
+        record
+    }
+}
+
+impl TrafficRecord {
+    /// Returns whether `frame`, of the same sender, is in this row's cell and rate window.
+    pub fn can_include(&self, frame: &FrameRecord) -> bool {
+        frame.cell == self.cell && get_window_index(frame.time_s) == get_window_index(self.first_frame_s)
+    }
+
+    pub fn add_frame(&mut self, frame: &FrameRecord) {
+        self.last_frame_s = frame.time_s;
+        self.sent_bytes += u64::from(frame.frame_bytes);
+        self.max_frame_bytes = self.max_frame_bytes.max(frame.frame_bytes);
+        let received_bytes =
+            if frame.clip_count > 1 { &mut self.xor_received_bytes } else { &mut self.plain_received_bytes };
+        *received_bytes += u64::from(frame.frame_bytes) * u64::from(frame.receiver_count);
+    }
 }
 
 impl PlaybackRecord {

@@ -21,7 +21,7 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     pub verdicts: Vec<Verdict>,
-    /// Measurements of the harness or the simulator, which the checker does not read.
+    /// Measurements of the harness or the simulator. The checker reads only `lost_hosts`.
     pub statistics: Value,
 }
 
@@ -38,7 +38,12 @@ struct RunSettings {
 
 impl Report {
     fn new(workload: &Workload, scheme: Scheme, directory: &Path, statistics: Value) -> Result<Self, WorkloadError> {
-        let (figures, verdicts) = check_records(workload, directory)?;
+        let (figures, mut verdicts) = check_records(workload, directory)?;
+        for host in statistics["lost_hosts"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+            for promise in [Promise::Consent, Promise::RateCaps] {
+                verdicts[promise as usize].add_missing_records(&format!("records of {host}"));
+            }
+        }
         Ok(Self { scale: workload.scale, scheme, overrides: workload.overrides.clone(), figures, verdicts, statistics })
     }
 
@@ -125,11 +130,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{label:<26}{value}")?;
         }
         for verdict in &self.verdicts {
-            let status = match (verdict.violations.is_empty(), verdict.is_checked) {
-                (false, _) => "FAIL",
-                (true, true) => "pass",
-                (true, false) => "not checked (no records)",
-            };
+            let status = verdict.format_status();
             write!(formatter, "\n{:<48}{status}", verdict.promise.get_description())?;
             for violation in &verdict.violations {
                 write!(formatter, "\n     {} x {}, first: {}", violation.count, violation.rule, violation.example)?;

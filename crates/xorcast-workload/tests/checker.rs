@@ -19,6 +19,9 @@ struct Records {
     playback: Vec<PlaybackRecord>,
     origin: Vec<OriginRecord>,
     frames: Vec<FrameRecord>,
+    /// Writes the frames to traffic.csv, as one row, instead of frames.csv.
+    is_aggregated: bool,
+    deleted_file: Option<&'static str>,
     orders: Vec<OrderRecord>,
     acks: Vec<PlacementAckRecord>,
     states: Vec<PlacementStateRecord>,
@@ -68,6 +71,8 @@ fn build_valid_records() -> Records {
             clip_count: 2,
             receiver_count: 1,
         }],
+        is_aggregated: false,
+        deleted_file: None,
         orders: vec![OrderRecord { time_s: 10.2, cell, phone_id, transmission_count: 1 }],
         acks: vec![PlacementAckRecord { phone_id, sequence: 2, piece_count: 7 }],
         states: vec![PlacementStateRecord { phone_id, sequence: 2, piece_count: 7 }],
@@ -91,26 +96,36 @@ fn check_records(records: &Records) -> Report {
     write_records(path, &labels, &records.requests).unwrap();
     write_records(path, &labels, &records.playback).unwrap();
     write_records(path, &labels, &records.origin).unwrap();
-    write_records(path, &labels, &records.frames).unwrap();
+    if records.is_aggregated {
+        let mut traffic = TrafficRecord::from(&records.frames[0]);
+        records.frames[1..].iter().for_each(|frame| traffic.add_frame(frame));
+        write_records(path, &labels, &[traffic]).unwrap();
+    } else {
+        write_records(path, &labels, &records.frames).unwrap();
+    }
     write_records(path, &labels, &records.orders).unwrap();
     write_records(path, &labels, &records.acks).unwrap();
     write_records(path, &labels, &records.states).unwrap();
+    records.deleted_file.inspect(|name| std::fs::remove_file(path.join(name)).unwrap());
     let report =
         write_report(&Workload::load(path, &records.overrides, 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
     assert_eq!(check_results(path, path, &[]).unwrap(), report);
     report
 }
 
-/// Asserts that `damage` causes violations of `rule` alone.
+/// Asserts that `damage` causes violations of `rule` alone, with frames.csv and with traffic.csv.
 #[track_caller]
 fn assert_violation(promise: Promise, rule: &str, damage: impl FnOnce(&mut Records)) {
     let mut records = build_valid_records();
     damage(&mut records);
-    let report = check_records(&records);
-    let rules: Vec<_> =
-        report.verdicts.iter().flat_map(|verdict| &verdict.violations).map(|found| &found.rule).collect();
-    assert_eq!(rules, [rule]);
-    assert!(report.count_violations(promise) > 0 && !report.has_passed(), "{report}");
+    for is_aggregated in [false, true] {
+        records.is_aggregated = is_aggregated;
+        let report = check_records(&records);
+        let rules: Vec<_> =
+            report.verdicts.iter().flat_map(|verdict| &verdict.violations).map(|found| &found.rule).collect();
+        assert_eq!(rules, [rule], "is_aggregated: {is_aggregated}");
+        assert!(report.count_violations(promise) > 0 && !report.has_passed(), "{report}");
+    }
 }
 
 #[test]
@@ -192,6 +207,21 @@ fn low_rendition_is_played_but_not_served() {
 }
 
 #[test]
+fn promise_without_all_of_its_records_does_not_pass() {
+    for (file_name, expected) in [
+        ("traffic.csv", &[Promise::Consent, Promise::RateCaps, Promise::ConsistentRecords][..]),
+        ("orders.csv", &[Promise::Consent]),
+        ("placement_acks.csv", &[Promise::DurablePlacement]),
+    ] {
+        let report =
+            check_records(&Records { is_aggregated: true, deleted_file: Some(file_name), ..build_valid_records() });
+        let skipped = report.verdicts.iter().filter(|verdict| !verdict.is_checked).map(|verdict| verdict.promise);
+        assert_eq!(skipped.collect::<Vec<_>>(), expected);
+        assert_eq!(report.to_string().matches(&format!("not checked (no {file_name})")).count(), expected.len());
+    }
+}
+
+#[test]
 fn wrong_or_stale_clip_breaks_integrity() {
     assert_violation(Promise::Integrity, "wrong_hash", |records| records.requests[0].hash = Some("goal1".to_owned()));
     assert_violation(Promise::Integrity, "wrong_hash", |records| records.requests[0].hash = None);
@@ -257,6 +287,9 @@ fn order_or_frame_after_opt_out_breaks_consent() {
     assert_violation(Promise::Consent, "opted_out_order", |records| records.orders[0].time_s = 10.3);
     assert_violation(Promise::Consent, "opted_out_order", |records| records.orders[0].phone_id = PhoneId(1));
     assert_violation(Promise::Consent, "opted_out_sender", |records| records.frames[0].time_s = 10.3);
+    assert_violation(Promise::Consent, "opted_out_sender", |records| {
+        records.frames.push(FrameRecord { time_s: 10.3, ..records.frames[0].clone() })
+    });
 }
 
 #[test]

@@ -10,8 +10,8 @@ use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
-    Record, RecordWriter, Report, RequestRecord, SenderRecord, VersionRecord, Workload, prepare_output_directory,
-    read_records, visit_records, write_records, write_report,
+    Record, RecordWriter, Report, RequestRecord, SenderRecord, TrafficRecord, VersionRecord, Workload,
+    prepare_output_directory, read_records, visit_records, write_records, write_report,
 };
 
 use super::HostOptions;
@@ -116,6 +116,7 @@ pub fn merge_results(
         concatenate_records::<OriginRecord>,
         concatenate_records::<FrameRecord>,
         concatenate_records::<SenderRecord>,
+        concatenate_records::<TrafficRecord>,
         concatenate_records::<OrderRecord>,
         concatenate_records::<PlacementAckRecord>,
         concatenate_records::<PlacementStateRecord>,

@@ -11,13 +11,13 @@ use futures_util::{StreamExt, TryStreamExt};
 use xorcast_api::ApiClient;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementStateRecord, PlaybackRecord, Record, RecordWriter,
-    SenderRecord, Workload, prepare_output_directory, write_records,
+    SenderRecord, TrafficRecord, Workload, prepare_output_directory, write_records,
 };
 
 use super::clock::MatchClock;
 use super::phone_pool::PhonePool;
 use super::phone_replay::count_pieces;
-use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG};
+use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG, TRAFFIC_LOG};
 use crate::{LocalCluster, ProcessKind};
 
 /// The subdirectory of the output directory that holds the nodes' standard error.
@@ -76,6 +76,10 @@ pub async fn write_node_records(
     logs.convert_logs(ProcessKind::Radio, SENDER_LOG, |_: &mut SenderRecord| {})?;
     logs.convert_logs(ProcessKind::Radio, FRAME_LOG, |record: &mut FrameRecord| {
         record.time_s = clock.convert_unix_time(record.time_s);
+    })?;
+    logs.convert_logs(ProcessKind::Radio, TRAFFIC_LOG, |record: &mut TrafficRecord| {
+        record.first_frame_s = clock.convert_unix_time(record.first_frame_s);
+        record.last_frame_s = clock.convert_unix_time(record.last_frame_s);
     })?;
     logs.convert_logs(ProcessKind::Coordinator, ORDER_LOG, |record: &mut OrderRecord| {
         record.time_s = clock.convert_unix_time(record.time_s);

@@ -8,6 +8,7 @@ use tokio::sync::{Notify, mpsc};
 use xorcast_net::{RecordLog, get_timestamp, sleep_until};
 use xorcast_proto::{CellId, PhoneId, Timestamp};
 
+use super::traffic_log::{TrafficCounters, UnixTime};
 use crate::event_batch::append_event;
 use crate::{Bus, BusConfig, BusSink, CellStatistics, FrameRecord, RadioCommand, RadioEvent, Station};
 
@@ -26,6 +27,7 @@ pub(super) type ChunkSender = mpsc::Sender<Vec<u8>>;
 pub(super) struct Logs {
     pub frames: Option<RecordLog>,
     pub senders: Option<RecordLog>,
+    pub traffic: Option<RecordLog>,
 }
 
 struct Outbox {
@@ -57,6 +59,7 @@ struct Outboxes {
     /// Includes every phone whose outbox is not empty.
     unflushed_phones: Vec<PhoneId>,
     statistics: CellStatistics,
+    traffic: TrafficCounters,
     logs: Arc<Logs>,
 }
 
@@ -80,12 +83,13 @@ impl BusSink for Outboxes {
         if let Some(outbox) = self.by_phone.get_mut(&sender) {
             outbox.sent_bytes += u64::from(frame_bytes);
         }
+        let cell = self.statistics.cell;
+        if let Some(log) = &self.logs.traffic {
+            self.traffic.add_frame(cell, &record, log);
+        }
         if let Some(log) = &self.logs.frames {
-            let (seconds, microseconds, cell) =
-                (started_at.0 / 1_000_000, started_at.0 % 1_000_000, self.statistics.cell);
-            log.append(format_args!(
-                "{seconds}.{microseconds:06},{cell},{sender},{frame_bytes},{clip_count},{receiver_count}"
-            ));
+            let time_s = UnixTime(started_at);
+            log.append(format_args!("{time_s},{cell},{sender},{frame_bytes},{clip_count},{receiver_count}"));
         }
     }
 }
@@ -123,7 +127,13 @@ pub(super) struct Cell {
 impl Cell {
     pub fn new(id: CellId, config: BusConfig, logs: Arc<Logs>) -> Self {
         let statistics = CellStatistics { cell: id, ..CellStatistics::default() };
-        let outboxes = Outboxes { by_phone: FxHashMap::default(), unflushed_phones: Vec::new(), statistics, logs };
+        let outboxes = Outboxes {
+            by_phone: FxHashMap::default(),
+            unflushed_phones: Vec::new(),
+            statistics,
+            traffic: TrafficCounters::default(),
+            logs,
+        };
         let state = Mutex::new(CellState { bus: Bus::new(config), outboxes, is_bus_idle: true });
         let max_sleep = Duration::from_micros((MAX_BITS_PER_WAKEUP / config.mbit_s) as u64);
         Self { id, state, timer_wakeup: Notify::new(), max_sleep }
@@ -199,10 +209,11 @@ impl Cell {
         }
     }
 
-    /// Also brings the sender log up to date.
+    /// Also brings the sender and traffic logs up to date.
     pub fn get_statistics(&self) -> CellStatistics {
         let (mut state, _) = self.lock_current_state();
-        let Outboxes { by_phone, logs, .. } = &mut state.outboxes;
+        let Outboxes { by_phone, traffic, logs, .. } = &mut state.outboxes;
+        logs.traffic.iter().for_each(|log| traffic.flush_rows(self.id, log));
         by_phone.iter_mut().for_each(|(&phone, outbox)| outbox.log_sent_bytes(phone, logs));
         CellStatistics { phone_count: state.outboxes.by_phone.len() as u32, ..state.outboxes.statistics }
     }

@@ -5,6 +5,7 @@
 mod cell;
 mod connection;
 mod control;
+mod traffic_log;
 
 use std::io;
 use std::ops::Range;
@@ -32,6 +33,8 @@ pub struct BusServerOptions {
     pub frame_log: Option<PathBuf>,
     /// A file to which to append `phone_id,sent_bytes` when a phone leaves a cell or an operator reads the statistics.
     pub sender_log: Option<PathBuf>,
+    /// A file to which to append a row of `traffic.csv` for each sender and second, with Unix times.
+    pub traffic_log: Option<PathBuf>,
 }
 
 /// What an operator has set for one phone.
@@ -73,7 +76,7 @@ pub struct BusServer {
 impl BusServer {
     /// Listens on the server's address. Requires a Tokio runtime.
     pub fn bind(config: ClusterConfig, secrets: &RadioSecrets, options: BusServerOptions) -> io::Result<Self> {
-        let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log } = options;
+        let BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log } = options;
         let build_error = |message| io::Error::new(io::ErrorKind::InvalidInput, message);
         let radio = config.radios.get(index).ok_or_else(|| {
             build_error(format!("the radio index is {index}, but the configuration has {} radios", config.radios.len()))
@@ -83,7 +86,11 @@ impl BusServer {
         }
         let (listener, cell_ids) = (radio.address.listen()?, radio.cells.clone());
         let open_log = |path: Option<PathBuf>| path.as_deref().map(RecordLog::open).transpose();
-        let logs = Arc::new(Logs { frames: open_log(frame_log)?, senders: open_log(sender_log)? });
+        let logs = Arc::new(Logs {
+            frames: open_log(frame_log)?,
+            senders: open_log(sender_log)?,
+            traffic: open_log(traffic_log)?,
+        });
         let create_cell = |cell: u32| {
             let bus_config = BusConfig {
                 mbit_s: config.venue.bus_mbit_s,
@@ -124,5 +131,6 @@ impl BusServer {
             _ = accept_connections => {}
         }
         tasks.shutdown().await;
+        self.state.cells.iter().for_each(|cell| _ = cell.get_statistics());
     }
 }

@@ -18,7 +18,7 @@ fn generate_setup() -> ClusterSetup {
 }
 
 fn build_options(index: usize) -> BusServerOptions {
-    BusServerOptions { index, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None }
+    BusServerOptions { index, seed: 0, loss_burst_frames: 1.0, frame_log: None, sender_log: None, traffic_log: None }
 }
 
 /// The returned future stops the server.
@@ -53,8 +53,9 @@ async fn wait_for_phone_count(control: &mut RadioControlClient, cell: usize, pho
 #[tokio::test]
 async fn frames_arrive_with_the_sender_of_the_token_and_use_contiguous_airtime() {
     let (setup, directory) = (generate_setup(), tempfile::tempdir().unwrap());
-    let [frame_log, sender_log] = ["frames", "senders"].map(|name| Some(directory.path().join(name)));
-    let stop_server = start_server(&setup, BusServerOptions { frame_log, sender_log, ..build_options(0) });
+    let [frame_log, sender_log, traffic_log] =
+        ["frames", "senders", "traffic"].map(|name| Some(directory.path().join(name)));
+    let stop_server = start_server(&setup, BusServerOptions { frame_log, sender_log, traffic_log, ..build_options(0) });
     let (mut sender, mut receiver) = (connect_phone(&setup, u64::MAX, 0).await, connect_phone(&setup, 2, 0).await);
     receiver.set_subscriptions(&[5]).await;
     sender.transmit_frames(&[5, 6], 300, None).await;
@@ -67,6 +68,13 @@ async fn frames_arrive_with_the_sender_of_the_token_and_use_contiguous_airtime()
     let parse_time = |line: &str| line.strip_suffix(&suffix).unwrap().replace('.', "").parse::<u64>().unwrap();
     let times_us = Vec::from_iter(read_log("frames").lines().map(parse_time));
     assert_eq!(times_us, Vec::from_iter((times_us[0]..).step_by(1000).take(300)));
+    let mut expected_traffic = String::new();
+    for times_us in times_us.chunk_by(|left, right| left / 1_000_000 == right / 1_000_000) {
+        let [first_s, last_s] = [times_us[0], times_us[times_us.len() - 1]].map(|time_us| time_us as f64 / 1e6);
+        let byte_count = 1000 * times_us.len();
+        expected_traffic += &format!("{first_s:.6},{last_s:.6},0,{},{byte_count},1000,{byte_count},0\n", u64::MAX);
+    }
+    assert_eq!(read_log("traffic"), expected_traffic);
 }
 
 #[tokio::test]

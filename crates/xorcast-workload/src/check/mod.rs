@@ -11,6 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
+pub(crate) use traffic::get_window_index;
 
 use crate::{Figures, Workload, WorkloadError, read_records};
 
@@ -57,9 +58,28 @@ impl Promise {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
     pub promise: Promise,
-    /// False if the result directory lacks the records for this promise.
+    /// False if any rule of this promise was skipped.
     pub is_checked: bool,
+    /// The records whose absence caused that.
+    #[serde(default)]
+    pub missing_records: Vec<String>,
     pub violations: Vec<Violation>,
+}
+
+impl Verdict {
+    pub(crate) fn add_missing_records(&mut self, description: &str) {
+        self.is_checked = false;
+        self.missing_records.push(description.to_owned());
+    }
+
+    /// Returns `FAIL`, `pass`, or the reason that the promise was not checked.
+    pub(crate) fn format_status(&self) -> String {
+        match (self.violations.is_empty(), self.is_checked) {
+            (false, _) => "FAIL".to_owned(),
+            (true, true) => "pass".to_owned(),
+            (true, false) => format!("not checked (no {})", self.missing_records.join(", no ")),
+        }
+    }
 }
 
 /// All failures of one rule.
@@ -76,7 +96,23 @@ struct Findings(Vec<Verdict>);
 
 impl Findings {
     fn new() -> Self {
-        Self(Promise::ALL.map(|promise| Verdict { promise, is_checked: true, violations: Vec::new() }).into())
+        Self(
+            Promise::ALL
+                .map(|promise| Verdict {
+                    promise,
+                    is_checked: true,
+                    missing_records: Vec::new(),
+                    violations: Vec::new(),
+                })
+                .into(),
+        )
+    }
+
+    /// Marks `promises` as not checked unless `has_file`.
+    fn require_file(&mut self, has_file: bool, file_name: &str, promises: &[Promise]) {
+        for &promise in promises.iter().filter(|_| !has_file) {
+            self.0[promise as usize].add_missing_records(file_name);
+        }
     }
 
     /// Records a violation of `rule` unless `is_satisfied`.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Findings;
 use super::Promise::DurablePlacement;
-use crate::{PhoneLabels, PlacementAckRecord, PlacementStateRecord, WorkloadError, visit_records};
+use crate::{PhoneLabels, PlacementAckRecord, PlacementStateRecord, Record, WorkloadError, visit_records};
 
 pub(super) fn check_placement(
     labels: &PhoneLabels,
@@ -31,6 +31,6 @@ pub(super) fn check_placement(
         let is_equal = sequence != ack.sequence || piece_count == ack.piece_count;
         findings.require(is_equal, DurablePlacement, "placement_mismatch", describe);
     })?;
-    findings.0[DurablePlacement as usize].is_checked = has_acks;
+    findings.require_file(has_acks, PlacementAckRecord::FILE_NAME, &[DurablePlacement]);
     Ok(())
 }

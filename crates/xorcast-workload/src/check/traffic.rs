@@ -11,8 +11,8 @@ use super::Promise::{Consent, ConsistentRecords, RateCaps};
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
 use crate::{
-    EventKind, Figures, FrameRecord, OrderRecord, OriginRecord, SenderRecord, Workload, WorkloadError, read_records,
-    visit_records,
+    EventKind, Figures, FrameRecord, OrderRecord, OriginRecord, Record, SenderRecord, TrafficRecord, Workload,
+    WorkloadError, read_records, visit_records,
 };
 
 /// Rates are averaged over consecutive windows of this length.
@@ -82,9 +82,10 @@ pub(super) fn check_traffic(
 ) -> Result<(), WorkloadError> {
     let history = History::new(workload);
     check_origin(workload, directory, figures, findings)?;
-    let has_frames = check_frames(workload, &history, directory, figures, findings)?;
+    let has_traffic = check_bus(workload, &history, directory, figures, findings)?;
     let has_orders = check_orders(workload, &history, directory, findings)?;
-    findings.0[Consent as usize].is_checked = has_frames || has_orders;
+    findings.require_file(has_traffic, TrafficRecord::FILE_NAME, &[Consent, RateCaps, ConsistentRecords]);
+    findings.require_file(has_orders, OrderRecord::FILE_NAME, &[Consent]);
     let mut sender_bytes = FxHashMap::default();
     visit_records(directory, |sender: SenderRecord| {
         *sender_bytes.entry(sender.phone_id).or_insert(0.0) += sender.sent_bytes as f64;
@@ -93,7 +94,7 @@ pub(super) fn check_traffic(
     Ok(())
 }
 
-fn get_window_index(time_s: f64) -> i64 {
+pub(crate) fn get_window_index(time_s: f64) -> i64 {
     (time_s / RATE_WINDOW_S).floor() as i64
 }
 
@@ -126,7 +127,8 @@ fn check_origin(
     Ok(())
 }
 
-fn check_frames(
+/// Reads frames.csv, or without it traffic.csv. Returns whether either exists.
+fn check_bus(
     workload: &Workload,
     history: &History,
     directory: &Path,
@@ -136,24 +138,28 @@ fn check_frames(
     let mut window_bytes: BTreeMap<(CellId, i64), f64> = BTreeMap::new();
     let mut sender_bytes: FxHashMap<PhoneId, u64> = FxHashMap::default();
     let (mut xor_bytes, mut plain_bytes) = (0.0, 0.0);
-    let has_frames = visit_records(directory, |frame: FrameRecord| {
-        let FrameRecord { time_s, cell, sender, frame_bytes, .. } = frame;
+    let mut check_row = |row: TrafficRecord| {
+        let TrafficRecord { first_frame_s, last_frame_s, cell, sender, sent_bytes, max_frame_bytes, .. } = row;
         let describe = || {
             let label = workload.phone_labels.get_label(sender);
-            format!("phone {label} sent {frame_bytes} bytes in cell {cell} at {time_s} s")
+            format!("phone {label} sent {sent_bytes} bytes in cell {cell} from {first_frame_s} s to {last_frame_s} s")
         };
         let phone = history.phones.get(&sender);
-        let is_present = phone.is_some_and(|phone| phone.is_present.get_value(time_s));
+        let is_present = phone.is_some_and(|phone| phone.is_present.get_value(first_frame_s));
         findings.require(is_present, ConsistentRecords, "absent_sender", describe);
-        let is_sharing = phone.is_none_or(|phone| had_value(&phone.is_sharing, true, time_s, EVENT_TOLERANCE_S));
-        findings.require(is_sharing, Consent, "opted_out_sender", describe);
-        findings.require((1..=MAX_FRAME_BYTES as u32).contains(&frame_bytes), RateCaps, "invalid_frame_size", describe);
-        *window_bytes.entry((cell, get_window_index(time_s))).or_default() += f64::from(frame_bytes);
-        *sender_bytes.entry(sender).or_default() += u64::from(frame_bytes);
-        let delivered_bytes = if frame.clip_count > 1 { &mut xor_bytes } else { &mut plain_bytes };
-        *delivered_bytes += f64::from(frame_bytes) * f64::from(frame.receiver_count);
-    })?;
-    if !has_frames {
+        let is_sharing =
+            |time_s| phone.is_none_or(|phone| had_value(&phone.is_sharing, true, time_s, EVENT_TOLERANCE_S));
+        findings.require(is_sharing(first_frame_s) && is_sharing(last_frame_s), Consent, "opted_out_sender", describe);
+        let has_valid_size = (1..=MAX_FRAME_BYTES as u32).contains(&max_frame_bytes);
+        findings.require(has_valid_size, RateCaps, "invalid_frame_size", describe);
+        *window_bytes.entry((cell, get_window_index(first_frame_s))).or_default() += sent_bytes as f64;
+        let total_bytes = sender_bytes.entry(sender).or_default();
+        *total_bytes = total_bytes.saturating_add(sent_bytes);
+        xor_bytes += row.xor_received_bytes as f64;
+        plain_bytes += row.plain_received_bytes as f64;
+    };
+    let has_frames = visit_records(directory, |frame: FrameRecord| check_row((&frame).into()))?;
+    if !has_frames && !visit_records(directory, check_row)? {
         return Ok(false);
     }
     for ((cell, index), byte_count) in window_bytes {

@@ -34,13 +34,17 @@ pub struct Arguments {
     /// Append CSV rows of phone ID and sent bytes; the rows of one phone add up.
     #[arg(long, value_name = "FILE")]
     sender_log: Option<PathBuf>,
+    /// Append a CSV row of counters for each sender and second, in the format of traffic.csv with Unix times.
+    #[arg(long, value_name = "FILE")]
+    traffic_log: Option<PathBuf>,
     /// Worker threads [default: by the total rate of the server's cells].
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config, index, secrets, seed, loss_burst_frames, frame_log, sender_log, threads } = arguments;
+    let Arguments { config, index, secrets, seed, loss_burst_frames, frame_log, sender_log, traffic_log, threads } =
+        arguments;
     let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
     let config = ClusterConfig::load(&config)?;
     let cell_count = config.radios.get(index).map_or(0, |radio| radio.cells.len());
@@ -52,7 +56,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     runtime.block_on(async {
         let shutdown = wait_for_shutdown_signal();
-        let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log };
+        let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
         let server = BusServer::bind(config, &secrets, options)?;
         tracing::info!(index, cell_count, "the radio is listening");
         server.serve(shutdown).await;
