@@ -82,7 +82,7 @@ Each row was found in a trace of the planner's state. Rows 1 to 6 were changed t
 | 7 | Dozens of requesters with large caches lack different pieces, and one transmission serves only some. Lossy receivers, our first guess, were not the cause | `crowd-with-large-caches`: 102 late | Only pieces that all lack count as fully shared. Cost: 0.1 points in 8 reference cells, but 33.5% to 18.7% when 600 requests arrive in one instant |
 | 8 | A relay's grant had the request's deadline, so the origin could send it too late for the bus. Every requester then fetched a copy | `relayed-clip-fills-bus`: 54 late | Relayed grants are due earlier by their airtime, and run beside a requester's own grants |
 | 9 | With all relay buffers full, each requester fetched a copy | `full-relay-buffers`, `clip-exceeds-relay-buffers` | A later requester fetches, or a buffer is reused. The first version reused buffers that the clip's *earliest* request no longer needed, and made `late-requester-of-relayed-clip` late |
-| 10 | Exactly k pieces were relayed, and each receiver's losses were repeated separately | Crowds | With 4 or more requesters, new pieces replace losses. The first version stopped at 1.25k pieces, which failed above 22% loss. The second also replaced the losses of cached clips, which nothing had booked (`liars-of-cached-clip`) |
+| 10 | Exactly k pieces were relayed, and each receiver's losses were repeated separately | Crowds | With 4 or more requesters, new pieces replace losses. The first version stopped at 1.25k pieces, which failed above 22% loss. The second also replaced the losses of cached clips, which nothing had booked (`malicious-senders-of-cached-clip`) |
 | 11 | A request's first report counted frames of earlier rounds, so a cell at 30% loss measured 17% during a burst | `crowd-on-lossy-bus` | That sample is ignored, the estimate rises at most 0.03 above its long-term value, and a crowd is charged for its slowest receiver. A limit of 0.01 cost 0.1 points more on Unplaced |
 | 12 | The outage limit omitted pieces in flight, which on a fast bus are whole clips | `outage-of-fast-bus` | They count |
 | 13 | A phone at a cell's edge exceeded the limit of 8 takeovers | `repeated-handovers` | A returning phone continues its allowances and is not counted. Counting it as inflow only once raised that workload from 43% to 53% |

@@ -10,7 +10,7 @@ use xorcast_control::CellController;
 use xorcast_phone_core::JobWorkspace;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, to_bytes_per_second};
 use xorcast_radio::{Bus, BusConfig, BusSink, RadioCommand, RadioEvent, Station};
-use xorcast_workload::{EventKind, FrameRecord, OrderRecord};
+use xorcast_workload::{EventKind, FrameRecord, OrderRecord, TrafficRecord};
 
 use crate::context::{Context, to_seconds};
 use crate::coordinator::ClusterView;
@@ -51,6 +51,7 @@ pub(crate) struct Runtime<'a> {
 pub(crate) struct Records {
     pub requests: Vec<ClientRequest>,
     pub frames: Vec<FrameRecord>,
+    pub traffic: Vec<TrafficRecord>,
     pub orders: Vec<OrderRecord>,
     pub error: Option<crate::SimulationError>,
 }
@@ -312,9 +313,12 @@ impl BusSink for Receivers<'_, '_> {
         } else {
             counters.airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
         }
-        if context.options.is_tracing_frames {
-            let (time_s, clip_count) = (to_seconds(started_at), clip_count.into());
-            records.frames.push(FrameRecord { time_s, cell: *cell, sender, frame_bytes, clip_count, receiver_count });
+        let (time_s, clip_count) = (to_seconds(started_at), clip_count.into());
+        let frame = FrameRecord { time_s, cell: *cell, sender, frame_bytes, clip_count, receiver_count };
+        match &mut node.open_traffic {
+            _ if context.options.is_tracing_frames => records.frames.push(frame),
+            Some(traffic) if traffic.can_include(&frame) => traffic.add_frame(&frame),
+            open_traffic => records.traffic.extend(open_traffic.replace((&frame).into())),
         }
     }
 }

@@ -12,7 +12,7 @@ use xorcast_control::{ClipDetails, Command, LowRendition, Phase, Publication, Re
 use xorcast_proto::{CellId, ContentId, PhoneId, Timestamp};
 use xorcast_workload::{
     EventKind, FrameRecord, OrderRecord, OriginRecord, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
-    RecordWriter, Report, SenderRecord, VersionRecord, WorkloadError, write_records, write_report,
+    RecordWriter, Report, SenderRecord, TrafficRecord, VersionRecord, WorkloadError, write_records, write_report,
 };
 
 use crate::SimulationError;
@@ -51,6 +51,7 @@ pub(crate) struct Venue<'a> {
     request_count: usize,
     finished_requests: Vec<ClientRequest>,
     frame_writer: Option<RecordWriter<FrameRecord>>,
+    traffic_writer: Option<RecordWriter<TrafficRecord>>,
     order_writer: RecordWriter<OrderRecord>,
 }
 
@@ -59,6 +60,7 @@ impl<'a> Venue<'a> {
     pub fn new(context: &'a Context<'a>, output_directory: &Path) -> Result<Self, SimulationError> {
         let workload = context.workload;
         let now = to_timestamp(workload.get_start_time_s() - CONNECTION_TIME_S);
+        let (labels, is_tracing_frames) = (&workload.phone_labels, context.options.is_tracing_frames);
         let mut venue = Self {
             context,
             now,
@@ -75,12 +77,9 @@ impl<'a> Venue<'a> {
             versions: Vec::new(),
             request_count: workload.list_requests().count(),
             finished_requests: Vec::new(),
-            frame_writer: context
-                .options
-                .is_tracing_frames
-                .then(|| RecordWriter::create(output_directory, &context.workload.phone_labels))
-                .transpose()?,
-            order_writer: RecordWriter::create(output_directory, &context.workload.phone_labels)?,
+            frame_writer: is_tracing_frames.then(|| RecordWriter::create(output_directory, labels)).transpose()?,
+            traffic_writer: (!is_tracing_frames).then(|| RecordWriter::create(output_directory, labels)).transpose()?,
+            order_writer: RecordWriter::create(output_directory, labels)?,
         };
         venue.publish_due_versions()?;
         venue.place_clips()?;
@@ -196,6 +195,9 @@ impl<'a> Venue<'a> {
             records.error.take().map_or(Ok(()), Err)?;
             self.finished_requests.append(&mut records.requests);
             records.orders.drain(..).try_for_each(|order| self.order_writer.write(&order))?;
+            if let Some(writer) = &mut self.traffic_writer {
+                records.traffic.drain(..).try_for_each(|traffic| writer.write(&traffic))?;
+            }
             if let Some(writer) = &mut self.frame_writer {
                 records.frames.drain(..).try_for_each(|frame| writer.write(&frame))?;
             }
@@ -281,6 +283,11 @@ impl<'a> Venue<'a> {
         let workload = self.context.workload;
         let get_node =
             |phone: &xorcast_workload::Phone| &self.cells[self.phone_cells[&phone.id].0 as usize].phones[&phone.id];
+        if let Some(writer) = &mut self.traffic_writer {
+            let mut open_rows = workload.phones.iter().filter_map(|phone| get_node(phone).open_traffic.as_ref());
+            open_rows.try_for_each(|traffic| writer.write(traffic))?;
+            writer.flush()?;
+        }
         let (mut senders, mut acks) = (Vec::new(), Vec::new());
         for node in workload.phones.iter().map(get_node) {
             let (phone_id, placement) = (node.id, &node.placement);

@@ -1,4 +1,4 @@
-//! Lying senders in a venue whose origin cannot supply symbol hashes.
+//! Malicious senders in a venue whose origin cannot supply symbol hashes.
 
 use rayon::prelude::*;
 use xorcast_sim::{SimulationOptions, simulate_without_files};

@@ -65,6 +65,25 @@ fn result_files_do_not_depend_on_the_thread_count() {
 }
 
 #[test]
+fn traffic_counters_add_up_to_the_frame_trace() {
+    let workload = build_workload(&reduce_preset(Preset::Churn));
+    let [counted, traced] = [false, true].map(|is_tracing_frames| {
+        let directory = tempfile::tempdir().unwrap();
+        simulate(&workload, &SimulationOptions { is_tracing_frames, ..Default::default() }, directory.path()).unwrap();
+        let mut totals = std::collections::BTreeMap::<_, [u64; 3]>::new();
+        let mut add_row = |row: TrafficRecord| {
+            let total = totals.entry((row.cell, row.sender, (row.last_frame_s / 5.0).floor() as i64)).or_default();
+            *total =
+                [total[0] + row.sent_bytes, total[1] + row.xor_received_bytes, total[2] + row.plain_received_bytes];
+        };
+        visit_records(directory.path(), |frame: FrameRecord| add_row((&frame).into())).unwrap();
+        visit_records(directory.path(), add_row).unwrap();
+        totals
+    });
+    assert!(!counted.is_empty() && counted == traced);
+}
+
+#[test]
 fn every_scheme_keeps_the_promises() {
     Scheme::ALL.into_par_iter().for_each(|scheme| drop(assert_promises(&build_faulty_workload(&[]), scheme, scheme)));
 }
@@ -167,7 +186,7 @@ fn stored_overloaded_workloads_pass() {
         ("partial-pieces", 0.005),
         ("relayed-clip-fills-bus", 0.35),
         ("unequal-caches", 0.1),
-        ("liars-of-cached-clip", 0.4),
+        ("malicious-senders-of-cached-clip", 0.4),
         ("late-requester-of-relayed-clip", 0.9),
         ("crowd-on-lossy-bus", 0.3),
         ("repeated-handovers", 0.45),

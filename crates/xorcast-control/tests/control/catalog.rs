@@ -45,7 +45,7 @@ fn invalid_command_changes_nothing_and_names_the_cause() {
         (create_update("a", 2, ClipDetails::default()), "its version is 1, not 2"),
         (create_update("a", 1, ClipDetails { title: Some("a\nb".into()), ..Default::default() }), "the title"),
         (create_update("a", 1, create_poster(MAX_POSTER_BYTES + 1)), "the poster has 65537 bytes"),
-        (create_update("a", 1, create_low_rendition(9, u64::MAX)), "expected fewer than the original's"),
+        (create_update("a", 1, create_low_rendition(9, u64::MAX)), "expected at most the original's"),
         (Command::TakeDown { clip_ids: vec!["y".into(), "a".into(), "z".into()] }, "catalog: \"y\", \"z\""),
         (Command::SetForecast(forecasts.into()), "\"z\" is not in the catalog"),
         (Command::TakeDown { clip_ids: vec!["a".into(), "z".into()] }, "\"z\" is not in the catalog"),

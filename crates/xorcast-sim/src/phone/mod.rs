@@ -12,7 +12,7 @@ use std::time::Duration;
 use xorcast_control::Command;
 use xorcast_proto::{Assignment, CellId, PhoneId, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::{Bus, RadioEvent, Station};
-use xorcast_workload::{EventKind, Outcome};
+use xorcast_workload::{EventKind, Outcome, TrafficRecord};
 
 use self::client::Client;
 pub(crate) use self::client::ClientRequest;
@@ -33,6 +33,8 @@ pub(crate) struct PhoneNode {
     index: usize,
     pub has_consent: bool,
     pub sent_bytes: u64,
+    /// The row of traffic.csv that counts this phone's next frames. A change of consent ends it.
+    pub open_traffic: Option<TrafficRecord>,
     pub placement_sent_bytes: u64,
     pub client: Client,
     pub placement: PlacementDriver,
@@ -61,6 +63,7 @@ impl PhoneNode {
             index,
             has_consent: phone.is_sharing,
             sent_bytes: 0,
+            open_traffic: None,
             placement_sent_bytes: 0,
             client: Client::default(),
             placement,
@@ -211,6 +214,7 @@ impl PhoneNode {
 
     fn set_consent(&mut self, now: Timestamp, has_consent: bool, runtime: &mut Runtime) {
         self.has_consent = has_consent;
+        runtime.records.traffic.extend(self.open_traffic.take());
         self.call_phone(now, runtime, |phone, outputs| phone.set_consent(now, has_consent, outputs));
         self.update_fill_setting(now, runtime);
     }

@@ -21,5 +21,9 @@ pub fn run(Arguments { replay, traced_phones }: Arguments) -> anyhow::Result<()>
         traced_phones: traced_phones.into_iter().map(|ParsedPhoneId(id)| id).collect(),
         allocation: None,
     };
-    print_report(&simulate(&replay.load_workload()?, &options, &replay.output)?)
+    let workload = replay.load_workload()?;
+    // A window has one task for each cell and one for the origins. Further threads would only spin.
+    let thread_count = rayon::current_num_threads().min(workload.scenario.cell_count as usize + 1);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    print_report(&pool.install(|| simulate(&workload, &options, &replay.output))?)
 }

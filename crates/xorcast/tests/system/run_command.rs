@@ -11,7 +11,7 @@ use tokio::process::Command;
 use xorcast_harness::wait_until;
 use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
 use xorcast_proto::VenueParameters;
-use xorcast_workload::{GeneratorOptions, Preset, check_results, generate_workload};
+use xorcast_workload::{GeneratorOptions, PlaybackRecord, Preset, check_results, generate_workload, read_records};
 
 use crate::{XORCAST, acquire_cluster_permit};
 
@@ -185,7 +185,8 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
 #[tokio::test]
 async fn results_of_two_hosts_merge_and_pass_the_check() {
     let _permit = acquire_cluster_permit().await;
-    let directory = create_workload(|_| {});
+    let directory =
+        create_workload(|options| (options.segmented_delivery, options.low_rendition_ratio) = (true, 0.125));
     rewrite_ids(&directory);
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
@@ -211,5 +212,9 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     let report = check_results(&directory.path().join("workload"), &directory.path().join("results"), &[]).unwrap();
     assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{report}");
     assert!(report.figures.served_share > 0.9, "{report}");
+    // The check has compared each row with its request.
+    let playback = read_records::<PlaybackRecord>(&directory.path().join("results")).unwrap();
+    let request_indexes: BTreeSet<_> = playback.iter().map(|row| row.request_index).collect();
+    assert!(request_indexes.len() as u64 >= report.figures.played_count && playback.len() > request_indexes.len());
     assert_results_have_workload_ids(&directory);
 }

@@ -1,4 +1,4 @@
-//! Lying senders in a venue whose origin is too small to replace their symbols just before the deadline.
+//! Malicious senders in a venue whose origin is too small to replace their symbols just before the deadline.
 
 use rayon::prelude::*;
 use xorcast_sim::{SimulationOptions, simulate_without_files};
