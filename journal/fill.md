@@ -136,3 +136,9 @@ AES-GCM.
 One run of a whole reference cell (`--seed 211`) with version B, at a load average of about 80, took 156 CPU seconds for
 placement (phones 96, origin 52) and 116 for halftime, and broke no promise. A build with fat LTO and one codegen unit was
 stopped after 5 minutes, against 2 for the whole default build, and was not measured.
+
+## The AVX-512 hash was removed
+
+It hashed 16 pieces at 3.8 to 4.4 GB/s, against 1.5 to 1.6 GB/s for the library (fastest samples of three runs). Only fills used
+it. An origin hashes each piece once, so the reference catalog costs it about 45 more CPU seconds, in a night of fills that the
+network bounds. Phones never ran it. Only the process harness loses, about 6% of its fill's CPU time.

@@ -82,3 +82,31 @@ the copies into and out of the slices, the derivative, and the upper transform l
 
 Radix-4 butterflies would halve that L2 traffic. A typical k just below a power of two would avoid most of the padding.
 Neither was tried.
+
+## Phones' processors
+
+The row "as on AArch64" above was the library's AVX2 engine, which has twice NEON's vector width. `code/simd128.rs` now runs
+the table-free transform on 128-bit shuffles, from one source for NEON and SSSE3. No ARM hardware was available, so there
+are two proxies. Instructions were counted under qemu-aarch64 (`-d in_asm,exec,nochain`) for one stripe of k = 2,233 at n = 2k.
+
+| AArch64 | Instructions per stripe | To build the tables | Tables |
+| --- | --- | --- | --- |
+| The library's NEON engine | 94.2 million | 48 million | 8 MB |
+| The 128-bit kernel, skipping groups whose constant is 0 | 87.4 million | 3 million | 0.4 MB |
+| ... and 4 of 16 shuffles for a constant in GF(2^8) | 84.4 million | 3 million | 0.4 MB |
+
+The second proxy is SSSE3 on the EPYC VM, at a load average of 30: `decode_stripe` at n = 2k, in MB/s. Each value is the fastest
+sample of one of three alternating runs.
+
+| SSSE3 | k = 45 | k = 1,541 | k = 2,233 |
+| --- | --- | --- | --- |
+| The library's engine | 818, 786, 715 | 482, 444, 318 | 365, 368, 375 |
+| The 128-bit kernel alone | 475, 624, 655 | 225, 408, 408 | 318, 315, 329 |
+| ... skipping zero constants | 732, 696, 555 | 422, 422, 230 | 346, 343, 183 |
+| ... with work buffers of 384 KiB (not adopted) | 742, 742, 743 | 421, 412, 425 | 347, 346, 342 |
+| **... skipping zero constants and subfield shuffles** | 824, 857, 674 | 454, 457, 203 | 373, 370, 189 |
+
+We had expected a large gain from dropping the tables. In a warm loop there is none on SSSE3, where the kernel spills its
+16 registers; NEON has 32. Both engines are bound by 44 vector operations per 64-byte butterfly, which is 22 cycles on two NEON
+pipes. The gain is in a new process (13 against 24 ms for the first 3 MB) and in memory. Segments gain more than any kernel: the
+last one has K = 2,048 instead of 4,096, which is 23% faster per byte, and the first is 2.2 times as fast.

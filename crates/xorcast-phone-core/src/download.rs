@@ -101,7 +101,7 @@ impl Download {
     /// Starts `segment` again with a new symbol log, because the old one or the completed clip is damaged.
     pub fn restart_segment(&mut self, segment: usize, storage: &dyn Storage) -> io::Result<()> {
         self.segments[segment]
-            .restart(&list_cached_pieces(self.content, &self.manifest.payload, storage)[segment], storage)
+            .restart_collection(&list_cached_pieces(self.content, &self.manifest.payload, storage)[segment], storage)
     }
 
     /// Starts all segments again in a new buffer, because the old one has changed verified bytes.

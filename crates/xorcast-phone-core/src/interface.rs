@@ -129,7 +129,7 @@ pub struct CompletedClip {
     /// Its first `clip.size_bytes` bytes match `clip.clip_hash`. The phone no longer writes to it.
     /// It is [`AcceptedClip::buffer`], unless faulty storage has altered that one.
     pub buffer: Arc<dyn Buffer>,
-    /// Of the requests that share a download, all but the first count its bytes as `cache`, so none counts twice.
+    /// Of the requests of one download, all but the first count its bytes as `cache`, so none counts twice.
     pub source_bytes: SourceBytes,
 }
 

@@ -70,7 +70,7 @@ impl SegmentDownload {
     }
 
     /// Discards all symbols. The decoded stripes remain, so no readable byte is written again.
-    pub fn restart(&mut self, cached_pieces: &[PieceIndex], storage: &dyn Storage) -> io::Result<()> {
+    pub fn restart_collection(&mut self, cached_pieces: &[PieceIndex], storage: &dyn Storage) -> io::Result<()> {
         let restarted = Self::new(self.codeword.clone(), Some(cached_pieces), storage)?;
         let undecoded_stripes = std::mem::take(&mut self.undecoded_stripes);
         *self = Self { undecoded_stripes, restart_count: self.restart_count + 1, ..restarted };

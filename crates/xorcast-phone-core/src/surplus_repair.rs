@@ -1,6 +1,6 @@
 //! Decides which surplus symbols a download collects while the origin's hashes are unavailable.
 //!
-//! A repair works on one stripe, because a lying sender usually corrupts every stripe of a piece. It starts when a
+//! A repair works on one stripe, because a malicious sender usually corrupts every stripe of a piece. It starts when a
 //! stripe does not match its hash, or earlier when a suspected sender has supplied symbols. A wrong symbol costs one
 //! surplus symbol if its sender is guessed, and two otherwise. While corrections fail, the surplus grows. When that
 //! cannot help, some senders are withheld, so that other holders send the same pieces.

@@ -92,8 +92,8 @@ impl RequestHandle {
 
     pub fn get_progress(&self) -> f64 {
         let driver = self.driver.upgrade();
-        let share =
-            driver.and_then(|driver| driver.update_delivery(|delivery, _, _| delivery.get_received_share(self.serial)));
+        let share = driver
+            .and_then(|driver| driver.update_delivery(|delivery, _, _| delivery.get_received_fraction(self.serial)));
         share.unwrap_or_else(|| matches!(self.state.borrow().result, Some(Ok(_))).into())
     }
 

@@ -11,11 +11,11 @@ impl Factor {
         Self(tables::get_exp_log().log[element])
     }
 
-    pub fn multiply(self, other: Self) -> Self {
+    pub fn multiply_by(self, other: Self) -> Self {
         Self(((u32::from(self.0) + u32::from(other.0)) % u32::from(GF_MODULUS)) as u16)
     }
 
-    pub fn invert(self) -> Self {
+    pub fn to_inverse(self) -> Self {
         Self((GF_MODULUS - self.0) % GF_MODULUS)
     }
 

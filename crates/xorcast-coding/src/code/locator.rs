@@ -66,8 +66,9 @@ impl ErrorLocator {
         let known_points = fingerprints.clone().map(|(point, _)| point).chain(self.shape.list_zero_points());
         let point_count = (known_points.clone().max().unwrap_or(0) + 1).next_power_of_two();
         let products = multiply_differences(point_count, known_points);
-        let mut terms: Vec<_> =
-            fingerprints.map(|(point, value)| (point as u16, products[point].invert().scale_element(value))).collect();
+        let mut terms: Vec<_> = fingerprints
+            .map(|(point, value)| (point as u16, products[point].to_inverse().scale_element(value)))
+            .collect();
         let compute_next_syndrome = |_| {
             let advance_term =
                 |(point, term): &mut (u16, u16)| std::mem::replace(term, multiply_elements(*term, *point));
@@ -90,7 +91,7 @@ fn find_minimal_polynomial(sequence: &[u16]) -> Vec<u16> {
             continue;
         }
         let discrepancy = Factor::from_element(discrepancy.into());
-        let factor = discrepancy.multiply(previous_discrepancy.invert());
+        let factor = discrepancy.multiply_by(previous_discrepancy.to_inverse());
         let mut next = current.clone();
         next.resize(current.len().max(previous.len() + shift), 0);
         next[shift..]

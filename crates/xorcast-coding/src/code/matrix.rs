@@ -37,7 +37,7 @@ pub struct Matrix {
 
 impl Matrix {
     /// Sets the dimensions, and every element to zero.
-    pub fn reset(&mut self, row_count: usize, row_bytes: usize) {
+    pub fn reset_rows(&mut self, row_count: usize, row_bytes: usize) {
         self.row_width = row_bytes.div_ceil(BLOCK_BYTES);
         self.lines.clear();
         self.lines.resize(row_count * self.row_width, CacheLine::zeroed());
@@ -52,7 +52,7 @@ impl Matrix {
         bytemuck::cast_slice(&self.lines)
     }
 
-    pub fn apply(&mut self, backend: Backend, operation: Operation) {
+    pub fn run_operation(&mut self, backend: Backend, operation: Operation) {
         backend.run_operation(operation, bytemuck::cast_slice_mut(&mut self.lines), self.row_width);
     }
 

@@ -64,16 +64,17 @@ impl Coder {
         let (backend, [coefficients, values], coset_size) = (self.backend, &mut self.matrices, shape.coset_size);
         let points = shape.get_point(pieces.start)..shape.get_point(pieces.end);
         for columns in split_columns(shape.symbol_bytes, coset_size) {
-            coefficients.reset(coset_size, columns.len());
+            coefficients.reset_rows(coset_size, columns.len());
             source_symbols
                 .clone()
                 .enumerate()
                 .for_each(|(row, symbol)| coefficients.load_row(row, &symbol[columns.clone()]));
-            coefficients.apply(backend, Operation::Interpolate { first_point: 0, row_count: shape.source_count });
+            coefficients
+                .run_operation(backend, Operation::Interpolate { first_point: 0, row_count: shape.source_count });
             for first_point in (points.start / coset_size * coset_size..points.end).step_by(coset_size) {
                 let row_count = coset_size.min(points.end - first_point);
                 values.copy_from(coefficients);
-                values.apply(backend, Operation::Evaluate { first_point, row_count });
+                values.run_operation(backend, Operation::Evaluate { first_point, row_count });
                 for row in points.start.saturating_sub(first_point)..row_count {
                     values.store_row(row, &mut output[(first_point + row - points.start) * stride..][columns.clone()]);
                 }
@@ -92,7 +93,9 @@ impl Coder {
         let mut cosets = vec![Coset::default(); last_point / coset_size + 1];
         for (point, &(_, symbol)) in points.zip(symbols) {
             let (index, row) = (point / coset_size, point % coset_size);
-            cosets[index].factors.push((row, products[point].multiply(Factor::from_element(index.max(1))).invert()));
+            cosets[index]
+                .factors
+                .push((row, products[point].multiply_by(Factor::from_element(index.max(1))).to_inverse()));
             cosets[index].symbols.push(symbol);
             cosets[index].row_count = cosets[index].row_count.max(row + 1);
         }
@@ -108,25 +111,25 @@ impl Coder {
         for columns in split_columns(symbol_bytes, coset_size) {
             for (index, coset) in cosets.iter().enumerate().filter(|(index, coset)| *index == 0 || coset.row_count > 0)
             {
-                term.reset(coset_size, columns.len());
+                term.reset_rows(coset_size, columns.len());
                 for (&(row, _), symbol) in coset.factors.iter().zip(&coset.symbols) {
                     term.load_row(row, &symbol[columns.clone()]);
                 }
-                term.apply(backend, Operation::Scale(&coset.factors));
-                term.apply(
+                term.run_operation(backend, Operation::Scale(&coset.factors));
+                term.run_operation(
                     backend,
                     Operation::Interpolate { first_point: index * coset_size, row_count: coset.row_count },
                 );
                 if index == 0 {
                     // This leaves `Q_0` in the sum, which is harmless: it is zero at the unknown points.
-                    term.apply(backend, Operation::AddDerivative);
+                    term.run_operation(backend, Operation::AddDerivative);
                     std::mem::swap(sum, term);
                 } else {
-                    sum.apply(backend, Operation::Add(term.as_blocks()));
+                    sum.run_operation(backend, Operation::Add(term.as_blocks()));
                 }
             }
-            sum.apply(backend, Operation::Evaluate { first_point: 0, row_count: last_missing_row + 1 });
-            sum.apply(backend, Operation::Scale(&missing));
+            sum.run_operation(backend, Operation::Evaluate { first_point: 0, row_count: last_missing_row + 1 });
+            sum.run_operation(backend, Operation::Scale(&missing));
             for &(row, _) in &missing {
                 let symbol =
                     whole_symbols.get_mut(row * symbol_bytes..(row + 1) * symbol_bytes).unwrap_or(&mut padded_tail);

@@ -118,10 +118,10 @@ impl Phone {
         let Download { content, source_bytes, seed_piece_count, ref manifest, ref clip, .. } = self.downloads[index];
         let (manifest, buffer) = (manifest.clone(), clip.clone());
         let mut source_bytes = source_bytes.scale_to_total(manifest.payload.size_bytes);
-        let shared_bytes = SourceBytes { cache: manifest.payload.size_bytes, ..SourceBytes::default() };
+        let repeated_bytes = SourceBytes { cache: manifest.payload.size_bytes, ..SourceBytes::default() };
         let build_event = |request: &AcceptedRequest| {
             let clip = request.describe_clip(&manifest.payload);
-            let source_bytes = std::mem::replace(&mut source_bytes, shared_bytes);
+            let source_bytes = std::mem::replace(&mut source_bytes, repeated_bytes);
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };
         self.close_requests(now, content, build_event, outputs);

@@ -125,8 +125,8 @@ impl Phone {
         was_open
     }
 
-    /// Returns the share, from 0 to 1, of an accepted request's symbols that the phone has.
-    pub fn get_received_share(&self, serial: RequestSerial) -> Option<f64> {
+    /// Returns the fraction, from 0 to 1, of an accepted request's symbols that the phone has.
+    pub fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64> {
         let request = &self.accepted_requests[self.find_accepted_request(serial)?];
         let download = &self.downloads[self.find_download(request.content)?];
         Some(1.0 - f64::from(download.sum_deficits()) / f64::from(download.manifest.payload.source_piece_count))

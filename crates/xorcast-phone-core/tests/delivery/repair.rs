@@ -57,7 +57,7 @@ fn suspects_are_audited_at_once_and_only_malicious_senders_are_excluded() {
 }
 
 #[test]
-fn lying_seed_is_found_by_a_sample_before_the_download_is_complete() {
+fn malicious_seed_is_found_by_a_sample_before_the_download_is_complete() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..70);
@@ -82,7 +82,7 @@ fn unanswered_audit_does_not_delay_completion() {
 }
 
 #[test]
-fn sender_is_not_blamed_for_wrong_side_information() {
+fn sender_is_not_reported_for_wrong_side_information() {
     let (mut fixture, clip, other) = (Fixture::new(), Clip::new(1, 16), Clip::new(2, 16));
     fixture.start_download(1, &clip);
     fixture.start_download(2, &other);

@@ -51,7 +51,7 @@ fn full_cache_hit_completes_on_acceptance() {
 }
 
 #[test]
-fn requests_of_one_clip_share_a_download_that_outlives_a_cancellation() {
+fn requests_of_one_clip_use_one_download_that_outlives_a_cancellation() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 6));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(PEER, &clip, 0..3);
@@ -59,7 +59,7 @@ fn requests_of_one_clip_share_a_download_that_outlives_a_cancellation() {
     fixture.start_download(3, &clip);
     assert_eq!(fixture.get_last_progress().sum_deficits(), 3);
     assert!(fixture.cancel_request(1));
-    assert_eq!(fixture.phone.get_received_share(RequestSerial(2)), Some(0.5));
+    assert_eq!(fixture.phone.get_received_fraction(RequestSerial(2)), Some(0.5));
     fixture.deliver_pieces(PEER, &clip, 7..10);
     assert!(matches!(fixture.get_last_event(1), Some(RequestEvent::Accepted(_))));
     assert_eq!(fixture.verify_completion(2, &clip), [0.0, 0.0, 0.0, 6.0]);

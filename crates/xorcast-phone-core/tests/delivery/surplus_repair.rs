@@ -45,16 +45,16 @@ fn serve_deficit(
     transmission_count
 }
 
-fn choose_liar_below(wrong_count: PieceIndex) -> impl Fn(PieceIndex) -> PhoneId {
+fn choose_malicious_peer_below(wrong_count: PieceIndex) -> impl Fn(PieceIndex) -> PhoneId {
     move |piece| if piece < wrong_count { MALICIOUS_PEER } else { PhoneId(200 + u64::from(piece % 4)) }
 }
 
 #[test]
 fn surplus_grows_with_the_number_of_wrong_symbols() {
-    // In the last case the liar is the largest sender, so each of its symbols costs one surplus symbol instead of two.
+    // In the last case the malicious sender is the largest sender, so each of its symbols costs one surplus symbol instead of two.
     for (wrong_count, expected_surplus_count) in [(0, 0), (5, 10), (6, 21), (21, 43), (43, 43)] {
         let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
-        let transmission_count = serve_deficit(&mut fixture, &clip, 800, choose_liar_below(wrong_count));
+        let transmission_count = serve_deficit(&mut fixture, &clip, 800, choose_malicious_peer_below(wrong_count));
         assert_eq!(transmission_count - SOURCE_COUNT, expected_surplus_count, "{wrong_count} wrong pieces");
         assert_eq!(fixture.list_reported_senders(), Vec::from_iter((wrong_count > 0).then_some(MALICIOUS_PEER)));
     }
@@ -87,11 +87,11 @@ fn late_hashes_end_the_request_for_a_surplus() {
 #[test]
 fn partial_surplus_is_used_when_peers_have_no_more_pieces() {
     let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
-    assert_eq!(serve_deficit(&mut fixture, &clip, SOURCE_COUNT + 4, choose_liar_below(2)), SOURCE_COUNT + 4);
+    assert_eq!(serve_deficit(&mut fixture, &clip, SOURCE_COUNT + 4, choose_malicious_peer_below(2)), SOURCE_COUNT + 4);
 }
 
 #[test]
-fn download_whose_only_sender_lied_is_repeated_by_an_honest_holder() {
+fn download_whose_only_sender_is_malicious_is_repeated_by_an_honest_holder() {
     for (supply_count, expected_count) in [(SOURCE_COUNT, SOURCE_COUNT), (2 * SOURCE_COUNT, SOURCE_COUNT + 10)] {
         let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
         fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..SOURCE_COUNT);
@@ -105,13 +105,13 @@ fn withheld_honest_sender_is_restored_and_not_reported() {
     let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..30);
     fixture.deliver_pieces(PEER, &clip, 30..SOURCE_COUNT);
-    // Only the liar's pieces have a second holder.
+    // Only the malicious sender's pieces have a second holder.
     assert_eq!(serve_deficit(&mut fixture, &clip, 30, |_| PhoneId(1)), 30);
     assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER]);
 }
 
 #[test]
-fn conflicting_copies_identify_two_liars_among_six_holders_of_the_same_pieces() {
+fn conflicting_copies_identify_two_malicious_senders_among_six_holders_of_the_same_pieces() {
     for seed in 0..8 {
         let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
         let senders = [PhoneId(1), PhoneId(2), PhoneId(3), PEER, MALICIOUS_PEER, SECOND_MALICIOUS_PEER];
@@ -123,13 +123,13 @@ fn conflicting_copies_identify_two_liars_among_six_holders_of_the_same_pieces() 
 }
 
 #[test]
-fn symbols_of_suspects_are_replaced_early_and_only_liars_are_reported() {
+fn symbols_of_suspects_are_replaced_early_and_only_malicious_senders_are_reported() {
     let (mut fixture, clip) = start_download(Fixture::with_origin_cap(0.0));
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..12);
     fixture.deliver_pieces(PEER, &clip, 12..17);
     fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER, PEER] });
     assert_eq!(fixture.get_last_progress().sum_deficits(), u32::from(SOURCE_COUNT));
-    assert_eq!(serve_deficit(&mut fixture, &clip, 800, choose_liar_below(0)), SOURCE_COUNT);
+    assert_eq!(serve_deficit(&mut fixture, &clip, 800, choose_malicious_peer_below(0)), SOURCE_COUNT);
     assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER]);
 }
 
