@@ -1,17 +1,27 @@
-//! The admission invariant, the fault envelope and the origin budget.
+//! The admission model: which work a cell may accept, so that every accepted request meets its deadline.
 //!
-//! The invariant: a deadline-ordered schedule of plain multicast, at the measured goodput, finishes every accepted
-//! request in time under each fault of the envelope. It counts neither on future arrivals nor on spare origin capacity.
+//! 1. The fault envelope is the list [`Scenario::ALL`].
+//! 2. [`compute_schedule`] maps a cell's demands and one scenario to the work of the bus and of the origin. The bus
+//!    runs plain multicast in deadline order, and the origin takes what the bus cannot deliver in time. No future XOR
+//!    is counted.
+//! 3. A cell's origin work in each scenario is its [`CellLoad`]. The replicated [`OriginLedger`] holds all of them.
+//! 4. [`Envelope::check_feasibility`] tests a load against the origin's cap, and returns the [`Booking`] to commit.
 
+mod demand;
 mod envelope;
-mod handover;
-mod origin_pool;
+mod feasibility;
+mod ledger;
+mod load;
 mod pricing;
+mod rate_meter;
 mod schedule;
 pub mod time_budget;
 
-pub use envelope::{Envelope, Occupancy};
-pub use handover::HandoverEnvelope;
-pub use origin_pool::{CellLoad, OriginBooking, OriginNeed, OriginPool};
+pub use demand::Demand;
+pub use envelope::{Envelope, HEADROOM, Scenario};
+pub use feasibility::Limits;
+pub use ledger::{Booking, CellLoad, OriginLedger, ScenarioLoad};
+pub use load::{Assessment, CellState};
 pub use pricing::AirtimePricing;
-pub use schedule::{Demand, PlainSchedule};
+pub use rate_meter::RateMeter;
+pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};

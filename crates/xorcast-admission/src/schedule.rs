@@ -1,108 +1,181 @@
-//! The deadline-ordered schedule of plain multicast.
+//! The one function from demands and a scenario to the work of the bus and of the origin.
 
-/// What one request still needs. Functions take slices in deadline order.
+use crate::envelope::MAX_RECEIVER_LOSS;
+use crate::time_budget::{get_origin_time_s, get_usable_time_s};
+use crate::{Demand, Envelope, Scenario};
+
+/// What a schedule depends on besides its demands.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Conditions {
+    /// Measured plain transmissions per second.
+    pub bus_rate: f64,
+    /// Measured net share of the cell's phones that leaves per second.
+    pub leaving_rate: f64,
+    /// Added to each demand's usable time. Admission passes 0.
+    pub extra_time_s: f64,
+}
+
+/// What one demand adds to the work that is due by its deadline and by every later one.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Demand {
-    /// A small index that is equal for requests that one plain transmission serves together.
-    pub flow: usize,
-    /// Time until the delivery deadline.
-    pub time_left_s: f64,
-    pub piece_count: f64,
-    /// Pieces that `piece_count` omits because they have been ordered, and that an outage would lose.
-    pub in_flight_count: f64,
-    /// The part of `piece_count` that the bus has to carry.
-    pub bus_piece_count: f64,
-    /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier requests of the flow can deliver.
-    /// It binds when the phones lack different pieces.
-    pub shareable_count: f64,
-    /// The part of `piece_count` that admission has assigned to the origin for lack of airtime.
-    pub booked_count: f64,
-    /// Share of transmissions that reach the receiver.
-    pub delivery_ratio: f64,
-    /// Pieces that the cell's sharers cannot supply now.
-    pub shortfall: f64,
-    /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
-    pub shortfall_after_loss: f64,
-    /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
-    pub fetches_per_piece: f64,
-    /// Whether a copy that another phone fetches for the flow can reach this receiver.
-    pub is_reachable: bool,
+pub struct Work {
+    /// Plain transmissions, if the bus had no limit.
+    pub transmission_count: f64,
+    /// Transmissions that the bus could add before this deadline, after all those that are due by it. Can be negative.
+    pub bus_slack: f64,
+    /// Pieces that the origin sends this receiver for lack of airtime.
+    pub overflow_count: f64,
+    /// All pieces that the origin sends.
+    pub origin_count: f64,
+    /// Pieces that the bus of another cell has to carry.
+    pub moving_count: f64,
 }
 
-/// Accumulates the work of a schedule in which requests of one flow share their transmissions.
-#[derive(Debug, Default)]
-pub struct PlainSchedule {
-    flow_counts: Vec<f64>,
-    total_count: f64,
-}
+/// The work of flows whose demands share it, so that a flow costs the maximum over its demands.
+#[derive(Clone, Debug, Default)]
+pub struct FlowMaxima(Vec<f64>);
 
-impl PlainSchedule {
-    /// Appends a request that needs `count` transmissions of `flow`, and returns the length of the schedule.
-    pub fn append(&mut self, flow: usize, count: f64) -> f64 {
-        self.append_within(flow, count, f64::INFINITY);
-        self.total_count
+impl FlowMaxima {
+    /// Raises `flow` to at least `count`, and returns the increase.
+    pub fn raise_flow(&mut self, flow: usize, count: f64) -> f64 {
+        let increase = (count - *self.get_count(flow)).max(0.0);
+        *self.get_count(flow) += increase;
+        increase
     }
 
-    /// Appends as much of a request as keeps the schedule's length within `limit`, and returns the excess.
-    fn append_within(&mut self, flow: usize, count: f64, limit: f64) -> f64 {
-        if flow >= self.flow_counts.len() {
-            self.flow_counts.resize(flow + 1, 0.0);
+    fn get_count(&mut self, flow: usize) -> &mut f64 {
+        if flow >= self.0.len() {
+            self.0.resize(flow + 1, 0.0);
         }
-        let marginal_count = (count - self.flow_counts[flow]).max(0.0);
-        let appended_count = marginal_count.min((limit - self.total_count).max(0.0));
-        self.flow_counts[flow] += appended_count;
-        self.total_count += appended_count;
-        marginal_count - appended_count
+        &mut self.0[flow]
     }
 
-    /// Appends the transmissions of `demand` that keep the schedule's length within `limit`, and returns the excess.
-    pub fn append_transmissions(&mut self, demand: &Demand, limit: f64) -> f64 {
-        let exclusive_count = (demand.bus_piece_count - demand.shareable_count).max(0.0) / demand.delivery_ratio;
-        let flow_count = self.flow_counts.get(demand.flow).copied().unwrap_or(0.0);
-        self.append_within(demand.flow, demand.count_transmissions().max(flow_count + exclusive_count), limit)
-    }
-
-    /// Appends the transmissions of `demand` that end in time, and returns the pieces that are left to the origin.
-    pub fn append_before_deadline(&mut self, demand: &Demand, bus_rate: f64) -> f64 {
-        self.append_transmissions(demand, demand.time_left_s * bus_rate) * demand.delivery_ratio + demand.booked_count
-    }
-
-    pub fn total_count(&self) -> f64 {
-        self.total_count
+    /// Adds at most `limit` of the transmissions that `demand` lacks. Returns the added ones and the remainder.
+    fn add_transmissions(&mut self, demand: &Demand, limit: f64) -> (f64, f64) {
+        let flow_count = self.get_count(demand.flow);
+        let exclusive_count =
+            (demand.bus_piece_count - demand.riding_count - demand.shareable_count).max(0.0) / demand.delivery_ratio;
+        let lacking_count = (demand.count_transmissions() - *flow_count).max(exclusive_count);
+        let added_count = lacking_count.min(limit.max(0.0));
+        *flow_count += added_count;
+        (added_count, lacking_count - added_count)
     }
 }
 
-impl Demand {
-    /// Returns a demand for nothing that has the same deadline.
-    pub fn without_work(&self) -> Self {
-        Self { time_left_s: self.time_left_s, delivery_ratio: 1.0, ..Self::default() }
+/// Returns the work of each of `demands` in `scenario`.
+pub fn compute_schedule(
+    envelope: &Envelope,
+    conditions: Conditions,
+    scenario: Scenario,
+    demands: &[Demand],
+) -> Vec<Work> {
+    let demands = &apply_fault(envelope, scenario, demands);
+    let mut schedule = schedule_bus(conditions, demands);
+    let mut relayed = FlowMaxima::default();
+    for (work, demand) in schedule.iter_mut().zip(demands) {
+        // A piece that overflows the bus needs no relay, but the flow's other receivers may still need that relay.
+        work.origin_count = work.overflow_count
+            + match demand.is_reachable {
+                true => relayed.raise_flow(demand.flow, demand.shortfall * demand.fetches_per_piece),
+                false => demand.shortfall,
+            };
     }
-
-    /// Returns the plain transmissions that deliver `bus_piece_count` pieces after loss.
-    pub fn count_transmissions(&self) -> f64 {
-        self.bus_piece_count / self.delivery_ratio
+    if scenario == Scenario::Moves {
+        add_moves(envelope, conditions, demands, &mut schedule);
     }
+    schedule
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn apply_fault(envelope: &Envelope, scenario: Scenario, demands: &[Demand]) -> Vec<Demand> {
+    let mut demands = demands.to_vec();
+    let disconnect = |demand: &mut Demand, piece_count| {
+        (demand.is_reachable, demand.bus_piece_count, demand.shortfall) = (false, 0.0, piece_count);
+    };
+    match scenario {
+        Scenario::Nominal | Scenario::Moves => {}
+        Scenario::SharerLoss if envelope.surviving_share > 0.0 => {
+            demands.iter_mut().for_each(|demand| demand.shortfall = demand.shortfall.max(demand.shortfall_after_loss));
+        }
+        Scenario::SharerLoss | Scenario::CellOutage => {
+            demands.iter_mut().for_each(|demand| disconnect(demand, demand.piece_count + demand.in_flight_count));
+        }
+        Scenario::LossyReceiver => {
+            let request = find_largest_request(&demands, |demand| demand.bus_piece_count).map(|(request, _)| request);
+            for demand in demands.iter_mut().filter(|demand| Some(demand.request) == request) {
+                demand.delivery_ratio = demand.delivery_ratio.min(1.0 - MAX_RECEIVER_LOSS);
+            }
+        }
+    }
+    demands
+}
 
-    #[test]
-    fn requests_of_one_flow_cost_their_maximum() {
-        let mut schedule = PlainSchedule::default();
-        assert_eq!(schedule.append(3, 40.0), 40.0);
-        assert_eq!(schedule.append(0, 10.0), 50.0);
-        assert_eq!(schedule.append(3, 100.0), 110.0);
-        assert_eq!(schedule.append(3, 70.0), 110.0);
+/// Returns the request whose sum of `count_pieces` needs the highest rate from the origin, and that rate.
+pub(crate) fn find_largest_request(demands: &[Demand], count_pieces: impl Fn(&Demand) -> f64) -> Option<(usize, f64)> {
+    let measure_rate = |parts: &[Demand]| {
+        (parts[0].request, parts.iter().map(&count_pieces).sum::<f64>() / get_origin_time_s(parts[0].time_left_s))
+    };
+    let requests = demands.chunk_by(|left, right| left.request == right.request);
+    requests.map(measure_rate).max_by(|left, right| left.1.total_cmp(&right.1))
+}
+
+/// Runs plain multicast in deadline order. If that is late, the demands with the most receivers get the airtime.
+fn schedule_bus(conditions: Conditions, demands: &[Demand]) -> Vec<Work> {
+    let get_capacity = |demand: &Demand| {
+        (get_usable_time_s(demand.time_left_s) + conditions.extra_time_s).max(0.0) * conditions.bus_rate
+    };
+    let (mut flows, mut total_count) = (FlowMaxima::default(), 0.0);
+    let append_demand = |demand: &Demand| {
+        let (transmission_count, _) = flows.add_transmissions(demand, f64::INFINITY);
+        total_count += transmission_count;
+        Work { transmission_count, bus_slack: get_capacity(demand) - total_count, ..Work::default() }
+    };
+    let mut schedule: Vec<_> = demands.iter().map(append_demand).collect();
+    if schedule.iter().all(|work| work.bus_slack >= 0.0) {
+        return schedule;
     }
 
-    #[test]
-    fn work_beyond_the_limit_is_returned_as_excess() {
-        let mut schedule = PlainSchedule::default();
-        assert_eq!(schedule.append_within(0, 100.0, 60.0), 40.0);
-        assert_eq!(schedule.append_within(0, 100.0, 90.0), 10.0);
-        assert_eq!(schedule.append_within(1, 5.0, 20.0), 5.0);
-        assert_eq!(schedule.total_count(), 90.0);
+    // Each class has 1.4 times the receivers of the next.
+    let classes: Vec<_> = demands.iter().map(|demand| (2.0 * demand.receiver_count.log2()) as u8).collect();
+    let (mut flows, mut free_counts) = (FlowMaxima::default(), demands.iter().map(get_capacity).collect::<Vec<_>>());
+    for class in (0..=classes.iter().copied().max().unwrap_or(0)).rev() {
+        // Airtime before a deadline is free only if no later deadline needs it.
+        (1..demands.len())
+            .rev()
+            .for_each(|index| free_counts[index - 1] = free_counts[index - 1].min(free_counts[index]));
+        let mut used_count = 0.0;
+        for (index, demand) in demands.iter().enumerate() {
+            if classes[index] == class {
+                let (added_count, remainder) = flows.add_transmissions(demand, free_counts[index] - used_count);
+                schedule[index].overflow_count = remainder * demand.delivery_ratio;
+                used_count += added_count;
+            }
+            free_counts[index] -= used_count;
+        }
+    }
+    schedule
+}
+
+/// Adds the expected work of the requesters that move. Each moves independently, and half of its work is left when
+/// the measured movement takes it.
+fn add_moves(envelope: &Envelope, conditions: Conditions, demands: &[Demand], schedule: &mut [Work]) {
+    let other_cell_count = f64::from(envelope.cell_count - 1);
+    let (mut earlier_counts, mut copy_counts) = (FlowMaxima::default(), FlowMaxima::default());
+    for (work, demand) in schedule.iter_mut().zip(demands).filter(|(_, demand)| demand.is_reachable) {
+        let measured_share = conditions.leaving_rate * demand.time_left_s.max(0.0) / 2.0;
+        let probability = (envelope.moving_share + measured_share).min(1.0);
+        let earlier_count = earlier_counts.get_count(demand.flow);
+        // A mover shares its transmissions with the clip's other requesters in the new cell. Among n of those on
+        // average, it is the first with a probability of about 1 / (1 + n / 2).
+        let foreign_mover_count =
+            envelope.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
+        let first_share = (1.0 - envelope.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
+        work.moving_count = probability * first_share * demand.bus_piece_count;
+        // A clip that no cell holds needs one more copy for each further cell that its requesters reach.
+        if *earlier_count > 0.0 && demand.shortfall > 0.0 {
+            let copy_count = copy_counts.get_count(demand.flow);
+            let added_count = probability.min(other_cell_count - *copy_count);
+            *copy_count += added_count;
+            work.origin_count += added_count * demand.shortfall / (1.0 + demand.foreign_request_count);
+        }
+        *earlier_count += 1.0;
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::Timestamp;
-use xorcast_proto::timing::{DEFAULT_DECODE_MB_S, FINAL_FETCH_MARGIN, PROGRESS_INTERVAL, estimate_decode_time};
+use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL};
 
 /// Airtime that a cell loses to one fault: a takeover, or the detection of vanished senders.
 pub const FAULT_GAP_S: f64 = 0.6;
@@ -17,14 +17,19 @@ const INCLUDED_RTT: Duration = Duration::from_millis(100);
 /// Round trips that a takeover and the correction of the last losses take.
 const RESERVED_RTT_COUNT: u32 = 4;
 
-/// Returns when the last symbol must have arrived. The remainder covers one decoding, a repair and a second decoding.
-pub fn get_delivery_deadline(deadline: Timestamp, clip_bytes: u64, control_rtt: Duration) -> Timestamp {
-    let decode_time = estimate_decode_time(clip_bytes, DEFAULT_DECODE_MB_S);
+/// Returns when the last symbol must have arrived. The remainder covers the phone's own fetch and `decode_time`.
+pub fn get_delivery_deadline(deadline: Timestamp, decode_time: Duration, control_rtt: Duration) -> Timestamp {
     let network_time = control_rtt.saturating_sub(INCLUDED_RTT) * RESERVED_RTT_COUNT;
-    deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time.mul_f64(1.5) + network_time)
+    deadline - (FINAL_FETCH_MARGIN + PROGRESS_INTERVAL + decode_time + network_time)
 }
 
 /// Returns the part of `time_left_s` that remains for transmission after the faults of the envelope.
 pub fn get_usable_time_s(time_left_s: f64) -> f64 {
     time_left_s - FAULT_GAP_S * (1.0 + (time_left_s / FAULT_SPACING_S).clamp(0.0, 2.0))
+}
+
+/// Returns the time in which the origin can send a demand's pieces. It also has the time after the delivery deadline,
+/// so the last pieces of a request do not set the rate that its cell books.
+pub fn get_origin_time_s(time_left_s: f64) -> f64 {
+    get_usable_time_s(time_left_s).max(2.0 * FINAL_FETCH_MARGIN.as_secs_f64())
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_admission::{CellLoad, OriginBooking};
+use xorcast_admission::{Booking, CellLoad};
 use xorcast_api::{ClipUpdate, Forecast, Phase, Publication};
 use xorcast_proto::{
     CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
@@ -53,8 +53,8 @@ pub enum Command {
         clip_id: String,
         content: Option<ContentId>,
         deadline: Timestamp,
-        /// The request's claim on the origin pool. The admission is refused if the pool cannot meet it.
-        booking: Option<OriginBooking>,
+        /// The request's claim on the origin ledger. The admission is refused if the ledger cannot meet it.
+        booking: Option<Booking>,
     },
     CloseRequests(Vec<RequestId>),
     /// Closes the requests that no planner has closed, such as those of crashed phones.
@@ -65,7 +65,7 @@ pub enum Command {
     SkipIdentifiers {
         now: Timestamp,
     },
-    /// Updates a cell's load in the origin pool between its admissions.
+    /// Updates a cell's load in the origin ledger between its admissions.
     RecordLoad(CellLoad),
     /// Applies `command` unless an API write after `base_revision` has named one of its clips or settings.
     ApiWrite {

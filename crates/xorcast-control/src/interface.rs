@@ -72,6 +72,10 @@ pub enum CellInput {
         phone: PhoneId,
         session: SessionId,
     },
+    /// A connected phone has moved out of this cell or into it.
+    PhoneMoved {
+        is_departure: bool,
+    },
     Committed {
         serial: u64,
         response: Box<Response>,

@@ -16,6 +16,9 @@ use crate::coding_gain::CodingGainModel;
 use crate::coverage::estimate_missing_share;
 use crate::policy::{AllocationPolicy, ClassStorage, get_surviving_share, uses_xor};
 
+/// Share of the origin's cap that carries symbols.
+const ORIGIN_PAYLOAD_SHARE: f64 = 0.95;
+
 /// Acceptance and coding gain depend on each other. They converge in this many steps.
 const FIXED_POINT_STEP_COUNT: usize = 4;
 
@@ -63,8 +66,6 @@ impl<'a> CellModel<'a> {
         let time_left_s = (parameters.deadline_s - FINAL_FETCH_MARGIN.as_secs_f64()).max(3.0);
         let window_s = get_usable_time_s(time_left_s);
         let envelope = Envelope::new(parameters, is_peering);
-        let venue_piece_count = envelope.origin_share_rate * window_s * f64::from(parameters.cell_count);
-        let pool_share = envelope.get_pool_time(venue_piece_count).map_or(1.0, |time| window_s / time.as_secs_f64());
         let goodput_mbit_s = if is_peering { parameters.bus_mbit_s * (1.0 - parameters.bus_loss) } else { 0.0 };
         Self {
             parameters,
@@ -73,8 +74,8 @@ impl<'a> CellModel<'a> {
             window_s,
             bus_rate: calibration.bus_efficiency * to_bytes_per_second(goodput_mbit_s)
                 / parameters.geometry.piece_bytes() as f64,
-            origin_rate: envelope.origin_share_rate,
-            pool_share,
+            origin_rate: ORIGIN_PAYLOAD_SHARE * envelope.origin_share_rate,
+            pool_share: envelope.estimate_unreserved_share(),
         }
     }
 

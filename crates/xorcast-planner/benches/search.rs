@@ -16,7 +16,8 @@ fn parse_option<T: std::str::FromStr<Err: std::fmt::Debug>>(key: &str, default: 
 fn run_cell(seed: u64) -> MockCell {
     let default = Tuning::default();
     let tuning = Tuning {
-        xor_credit: parse_option("xor_credit", default.xor_credit),
+        bus_credit: parse_option("bus_credit", default.bus_credit),
+        low_reserve: default.low_reserve,
         reserved_share: parse_option("reserved_share", default.reserved_share),
         max_group_size: parse_option("max_group_size", default.max_group_size),
         is_paced: parse_option("is_paced", default.is_paced),
@@ -24,8 +25,10 @@ fn run_cell(seed: u64) -> MockCell {
     };
     let geometry = Geometry { symbol_bytes: parse_option("piece_bytes", 1344), stripe_count: 1 };
     let scheme = parse_option("scheme", Default::default());
-    let parameters = VenueParameters { scheme, geometry, ..create_reference_parameters() };
+    let bus_turnaround_us = parse_option("turnaround_us", 0.0);
+    let parameters = VenueParameters { scheme, geometry, bus_turnaround_us, ..create_reference_parameters() };
     let mut cell = MockCell::new(parameters, tuning, 600, geometry.count_source_pieces(3_000_000).unwrap(), seed);
+    cell.playback.take_if(|_| !parse_option("segmented", true));
     cell.offers_seeds = parse_option("offers_seeds", true);
     cell.planner.set_search_effort(parse_option("effort", 1.0));
     cell.run_for(90.0, parse_option("demand", 1.0));
@@ -39,6 +42,8 @@ fn main() {
     let request_count = sum(&|cell| cell.request_count as f64);
     let served = cells.iter().flat_map(|cell| &cell.finished).filter(|download| download.is_served());
     let coded = served.clone().filter(|download| download.xor_count > download.plain_count + download.origin_count);
+    let mut startups: Vec<_> = served.clone().map(|download| download.startup_s).collect();
+    startups.sort_by(f64::total_cmp);
     let served_count = served.count() as f64;
     let term_counts: [f64; MAX_TERMS] =
         std::array::from_fn(|index| sum(&|cell| cell.get_statistics().transmission_counts[index] as f64));
@@ -46,10 +51,11 @@ fn main() {
     let mut round_times: Vec<_> = cells.iter().flat_map(|cell| &cell.round_times).collect();
     round_times.sort();
     println!(
-        "served {:.4}, coded {:.3}, late {}, terms {:.2?}, {:.0} transmissions per cell, {:.2} per order, {:.2} us per transmission, round p99 {:.2?}",
+        "served {:.4}, coded {:.3}, late {}, startup p50 and p99 {:.2?} s, terms {:.2?}, {:.0} transmissions per cell, {:.2} per order, {:.2} us per transmission, round p99 {:.2?}",
         served_count / request_count,
         coded.count() as f64 / request_count,
         sum(&|cell| (cell.finished.len() + cell.open.len()) as f64) - served_count,
+        [50, 99].map(|percent| startups[startups.len() * percent / 100]),
         term_counts.map(|count| count / transmission_count),
         transmission_count / cells.len() as f64,
         transmission_count / sum(&|cell| cell.order_count as f64),

@@ -1,182 +1,216 @@
-//! Applies the admission invariant and the airtime price to a cell's measured state.
+//! Applies the admission model and the airtime price to a cell's measured state.
 
-use std::time::Duration;
-
-use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_admission::{AirtimePricing, CellLoad, Demand, OriginBooking, OriginNeed};
+use xorcast_admission::{AirtimePricing, Booking, CellLoad, CellState, Demand, HEADROOM, Limits, RateMeter, Scenario};
 use xorcast_proto::timing::MIN_SUSPENSION;
-use xorcast_proto::{CellId, Timestamp};
+use xorcast_proto::{CellId, Rendition, Timestamp};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
+use crate::guard::GUARDED_SCENARIOS;
 use crate::request::RequestSlot;
+use crate::segments::Part;
 use crate::weights::estimate_price;
+use crate::{PlacementView, RequestSpec};
 
-/// Occupancy up to which a committed admission is activated. It exceeds 1 by the noise of the goodput estimate.
-const ACTIVATION_LIMIT: f64 = 1.03;
-/// A cell may reserve more than an equal share of the origin while all reservations stay below this share of the cap.
-const BORROWING_LIMIT: f64 = 0.9;
-/// Requests that resume this soon after a takeover were in the cell before, so they are no inflow.
-const TAKEOVER_TIME: Duration = Duration::from_secs(1);
-/// A request that overflows the bus from below this occupancy is large for the bus, and the origin takes the excess.
-const BOOKING_OCCUPANCY_LIMIT: f64 = 0.8;
-/// The load of overdue requests counts for this long, unless it is reported again.
-const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
-/// Time constant of the inflow estimate.
-const INFLOW_MEMORY_S: f64 = 6.0;
+/// Time constant of the rate at which requests with a low rendition arrive.
+const LOW_RATE_MEMORY_S: f64 = 3.0;
+/// Time constant of the measured movement. A walk shows a third of its rate after one second.
+const MOVEMENT_MEMORY_S: f64 = 2.5;
 
 /// The request would break the invariant, or costs too much for the cell's load.
 pub struct Overloaded;
+
+/// What the ledger allowed the cell when its load was last measured.
+#[derive(Clone, Copy, Debug)]
+pub struct OriginAllowance {
+    /// For each of [`GUARDED_SCENARIOS`], in pieces per second.
+    pub rates: [f64; GUARDED_SCENARIOS.len()],
+    /// Whether the origin can serve playback times first without making any request late.
+    pub has_slack: bool,
+}
 
 #[derive(Debug)]
 pub struct Admission {
     cell_id: CellId,
     pricing: AirtimePricing,
-    started_at: Timestamp,
-    /// Decayed sum of the pieces that arriving phones still need, less those that departing phones need.
-    inflow_count: f64,
-    inflow_decayed_at: Timestamp,
+    /// Phones that move out of the cell, less those that move in. It reveals a walk long before requesters add up.
+    pub net_departures: RateMeter,
+    pub allowance: OriginAllowance,
+    /// The pieces that requests would need in their low renditions.
+    low_pieces: RateMeter,
 }
 
 impl Admission {
-    pub fn new(cell_id: CellId, now: Timestamp) -> Self {
-        Self { cell_id, pricing: AirtimePricing::default(), started_at: now, inflow_count: 0.0, inflow_decayed_at: now }
-    }
-
-    /// Records a handover, which the cell cannot refuse. Admission reserves airtime for more at the same rate.
-    pub fn record_inflow(&mut self, now: Timestamp, piece_count: f64) {
-        if now - self.started_at > TAKEOVER_TIME {
-            self.decay_inflow(now);
-            self.inflow_count += piece_count;
+    pub fn new(cell_id: CellId) -> Self {
+        Self {
+            cell_id,
+            pricing: AirtimePricing::default(),
+            net_departures: RateMeter::new(MOVEMENT_MEMORY_S),
+            allowance: OriginAllowance { rates: [f64::INFINITY; _], has_slack: true },
+            low_pieces: RateMeter::new(LOW_RATE_MEMORY_S),
         }
-    }
-
-    pub fn record_outflow(&mut self, piece_count: f64) {
-        self.inflow_count = (self.inflow_count - piece_count).max(0.0);
-    }
-
-    fn decay_inflow(&mut self, now: Timestamp) {
-        self.inflow_count *= (-(now - self.inflow_decayed_at).as_secs_f64() / INFLOW_MEMORY_S).exp();
-        self.inflow_decayed_at = now;
     }
 
     /// Decides on `slot`, which the caller has inserted in `cell` and removes again if it is refused.
     pub fn admit_request(
         &mut self,
         now: Timestamp,
-        cell: &mut Cell,
-        clock: &BusClock,
+        view: &dyn PlacementView,
+        (cell, clock): (&mut Cell, &BusClock),
         slot: RequestSlot,
-    ) -> Result<Option<OriginBooking>, Overloaded> {
-        let (position, mut demands) = list_demands(now, cell, clock, slot);
-        let demand = demands[position];
-        if demand.piece_count == 0.0 {
-            return Ok(None);
+        spec: &RequestSpec,
+    ) -> Result<Option<Booking>, Overloaded> {
+        let request = &cell.requests[slot];
+        if request.sum_remaining() == 0.0 {
+            return if now + request.decode_time <= request.deadline { Ok(None) } else { Err(Overloaded) };
         }
-        self.decay_inflow(now);
-        let bus_rate = (clock.get_transmission_rate() - self.inflow_count / INFLOW_MEMORY_S).max(0.0);
-
+        if request.delivery_deadline <= now {
+            return Err(Overloaded);
+        }
+        let (position, demands) = list_demands(now, cell, clock, slot);
         // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
-        let limit = self.pricing.get_occupancy_limit(estimate_cost(cell, slot), cell.tuning.reserved_share);
-        demands[position] = demand.without_work();
-        let before = cell.envelope.measure_occupancy(&demands, position, bus_rate);
-        if before.bus.max(before.outage) > limit {
-            return Err(Overloaded);
-        }
-        demands[position] = demand;
-        let mut after = cell.envelope.measure_occupancy(&demands, position, bus_rate);
-        let usable_time_s = get_usable_time_s(demand.time_left_s).max(0.0);
-        if after.bus > 1.0 && before.bus <= BOOKING_OCCUPANCY_LIMIT {
-            let excess = if bus_rate > 0.0 { (after.bus - 1.0) * bus_rate * usable_time_s } else { f64::INFINITY };
-            cell.requests[slot].booked_count =
-                (excess * demand.delivery_ratio + 1.0).min(demand.piece_count).ceil() as u32;
-            demands = cell.list_demands(clock.get_start_time(now));
-            after = cell.envelope.measure_occupancy(&demands, position, bus_rate);
-        }
-        let demand = demands[position];
-        let is_origin_needed = |shortfall: f64| shortfall + demand.booked_count >= 1.0;
-        if after.bus.max(after.outage) > 1.0
-            || (is_origin_needed(demand.shortfall_after_loss) && after.get_maximum() > 1.0)
+        let prior_share = match spec.rendition {
+            Rendition::Original => self.get_occupancy_limit(now, (cell, clock), &demands, slot, spec),
+            Rendition::Low => f64::INFINITY,
+        };
+        let state = self.get_cell_state(now, cell, clock);
+        let others = remove_work(&demands, |other| other == slot);
+        if cell.envelope.measure_bus_occupancy(state.conditions, &others, position)
+            > prior_share * cell.tuning.bus_credit
         {
+            let window_count = state.conditions.bus_rate * cell.parameters.deadline_s;
+            self.pricing.record_refusal(now, cell.requests[slot].sum_remaining() / window_count);
             return Err(Overloaded);
         }
-
-        // The pool can still refuse the other admitted requests, so this one cannot count on sharing their pieces.
-        for (demand, &other) in demands.iter_mut().zip(&cell.queue) {
-            if !cell.requests[other].is_active() {
-                *demand = demand.without_work();
-            }
-        }
-        let committed = cell.envelope.measure_occupancy(&demands, position, bus_rate);
-        let added_time_s = f64::from(after.origin.pool_time_s - committed.origin.pool_time_s);
-        let is_borrowing = after.origin.sharer_loss_share * cell.parameters.cell_count as f32 > 1.0;
-        // The price also keeps the end of the pool for clips that many will request.
-        let pool_time_limit_s = (usable_time_s * limit + added_time_s).min(usable_time_s);
-        let is_need_added = after.sharer_loss_piece_count > committed.sharer_loss_piece_count;
-        let share_limit = if is_borrowing && is_need_added { BORROWING_LIMIT * limit } else { 1.0 };
-        // With a second requester, the shortfall needs airtime too, and so a reserve for its overflow.
-        let requesters = &cell.clips[cell.requests[slot].clip].requesters;
-        let starts_broadcast = demand.shortfall >= 1.0
-            && requesters.iter().filter(|&&other| cell.requests[other].is_active()).count() == 1;
-        let is_share_added = is_need_added || starts_broadcast;
-        Ok(Some(OriginBooking {
-            load: self.build_load(now, cell, after.origin),
-            handover: cell.envelope.handover,
-            pool_time_limit_s: (is_origin_needed(demand.shortfall) && added_time_s > 0.0)
-                .then_some(pool_time_limit_s as f32),
-            share_limit: (is_origin_needed(demand.shortfall_after_loss) && is_share_added)
-                .then_some(share_limit as f32),
-        }))
+        let limits = Limits {
+            total_share: HEADROOM,
+            prior_share: HEADROOM * prior_share,
+            has_origin: view.has_origin(spec.content),
+        };
+        self.check_feasibility(view, cell, state, &demands, slot, limits).map(Some).ok_or(Overloaded)
     }
 
-    pub fn measure_load(&self, now: Timestamp, cell: &mut Cell, clock: &BusClock) -> CellLoad {
+    /// Returns whether an admitted request still fits after the time that its commit took. It may use the headroom.
+    pub fn can_activate(
+        &self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        (cell, clock): (&mut Cell, &BusClock),
+        slot: RequestSlot,
+    ) -> bool {
+        if cell.requests[slot].sum_remaining() == 0.0 {
+            return true;
+        }
+        let (_, demands) = list_demands(now, cell, clock, slot);
+        let mut state = self.get_cell_state(now, cell, clock);
+        // A slow commit is one of the takeovers that the admission has reserved time for.
+        state.conditions.extra_time_s = xorcast_admission::time_budget::FAULT_GAP_S;
+        let limits = Limits { total_share: 1.0, prior_share: 1.0, has_origin: true };
+        self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
+    }
+
+    /// Returns whether `slot`, which has missed a part of its reserved capacity, can keep its deadline.
+    pub fn can_keep_deadline(
+        &self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        (cell, clock): (&mut Cell, &BusClock),
+        slot: RequestSlot,
+    ) -> bool {
+        // A suspension that is too short to be reported leaves the same backlog.
+        let source_piece_count = f64::from(cell.clips[cell.requests[slot].clip].source_piece_count);
+        if cell.requests[slot].sum_remaining()
+            <= source_piece_count * MIN_SUSPENSION.as_secs_f64() / cell.parameters.deadline_s
+        {
+            return true;
+        }
+        let (position, demands) = list_demands(now, cell, clock, slot);
+        let state = self.get_cell_state(now, cell, clock);
+        let limits = Limits { total_share: HEADROOM, prior_share: HEADROOM, has_origin: true };
+        cell.envelope.measure_bus_occupancy(state.conditions, &demands, position) <= 1.0
+            && self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
+    }
+
+    /// Returns the cell's load if the ledger should record it, and renews [`Self::allowance`].
+    pub fn measure_load(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        (cell, clock): (&mut Cell, &BusClock),
+    ) -> Option<CellLoad> {
         cell.refresh(now);
-        let demands = cell.list_demands(clock.get_start_time(now));
-        self.build_load(now, cell, cell.envelope.measure_occupancy(&demands, 0, clock.get_transmission_rate()).origin)
+        let demands = cell.list_demands(clock, now);
+        let (envelope, ledger) = (&cell.envelope, view.get_origin_ledger());
+        let load = envelope.assess_demands(self.get_cell_state(now, cell, clock), &demands).load;
+        self.allowance = OriginAllowance {
+            rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
+            has_slack: envelope.measure_utilization(ledger, load, Scenario::Nominal) < HEADROOM,
+        };
+        envelope.is_report_due(ledger, &load).then_some(load)
     }
 
-    fn build_load(&self, now: Timestamp, cell: &Cell, need: OriginNeed) -> CellLoad {
-        let deadlines = cell.requests.iter().map(|(_, request)| request.deadline);
-        CellLoad {
-            cell: self.cell_id,
-            measured_at: now,
-            need,
-            expires_at: deadlines.fold(now + MIN_LOAD_LIFETIME, Timestamp::max),
-            supply_share: cell.envelope.estimate_supply_share(cell.phones.count_sharers()),
+    fn check_feasibility(
+        &self,
+        view: &dyn PlacementView,
+        cell: &Cell,
+        state: CellState,
+        demands: &[Demand],
+        slot: RequestSlot,
+        limits: Limits,
+    ) -> Option<Booking> {
+        // The ledger can still refuse the other admitted requests, so this one cannot count on sharing their pieces.
+        let committed = remove_work(demands, |other| other == slot || !cell.requests[other].is_active());
+        let [before, after] = [&committed, demands].map(|demands| cell.envelope.assess_demands(state, demands));
+        cell.envelope.check_feasibility(view.get_origin_ledger(), [&before, &after], limits)
+    }
+
+    fn get_cell_state(&self, now: Timestamp, cell: &Cell, clock: &BusClock) -> CellState {
+        let mut conditions = clock.get_conditions(0.0);
+        conditions.leaving_rate = self.net_departures.get_rate(now).max(0.0) / cell.phones.phone_count().max(1) as f64;
+        let (delivery_ratio, sharer_count) = (cell.delivery_ratio, cell.phones.count_sharers());
+        CellState { cell: self.cell_id, now, conditions, delivery_ratio, sharer_count }
+    }
+
+    /// Returns the occupancy above which `slot` is refused in its original rendition.
+    fn get_occupancy_limit(
+        &mut self,
+        now: Timestamp,
+        (cell, clock): (&Cell, &BusClock),
+        demands: &[Demand],
+        slot: RequestSlot,
+        spec: &RequestSpec,
+    ) -> f64 {
+        let clip = &cell.clips[cell.requests[slot].clip];
+        let parts = (0..spec.segments.len()).map(|segment| Part { request: slot, segment });
+        let piece_count: f64 = parts.map(|part| cell.count_unshared_pieces(part)).sum();
+        let cost = piece_count * estimate_price(cell, clip) / (1.0 + clip.expected_overlap);
+        if cell.requests.len() == 1 {
+            self.pricing.start_burst(now, std::time::Duration::from_secs_f64(cell.parameters.forecast_burst_s));
         }
+        // What found XORs add to the window is also kept for cheap requests, so that it does not lengthen the backlog.
+        let sum = |count: fn(&Demand) -> f64| demands.iter().map(count).sum::<f64>();
+        let riding_share = sum(|demand| demand.riding_count) / sum(|demand| demand.bus_piece_count).max(1.0);
+        let reserved_share = cell.tuning.reserved_share + crate::knob!("RK", 1.0) * riding_share;
+        let limit = self.pricing.get_occupancy_limit(now, cost, reserved_share);
+
+        let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
+        self.low_pieces.add_amount(now, low_count);
+        if cost <= low_count / (1.0 + clip.expected_overlap) {
+            return limit;
+        }
+        // Originals leave the end of the window to low renditions, the more so the more of the bus those would take.
+        let low_share = self.low_pieces.get_rate(now) / (clock.get_transmission_rate() * cell.delivery_ratio);
+        limit * (1.0 - cell.tuning.low_reserve * low_share.powi(2)).max(0.0)
     }
 }
 
-/// Returns whether the invariant still holds for an admitted request, after the time that its commit took.
-pub fn is_still_feasible(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
-    let (position, demands) = list_demands(now, cell, clock, slot);
-    demands[position].piece_count == 0.0
-        || cell.envelope.measure_occupancy(&demands, position, clock.get_transmission_rate()).get_maximum()
-            <= ACTIVATION_LIMIT
-}
-
-/// Returns whether `slot`, which has missed a part of its reserved capacity, can keep its deadline at no risk to others.
-pub fn is_harmless_to_resume(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> bool {
-    let (position, demands) = list_demands(now, cell, clock, slot);
-    let (request, demand) = (&cell.requests[slot], demands[position]);
-    // A suspension that is too short to be reported leaves the same backlog.
-    let negligible_count = f64::from(cell.clips[request.clip].source_piece_count) * MIN_SUSPENSION.as_secs_f64()
-        / cell.parameters.deadline_s;
-    let has_latest_deadline = request.deadline >= now + cell.parameters.deadline();
-    demand.piece_count <= negligible_count
-        || ((has_latest_deadline || demand.shortfall + demand.booked_count <= negligible_count)
-            && cell.envelope.measure_occupancy(&demands, position, clock.get_transmission_rate()).get_maximum() <= 1.0)
-}
-
-/// Returns the position of `slot` among the cell's demands, and those demands.
+/// Returns the position of the first demand of `slot`, which must lack pieces, and the cell's demands.
 fn list_demands(now: Timestamp, cell: &mut Cell, clock: &BusClock, slot: RequestSlot) -> (usize, Vec<Demand>) {
     cell.refresh(now);
-    let position = cell.queue.iter().position(|&other| other == slot).expect("every request is in the queue");
-    (position, cell.list_demands(clock.get_start_time(now)))
+    let demands = cell.list_demands(clock, now);
+    (demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces"), demands)
 }
 
-/// Returns the airtime that accepting `slot` is expected to add, in transmissions.
-fn estimate_cost(cell: &Cell, slot: RequestSlot) -> f64 {
-    let clip = &cell.clips[cell.requests[slot].clip];
-    cell.count_unshared_pieces(slot) * estimate_price(cell, clip) / (1.0 + clip.expected_overlap)
+fn remove_work(demands: &[Demand], is_removed: impl Fn(RequestSlot) -> bool) -> Vec<Demand> {
+    demands.iter().map(|demand| if is_removed(demand.request) { demand.without_work() } else { *demand }).collect()
 }

@@ -49,6 +49,12 @@ pub fn count_common(left: &[u64], right: &[u64]) -> u32 {
     left.iter().zip(right).map(|(left, right)| (left & right).count_ones()).sum()
 }
 
+/// Like [`count_common`], for the indexes in `mask`.
+#[inline]
+pub fn count_common_within(left: &[u64], right: &[u64], mask: &[u64]) -> u32 {
+    left.iter().zip(right).zip(mask).map(|((left, right), mask)| (left & right & mask).count_ones()).sum()
+}
+
 /// Replaces the contents of `target` with `source`.
 #[inline]
 pub fn assign(target: &mut Vec<u64>, source: &[u64]) {

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use xorcast_admission::Conditions;
 use xorcast_proto::timing::FRAME_LIFETIME;
 use xorcast_proto::{OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters, to_bytes_per_second};
 
@@ -56,7 +57,6 @@ pub struct BusClock {
     symbol_bytes: f64,
     stripe_count: f64,
     turnaround_s: f64,
-    xor_credit: f64,
     one_way_delay: Duration,
     /// Estimated rate as a share of the configured rate.
     speed: f64,
@@ -69,14 +69,13 @@ pub struct BusClock {
 }
 
 impl BusClock {
-    pub fn new(parameters: &VenueParameters, xor_credit: f64, now: Timestamp) -> Self {
+    pub fn new(parameters: &VenueParameters, now: Timestamp) -> Self {
         Self {
             configured_bytes_per_s: to_bytes_per_second(parameters.bus_mbit_s).max(1.0),
             symbol_bytes: parameters.geometry.symbol_bytes.into(),
             stripe_count: parameters.geometry.stripe_count.into(),
             turnaround_s: parameters.bus_turnaround_us * 1e-6,
             one_way_delay: parameters.control_rtt() / 2,
-            xor_credit,
             speed: 1.0,
             turnaround_share: 0.5,
             free_at: now,
@@ -103,7 +102,17 @@ impl BusClock {
 
     /// Returns plain transmissions per second.
     pub fn get_transmission_rate(&self) -> f64 {
-        self.xor_credit / (self.get_airtime_s(1) + self.turnaround_s * self.turnaround_share)
+        1.0 / (self.get_airtime_s(1) + self.turnaround_s * self.turnaround_share)
+    }
+
+    /// Returns the conditions of a schedule on this bus, without movement.
+    pub fn get_conditions(&self, extra_time_s: f64) -> Conditions {
+        Conditions { bus_rate: self.get_transmission_rate(), leaving_rate: 0.0, extra_time_s }
+    }
+
+    /// Returns whether the bus is so slow that its rate cannot be told from an outage.
+    pub fn is_down(&self) -> bool {
+        self.speed < 2.0 * MIN_SPEED
     }
 
     pub fn next_index(&self) -> RoundIndex {

@@ -1,24 +1,25 @@
 //! The planner's knowledge of its cell: phones, requested clips and requests.
 
-use rustc_hash::FxHashMap;
+use std::time::Duration;
+
 use slab::Slab;
+use xorcast_admission::Envelope;
 use xorcast_admission::time_budget::get_delivery_deadline;
-use xorcast_admission::{Demand, Envelope};
+use xorcast_proto::timing::estimate_decode_time;
 use xorcast_proto::{RequestId, Scheme, Timestamp, VenueParameters};
 
-use crate::bits;
-use crate::clip::{Clip, ClipSlot, count_held_pieces};
-use crate::flow::Flow;
+use crate::clip::{Clip, ClipSlot};
+use crate::pairing::find_riding_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
+use crate::segments::Part;
 use crate::{PlacementView, RequestSpec, Tuning};
 
-/// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
-const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
 /// Time constant of the long-term delivery ratio, in seconds times pooled samples.
 const LONG_TERM_SAMPLE_SECONDS: f64 = 4000.0;
 /// The delivery ratio can exceed its configured and long-term values by this much.
 const RATIO_TOLERANCE: f64 = 0.03;
+const PAIRING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct Cell {
@@ -35,6 +36,7 @@ pub struct Cell {
     /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a crowd.
     long_term_ratio: f64,
     refreshed_at: Timestamp,
+    paired_at: Timestamp,
     is_peering: bool,
 }
 
@@ -51,6 +53,7 @@ impl Cell {
             delivery_ratio: ReceptionSamples::default().estimate_ratio(1.0 - parameters.bus_loss),
             long_term_ratio: 1.0 - parameters.bus_loss,
             refreshed_at: Timestamp::default(),
+            paired_at: Timestamp::default(),
             is_peering: false,
         };
         cell.set_peering(true);
@@ -89,24 +92,23 @@ impl Cell {
         let clip = match self.clips.iter().find(|(_, clip)| clip.content == spec.content) {
             Some((slot, _)) => slot,
             None => {
-                let overlap = self.estimate_overlap(view.get_forecast_share(spec.content));
-                let mut clip = Clip::new(view, &self.phones, spec, overlap, self.delivery_ratio);
+                let mut clip = Clip::new(view, &self.phones, spec, self.delivery_ratio);
                 for (slot, request) in &self.requests {
                     clip.load_side_information(slot, request.phone, &mut pieces);
                 }
                 self.clips.insert(clip)
             }
         };
-        if spec.intact_pieces.is_some()
-            || count_held_pieces(view, &self.phones[phone], spec.content) < spec.source_piece_count
-        {
-            self.clips[clip].load_holders();
-        }
+        let request_share = view.get_forecast_share(spec.content);
+        self.clips[clip].request_share = request_share;
+        self.clips[clip].expected_overlap = self.estimate_overlap(request_share);
         self.clips[clip].list_held_pieces(phone, &mut pieces);
         pieces.retain(|&piece| spec.intact_pieces.as_ref().is_none_or(|intact| intact.contains(piece)));
-        let clip_bytes = u64::from(spec.source_piece_count) * self.parameters.geometry.piece_bytes();
-        let delivery_deadline = get_delivery_deadline(spec.deadline, clip_bytes, self.parameters.control_rtt());
-        let mut request = Request::new(now, spec, (phone, clip), delivery_deadline, &pieces, self.delivery_ratio);
+        let mut request = Request::new(now, spec, (phone, clip), &self.clips[clip], &pieces, self.delivery_ratio);
+        if request.sum_deficits() > 0 {
+            self.clips[clip].load_holders();
+        }
+        self.set_request_times(&mut request);
         if !self.is_peering {
             request.airtime_allowance = 0;
         }
@@ -115,6 +117,21 @@ impl Cell {
         self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
         self.enqueue_request(slot);
         slot
+    }
+
+    /// Reserves the time to decode the clip, to decode half of it again after a repair, and to decode the phone's other
+    /// clips that can complete at the same time.
+    fn set_request_times(&self, request: &mut Request) {
+        let clip_bytes =
+            u64::from(self.clips[request.clip].source_piece_count) * self.parameters.geometry.piece_bytes();
+        request.decode_time = estimate_decode_time(clip_bytes, self.phones[request.phone].decode_mb_s);
+        let others = self.queue.iter().rev().map(|&slot| &self.requests[slot]);
+        let add_overlap = |time: Duration, other: &Request| {
+            time + other.decode_time.min(other.deadline - (request.deadline - time - other.decode_time))
+        };
+        let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
+        let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);
+        request.delivery_deadline = get_delivery_deadline(request.deadline, decode_time, self.parameters.control_rtt());
     }
 
     fn enqueue_request(&mut self, slot: RequestSlot) {
@@ -148,7 +165,7 @@ impl Cell {
             return Some(request.clip);
         }
         // A phone that has completed keeps its pieces as a seed; one that has cancelled discards them.
-        if request.estimate_remaining() > 0.0 {
+        if request.sum_remaining() > 0.0 {
             clip.remove_fetched_pieces(request.phone);
         }
         None
@@ -188,91 +205,28 @@ impl Cell {
             measured_ratio.min(self.long_term_ratio.max(1.0 - self.parameters.bus_loss) + RATIO_TOLERANCE);
         for (_, request) in &mut self.requests {
             request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
+            request.delay_playback(now);
+        }
+        if now - self.paired_at >= PAIRING_INTERVAL {
+            self.paired_at = now;
+            let shares = find_riding_shares(self, survival_probability);
+            self.requests.iter_mut().for_each(|(_, request)| request.riding_share = 0.0);
+            shares
+                .into_iter()
+                .for_each(|(slot, share)| self.requests[slot].riding_share = share * crate::knob!("RIDE", 1.0));
         }
     }
 
-    /// Returns how many more pieces `slot` needs than any requester with which it shares plain transmissions.
-    pub fn count_unshared_pieces(&self, slot: RequestSlot) -> f64 {
+    /// Returns how many more pieces `part` needs than any requester with which it shares plain transmissions.
+    pub fn count_unshared_pieces(&self, Part { request: slot, segment }: Part) -> f64 {
         let requesters = &self.clips[self.requests[slot].clip].requesters;
         let others = requesters.iter().filter(|&&other| other != slot && self.is_multicast());
-        let shared_count = others.map(|&other| self.requests[other].estimate_remaining()).fold(0.0, f64::max);
-        (self.requests[slot].estimate_remaining() - shared_count).max(0.0)
+        let shared_count = others.map(|&other| self.requests[other].estimate_remaining(segment)).fold(0.0, f64::max);
+        (self.requests[slot].estimate_remaining(segment) - shared_count).max(0.0)
     }
 
     /// Returns whether transmissions may be ordered for `request`.
     pub fn is_on_bus(&self, request: &Request) -> bool {
         self.phones[request.phone].has_radio && request.airtime_allowance > 0
-    }
-
-    /// Returns the demand of each request in `queue`, for a schedule that starts at `start`.
-    pub fn list_demands(&mut self, start: Timestamp) -> Vec<Demand> {
-        let has_sharers = !bits::is_empty(self.phones.sharers());
-        let mut demands: Vec<_> = (0..self.queue.len())
-            .map(|position| self.measure_demand(start, self.queue[position], has_sharers))
-            .collect();
-        if self.is_multicast() {
-            self.limit_sharing(&mut demands);
-        }
-        demands
-    }
-
-    /// Sets each `shareable_count` from the pieces that the earlier requesters of the clip lack too.
-    fn limit_sharing(&self, demands: &mut [Demand]) {
-        let mut flows: FxHashMap<ClipSlot, Flow> = FxHashMap::default();
-        for (request, demand) in self.queue.iter().map(|&slot| &self.requests[slot]).zip(demands) {
-            let clip = &self.clips[request.clip];
-            if clip.requesters.len() > 1 && demand.bus_piece_count > 0.0 {
-                flows.entry(request.clip).or_insert_with(|| Flow::new(&clip.available)).append_request(
-                    request,
-                    demand,
-                    1.0 - self.delivery_ratio,
-                );
-            }
-        }
-    }
-
-    fn measure_demand(&mut self, start: Timestamp, slot: RequestSlot, has_sharers: bool) -> Demand {
-        let request = &self.requests[slot];
-        let clip = &self.clips[request.clip];
-        let piece_count = request.estimate_remaining();
-        let is_reachable = has_sharers
-            && self.is_on_bus(request)
-            && request.delivery_ratio >= MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio;
-        let mut demand = Demand {
-            flow: if self.is_multicast() { request.clip } else { slot },
-            time_left_s: request.delivery_deadline.seconds_since(start),
-            piece_count,
-            in_flight_count: f64::from(request.reported_deficit) - piece_count,
-            bus_piece_count: 0.0,
-            shareable_count: f64::INFINITY,
-            booked_count: 0.0,
-            delivery_ratio: request.delivery_ratio,
-            shortfall: piece_count,
-            shortfall_after_loss: piece_count,
-            fetches_per_piece: 1.0,
-            is_reachable,
-        };
-        // A piece of which most symbols have arrived is not repeated, so its lost symbols need another piece.
-        let unrepeated_share = (1.0 - 2.0 / f64::from(self.parameters.geometry.stripe_count)).max(0.0);
-        let piece_yield = 1.0 - (1.0 - request.delivery_ratio).min(0.5) * unrepeated_share;
-        let supply = f64::from(bits::count_common(&request.unsent, &clip.available));
-        if is_reachable {
-            demand.booked_count =
-                piece_count.min(request.booked_count.saturating_sub(request.open_fetch_piece_count).into());
-            let peer_count = piece_count - demand.booked_count;
-            demand.shortfall =
-                (request.count_distinct_remaining() - demand.booked_count - supply * piece_yield).max(0.0);
-            demand.shortfall_after_loss = (peer_count - supply * piece_yield * clip.surviving_share).max(0.0);
-            if clip.has_many_requesters() {
-                let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
-                demand.fetches_per_piece = request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip());
-            } else if clip.requesters.len() > 1 {
-                demand.fetches_per_piece = piece_yield.recip();
-            }
-            // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
-            demand.bus_piece_count = peer_count - if clip.requesters.len() == 1 { demand.shortfall } else { 0.0 };
-        }
-        self.requests[slot].is_piece_set_needed = is_reachable && supply * demand.delivery_ratio < piece_count * 1.02;
-        demand
     }
 }

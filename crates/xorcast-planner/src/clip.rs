@@ -11,6 +11,7 @@ use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Tim
 use crate::bits::{self, BitMatrix};
 use crate::phones::{Phone, PhoneSlot, PhoneTable};
 use crate::request::RequestSlot;
+use crate::segments::SegmentTable;
 use crate::{PlacementView, RequestSpec};
 
 /// A clip counts as surviving if the loss of all its seeds is less probable than this.
@@ -54,12 +55,6 @@ impl Source {
     }
 }
 
-/// Returns a lower bound on the pieces of `content` that `phone` holds, without loading the clip.
-pub fn count_held_pieces(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> u32 {
-    let source = Source::read(view, phone, content);
-    source.count_cached_pieces().max(source.seed_piece_count)
-}
-
 /// Index of a clip in its cell.
 pub type ClipSlot = usize;
 
@@ -68,6 +63,7 @@ pub struct Clip {
     pub content: ContentId,
     pub encoding_hash: Hash,
     pub source_piece_count: u32,
+    pub segments: SegmentTable,
     pub requesters: Vec<RequestSlot>,
     /// Pieces that a sharer held at the last [`Self::refresh_availability`].
     pub available: Vec<u64>,
@@ -77,6 +73,8 @@ pub struct Clip {
     pub cached_fraction: f64,
     /// Mean number of sharers that cache an available piece.
     pub mean_holder_count: f64,
+    /// The clip's share of all requests.
+    pub request_share: f64,
     /// Forecast number of later requesters that share a plain transmission of the clip.
     pub expected_overlap: f64,
     /// Whether the clip is broadcast mostly from pieces that the origin sends.
@@ -100,28 +98,24 @@ pub struct Clip {
 
 impl Clip {
     /// Reads the cell's records. Indexing them is left to [`Self::load_holders`], which a cache hit never needs.
-    pub fn new(
-        view: &dyn PlacementView,
-        phones: &PhoneTable,
-        spec: &RequestSpec,
-        expected_overlap: f64,
-        delivery_ratio: f64,
-    ) -> Self {
-        let layout = view.get_layout(spec.content);
-        let bus_piece_count = Self::count_bus_pieces(spec.source_piece_count, layout, delivery_ratio);
+    pub fn new(view: &dyn PlacementView, phones: &PhoneTable, spec: &RequestSpec, delivery_ratio: f64) -> Self {
+        let (layout, source_piece_count) = (view.get_layout(spec.content), spec.count_source_pieces());
+        let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.sharers().len() * 64];
         phones.iter().for_each(|(slot, phone)| sources[slot] = Source::read(view, phone, spec.content));
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
             content: spec.content,
             encoding_hash: spec.encoding_hash,
-            source_piece_count: spec.source_piece_count,
+            source_piece_count,
+            segments: SegmentTable::new(&spec.segments),
             requesters: Vec::new(),
             available: vec![0; bits::count_words(bus_piece_count)],
             surviving_share: 0.0,
-            cached_fraction: cached_count / phones.phone_count() as f64 / f64::from(spec.source_piece_count),
+            cached_fraction: cached_count / phones.phone_count() as f64 / f64::from(source_piece_count),
             mean_holder_count: 0.0,
-            expected_overlap,
+            request_share: 0.0,
+            expected_overlap: 0.0,
             is_relayed: false,
             bus_piece_count,
             layout,

@@ -6,15 +6,15 @@
 use xorcast_admission::Demand;
 
 use crate::bits;
-use crate::clip::MANY_REQUESTERS;
+use crate::clip::{Clip, MANY_REQUESTERS};
 use crate::request::Request;
 
 /// The slowest of `n` receivers needs about `LOSS_SPREAD * ln(n)` times their mean losses in addition.
 const LOSS_SPREAD: f64 = 0.15;
 
-/// A deadline-ordered prefix of one clip's requests.
-pub struct Flow<'a> {
-    available: &'a [u64],
+/// A deadline-ordered prefix of the requests for one segment of one clip.
+pub struct Flow {
+    available: Vec<u64>,
     lacked_by_all: Vec<u64>,
     lacked_by_any: Vec<u64>,
     /// Pieces that the bus carries for the prefix.
@@ -22,12 +22,14 @@ pub struct Flow<'a> {
     request_count: usize,
 }
 
-impl<'a> Flow<'a> {
-    pub fn new(available: &'a [u64]) -> Self {
+impl Flow {
+    pub fn new(clip: &Clip, segment: usize) -> Self {
+        let mut available = clip.available.clone();
+        bits::intersect(&mut available, clip.segments.mask(segment));
         Self {
-            available,
-            lacked_by_all: available.to_vec(),
+            lacked_by_all: available.clone(),
             lacked_by_any: vec![0; available.len()],
+            available,
             piece_count: 0.0,
             request_count: 0,
         }
@@ -43,8 +45,9 @@ impl<'a> Flow<'a> {
         let other_count = (self.piece_count - demand.shortfall - universal_count).max(0.0);
         let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);
         // Without surplus pieces, each receiver needs its own losses repeated.
+        let segment = &request.segments[demand.segment];
         let shared_ratio =
-            if request.is_piece_set_needed && request.are_losses_repeated { demand.delivery_ratio } else { 1.0 };
+            if segment.is_supply_short && segment.are_losses_repeated { demand.delivery_ratio } else { 1.0 };
         demand.shareable_count =
             (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
 
@@ -58,6 +61,6 @@ impl<'a> Flow<'a> {
         self.piece_count += (demand.bus_piece_count - demand.shareable_count.min(self.piece_count)).max(0.0);
         bits::intersect(&mut self.lacked_by_all, &request.unsent);
         bits::unite(&mut self.lacked_by_any, &request.unsent);
-        bits::intersect(&mut self.lacked_by_any, self.available);
+        bits::intersect(&mut self.lacked_by_any, &self.available);
     }
 }

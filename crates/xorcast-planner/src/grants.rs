@@ -6,15 +6,18 @@
 
 use std::time::Duration;
 
-use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_admission::{Demand, PlainSchedule};
+use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
+use xorcast_admission::{Demand, FlowMaxima, Scenario, compute_schedule};
 use xorcast_proto::{Grant, GrantSerial, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
 
+use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
+use crate::demands::list_playback_demands;
 use crate::phones::PhoneSlot;
 use crate::relays::RelayBuffers;
 use crate::request::{Request, RequestSlot};
+use crate::segments::Part;
 use crate::weights::estimate_price;
 use crate::{PlannerOutput, bits};
 
@@ -33,6 +36,8 @@ const EXCLUSIVE_TIME: Duration = Duration::from_millis(1500);
 const MIN_RELAY_TIME_S: f64 = 1.0;
 /// Pieces can be broadcast only when their grant ends, so a relayed grant lasts this long at the cell's origin share.
 const RELAY_GRANT_S: f64 = 0.15;
+/// The origin helps with a segment that the bus would deliver this long after its usable time before playback.
+const PLAYBACK_TOLERANCE_S: f64 = 1.1;
 /// In copies of the clip among all sharers' caches.
 const MAX_CACHED_SUPPLY_OF_RELAYED_CLIP: f64 = 0.25;
 
@@ -41,6 +46,7 @@ struct OpenGrant {
     serial: GrantSerial,
     phone: PhoneSlot,
     clip: ClipSlot,
+    segment: usize,
     /// The fetching phone's own request for the clip.
     request: Option<RequestSlot>,
     pieces: Vec<PieceIndex>,
@@ -59,6 +65,8 @@ struct RescueNeed {
     is_relayed: bool,
     /// When the origin must send the next of them.
     deadline: Timestamp,
+    /// Time until the last of them is needed.
+    time_left_s: f64,
 }
 
 #[derive(Debug)]
@@ -74,14 +82,14 @@ impl GrantLedger {
     }
 
     /// Returns the pieces that the bus should leave to the origin.
-    pub fn count_exclusive_pieces(&self, now: Timestamp, cell: &Cell, slot: RequestSlot) -> f64 {
-        let is_urgent = cell.requests[slot].delivery_deadline < now + EXCLUSIVE_TIME;
-        self.count_open_pieces(cell, slot, |grant| !is_urgent && now - grant.issued_at < EXCLUSIVE_TIME)
+    pub fn count_exclusive_pieces(&self, now: Timestamp, cell: &Cell, demand: &Demand) -> f64 {
+        let is_urgent = demand.due_in_s < EXCLUSIVE_TIME.as_secs_f64();
+        self.count_open_pieces(cell, demand.into(), |grant| !is_urgent && now - grant.issued_at < EXCLUSIVE_TIME)
     }
 
-    fn count_open_pieces(&self, cell: &Cell, slot: RequestSlot, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
-        let count = self.count_pieces(|grant| grant.request == Some(slot) && is_counted(grant));
-        (count - f64::from(cell.requests[slot].open_fetch_piece_count)).max(0.0)
+    fn count_open_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        let count = self.count_pieces(|grant| grant.is_fetched_for(part) && is_counted(grant));
+        (count - f64::from(cell.requests[part.request].segments[part.segment].open_fetch_piece_count)).max(0.0)
     }
 
     fn count_pieces(&self, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
@@ -117,57 +125,72 @@ impl GrantLedger {
             cell.clips[grant.clip].insert_fetched_pieces(phone, fetched, is_sharer);
         }
         if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
-            request.record_fetch(fetched.len() as u32);
+            request.record_fetch(grant.segment, fetched.len() as u32);
             unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
             request.grant_allowance += if grant.priority == Priority::Spare { unfetched.len() as i64 } else { 0 };
         }
     }
 
+    /// Grants what the bus cannot deliver by the deadlines and, if the origin `has_slack`, by the playback times.
+    /// Returns `demands` without the overflow that it is safe to leave to the origin.
     pub fn issue_rescue_grants(
         &mut self,
         now: Timestamp,
-        cell: &mut Cell,
+        (cell, clock): (&mut Cell, &BusClock),
         demands: &[Demand],
-        bus_rate: f64,
+        has_slack: bool,
         outputs: &mut Vec<PlannerOutput>,
-    ) {
+    ) -> Vec<Demand> {
         // A relay that has used half of the requester's time is replaced.
         self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
-        let [mut schedule, mut relayed_schedule] = <[PlainSchedule; 2]>::default();
-        for (position, demand) in demands.iter().enumerate() {
-            let slot = cell.queue[position];
-            let overflow = schedule.append_before_deadline(demand, bus_rate);
-            let request = &cell.requests[slot];
+        // The guard keeps all of the fault reserve, so the origin starts only when a fault has used a part of it.
+        let compute = |demands, extra_time_s| {
+            compute_schedule(&cell.envelope, clock.get_conditions(extra_time_s), Scenario::Nominal, demands)
+        };
+        let early_demands = if has_slack { list_playback_demands(demands) } else { Vec::new() };
+        let (schedule, early_schedule) = (compute(demands, FAULT_GAP_S), compute(&early_demands, PLAYBACK_TOLERANCE_S));
+        let stalling = early_demands.iter().zip(early_schedule).filter(|(_, work)| work.overflow_count > 0.0);
+        let stalling: Vec<_> = stalling.map(|(demand, work)| (Part::from(demand), work.overflow_count)).collect();
+        let (mut relayed_flows, mut relayed_airtime_s) = (FlowMaxima::default(), 0.0);
+        let mut bus_demands = demands.to_vec();
+        for ((demand, work), bus_demand) in demands.iter().zip(schedule).zip(&mut bus_demands) {
+            let request = &cell.requests[demand.request];
+            let stalling_count = stalling.iter().find(|(part, _)| *part == demand.into()).map_or(0.0, |entry| entry.1);
+            let overflow = work.overflow_count.max(stalling_count);
             if !request.is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }
-            let (deadline, is_shared) = (request.deadline, cell.clips[request.clip].requesters.len() > 1);
-            let direct_count = if !demand.is_reachable || demand.time_left_s <= MIN_RELAY_TIME_S {
-                (overflow + demand.shortfall).min(demand.piece_count)
-            } else if is_shared {
+            if demand.time_left_s > EXCLUSIVE_TIME.as_secs_f64() {
+                bus_demand.bus_piece_count = (demand.bus_piece_count - work.overflow_count).max(0.0);
+            }
+            // A first segment is so small that the headroom covers it.
+            let time_left_s = if has_slack || demand.segment == 0 { demand.due_in_s } else { demand.time_left_s };
+            let deadline = request.deadline - Duration::from_secs_f64(demand.time_left_s - time_left_s);
+            let direct = RescueNeed { piece_count: overflow, is_relayed: false, deadline, time_left_s };
+            if demand.is_reachable
+                && demand.time_left_s > MIN_RELAY_TIME_S
+                && cell.clips[request.clip].requesters.len() > 1
+            {
                 // The bus has to carry these pieces after the origin has, so they are due earlier than the request.
-                let relayed_count = (demand.shortfall - overflow).max(0.0);
-                let airtime_s = relayed_schedule.append(demand.flow, relayed_count / demand.delivery_ratio) / bus_rate;
-                let slack_s = (get_usable_time_s(demand.time_left_s) - airtime_s).max(MIN_RELAY_TIME_S);
-                let need = RescueNeed {
-                    piece_count: relayed_count,
-                    is_relayed: true,
-                    deadline: deadline.min(now + Duration::from_secs_f64(slack_s)),
-                };
-                self.refill_window(now, cell, slot, demand, need, outputs);
-                overflow
+                let piece_count = (demand.shortfall - overflow).max(0.0);
+                relayed_airtime_s += relayed_flows.raise_flow(demand.flow, piece_count / demand.delivery_ratio)
+                    / clock.get_transmission_rate();
+                let slack_s = (get_usable_time_s(demand.time_left_s) - relayed_airtime_s).max(MIN_RELAY_TIME_S);
+                let deadline = deadline.min(now + Duration::from_secs_f64(slack_s));
+                self.refill_window(
+                    now,
+                    cell,
+                    demand.into(),
+                    RescueNeed { piece_count, is_relayed: true, deadline, ..direct },
+                    outputs,
+                );
+                self.refill_window(now, cell, demand.into(), direct, outputs);
             } else {
-                overflow + demand.shortfall
-            };
-            self.refill_window(
-                now,
-                cell,
-                slot,
-                demand,
-                RescueNeed { piece_count: direct_count, is_relayed: false, deadline },
-                outputs,
-            );
+                let piece_count = (overflow + demand.shortfall).min(demand.piece_count.max(demand.shortfall));
+                self.refill_window(now, cell, demand.into(), RescueNeed { piece_count, ..direct }, outputs);
+            }
         }
+        bus_demands
     }
 
     /// Issues as much of `need` as keeps its open pieces within a window.
@@ -175,27 +198,30 @@ impl GrantLedger {
         &mut self,
         now: Timestamp,
         cell: &mut Cell,
-        slot: RequestSlot,
-        demand: &Demand,
+        part: Part,
         need: RescueNeed,
         outputs: &mut Vec<PlannerOutput>,
     ) {
         if need.piece_count <= 0.0 {
             return;
         }
-        let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S)
+        let request = &cell.requests[part.request];
+        let segment_share =
+            f64::from(request.segments[part.segment].reported_deficit) / f64::from(request.sum_deficits());
+        let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S * segment_share)
             .max(16.0)
-            .max(need.piece_count * RESCUE_WINDOW_S / demand.time_left_s.max(RESCUE_WINDOW_S))
+            .max(need.piece_count * RESCUE_WINDOW_S / need.time_left_s.max(RESCUE_WINDOW_S))
             .min(need.piece_count);
-        let request = &cell.requests[slot];
         let open_count = if need.is_relayed {
             // The origin could serve a grant with a later deadline too late for this request.
             self.count_pieces(|grant| {
-                (grant.is_relayed && grant.request == Some(slot))
-                    || (grant.deadline <= request.deadline && grant.is_relaying(cell, request.clip))
+                (grant.is_relayed && grant.is_fetched_for(part))
+                    || (grant.segment == part.segment
+                        && grant.deadline <= request.deadline
+                        && grant.is_relaying(cell, request.clip))
             })
         } else {
-            self.count_open_pieces(cell, slot, |grant| grant.priority == Priority::Rescue)
+            self.count_open_pieces(cell, part, |grant| grant.priority == Priority::Rescue)
         };
         let mut count = (window - open_count).ceil();
         let relayed_count =
@@ -203,13 +229,13 @@ impl GrantLedger {
         // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
         while count >= (window / 4.0).max(1.0) {
             let (fetcher, grant_count) = match need.is_relayed {
-                true => (self.select_fetcher(now, cell, slot, relayed_count as usize), count.min(relayed_count)),
+                true => (self.select_fetcher(now, cell, part, relayed_count as usize), count.min(relayed_count)),
                 false => (Fetcher::Requester, count),
             };
             self.issue_grant(
                 now,
                 cell,
-                slot,
+                part,
                 fetcher,
                 (grant_count as usize, Priority::Rescue, need.deadline),
                 outputs,
@@ -218,11 +244,13 @@ impl GrantLedger {
         }
     }
 
-    /// Chooses who fetches the shortfall of `slot`: its own phone, unless that does not share and others wait too.
-    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, slot: RequestSlot, piece_count: usize) -> Fetcher {
+    /// Chooses who fetches the shortfall of `part`: its own phone, unless that does not share and others wait too.
+    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Fetcher {
+        let slot = part.request;
         let Request { phone, clip, deadline, .. } = cell.requests[slot];
         let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
-        let mut waiting = requests.filter(|(_, other)| other.is_active() && other.estimate_remaining() > 0.0);
+        let mut waiting =
+            requests.filter(|(_, other)| other.is_active() && other.estimate_remaining(part.segment) > 0.0);
         if cell.phones.can_relay(phone) || waiting.clone().count() <= 1 {
             return Fetcher::SharingRequester(slot);
         }
@@ -253,33 +281,40 @@ impl GrantLedger {
         if free_count < window / 4.0 {
             return;
         }
-        let evaluate = |(&slot, demand): (&RequestSlot, &Demand)| {
-            let request = &cell.requests[slot];
-            let clip = &cell.clips[request.clip];
-            let count = cell.count_unshared_pieces(slot) - self.count_open_pieces(cell, slot, |_| true);
-            let pace = count / f64::from(clip.source_piece_count) / demand.time_left_s;
+        let evaluate_demand = |demand: &Demand| {
+            let request = &cell.requests[demand.request];
+            if !request.is_reporting(now)
+                || request.grant_allowance <= 0
+                || demand.shortfall > 0.0
+                || demand.due_in_s <= 2.0
+            {
+                return None;
+            }
+            let (clip, part) = (&cell.clips[request.clip], Part::from(demand));
+            let count = cell.count_unshared_pieces(part) - self.count_open_pieces(cell, part, |_| true);
+            let pace = count / f64::from(request.segments[part.segment].source_piece_count) / demand.due_in_s;
             let value = estimate_price(cell, clip) / demand.delivery_ratio / (1.0 + clip.expected_overlap)
-                * pace.powf(SPARE_PACE_EXPONENT);
-            let is_eligible = request.is_reporting(now) && request.grant_allowance > 0 && demand.shortfall == 0.0;
-            (is_eligible && count >= 8.0 && demand.time_left_s > 2.0).then_some((value, slot, count))
+                * pace.powf(crate::knob!("SPACE", SPARE_PACE_EXPONENT));
+            (count >= 8.0).then_some((value, part, count))
         };
-        let best = cell.queue.iter().zip(demands).filter_map(evaluate).max_by(|left, right| left.0.total_cmp(&right.0));
-        if let Some((_, slot, count)) = best {
+        let best = demands.iter().filter_map(evaluate_demand).max_by(|left, right| left.0.total_cmp(&right.0));
+        if let Some((_, part, count)) = best {
             let amount = (count.min(free_count) as usize, Priority::Spare, now + SPARE_LIFETIME);
-            self.issue_grant(now, cell, slot, Fetcher::Requester, amount, outputs);
+            self.issue_grant(now, cell, part, Fetcher::Requester, amount, outputs);
         }
     }
 
-    /// Grants `fetcher` up to `count` pieces that `slot` lacks.
+    /// Grants `fetcher` up to `count` pieces that `part` lacks.
     fn issue_grant(
         &mut self,
         now: Timestamp,
         cell: &mut Cell,
-        slot: RequestSlot,
+        part: Part,
         fetcher: Fetcher,
         (count, priority, deadline): (usize, Priority, Timestamp),
         outputs: &mut Vec<PlannerOutput>,
     ) {
+        let Part { request: slot, segment } = part;
         let (request, phone, limit) = match fetcher {
             Fetcher::Requester => (Some(slot), cell.requests[slot].phone, usize::MAX),
             Fetcher::SharingRequester(own) => (Some(own), cell.requests[own].phone, usize::MAX),
@@ -287,7 +322,7 @@ impl GrantLedger {
         };
         let is_relayed = !matches!(fetcher, Fetcher::Requester);
         let count = count.min(limit).min(cell.requests[slot].grant_allowance.max(0) as usize);
-        let pieces = self.select_pieces(cell, slot, count, is_relayed);
+        let pieces = self.select_pieces(cell, part, count, is_relayed);
         if pieces.is_empty() {
             return;
         }
@@ -318,6 +353,7 @@ impl GrantLedger {
             serial,
             phone,
             clip,
+            segment,
             request,
             pieces,
             priority,
@@ -329,15 +365,16 @@ impl GrantLedger {
     }
 
     /// Prefers pieces that the bus cannot supply, and among them low indexes, which are cheapest to decode.
-    fn select_pieces(&self, cell: &Cell, slot: RequestSlot, count: usize, is_relayed: bool) -> Vec<PieceIndex> {
-        let request = &cell.requests[slot];
+    fn select_pieces(&self, cell: &Cell, part: Part, count: usize, is_relayed: bool) -> Vec<PieceIndex> {
+        let request = &cell.requests[part.request];
         let clip = &cell.clips[request.clip];
-        let mut unavailable = request.unsent.clone();
+        let mut lacking = request.unsent.clone();
+        bits::intersect(&mut lacking, clip.segments.mask(part.segment));
+        let mut unavailable = lacking.clone();
         bits::subtract(&mut unavailable, &clip.available);
         let relaying = self.open.iter().filter(|grant| grant.is_relaying(cell, request.clip));
         relaying.flat_map(|grant| &grant.pieces).for_each(|&piece| bits::remove(&mut unavailable, piece.into()));
-        let available =
-            bits::iterate(&clip.available).filter(|&piece| !is_relayed && bits::contains(&request.unsent, piece));
+        let available = bits::iterate(&clip.available).filter(|&piece| !is_relayed && bits::contains(&lacking, piece));
         // Relayed pieces start at index 0, so a phone's own fetch starts above those that they can reach.
         let first_word =
             if is_relayed || clip.requesters.len() == 1 { 0 } else { clip.available.len() % unavailable.len() };
@@ -361,6 +398,10 @@ enum Fetcher {
 }
 
 impl OpenGrant {
+    fn is_fetched_for(&self, part: Part) -> bool {
+        self.request == Some(part.request) && self.segment == part.segment
+    }
+
     fn is_relaying(&self, cell: &Cell, clip: ClipSlot) -> bool {
         self.clip == clip && self.is_relayed && cell.phones.can_relay(self.phone)
     }

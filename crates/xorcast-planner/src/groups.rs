@@ -3,7 +3,10 @@
 //! Caches hardly change during a request, so its groups are enumerated once, when it arrives. A set can be a group
 //! only if its subsets are, which prunes the enumeration. Rounds then draw on the pool, and remove exhausted groups.
 
+use xorcast_proto::MAX_SEGMENTS;
+
 use crate::cell::Cell;
+use crate::clip::ClipSlot;
 use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
 
@@ -11,24 +14,66 @@ pub const MAX_GROUP_SIZE: usize = 6;
 /// Candidates per term when only the existence of a transmission matters.
 const PROBE_CANDIDATE_LIMIT: usize = 24;
 
-/// Two or more requests. Elements hold the request slot plus 1, and 0 where unused, so that sums need no branch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Group([u16; MAX_GROUP_SIZE]);
+pub const SEGMENT_SET_COUNT: usize = 1 << MAX_SEGMENTS;
+/// Requests in higher slots are served without XORs.
+const MAX_MEMBER_SLOT: RequestSlot = u16::MAX as usize / SEGMENT_SET_COUNT - 1;
 
-impl Group {
-    pub fn members(&self) -> impl Iterator<Item = RequestSlot> {
-        self.0.iter().map_while(|&element| usize::from(element).checked_sub(1))
+/// A request, and the bit set of its segments that the group may still have pieces of. 0 stands for no member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Member(u16);
+
+impl Member {
+    pub fn request(self) -> RequestSlot {
+        self.to_index() / SEGMENT_SET_COUNT - 1
     }
 
-    /// Sums `weights` over the members. `weights[0]` must be 0, and request slot `i` has `weights[i + 1]`.
+    pub fn segments(self) -> u8 {
+        (self.to_index() % SEGMENT_SET_COUNT) as u8
+    }
+
+    /// Returns the index of a member of `request` without segments.
+    pub fn get_first_index(request: RequestSlot) -> usize {
+        (request + 1) * SEGMENT_SET_COUNT
+    }
+
+    fn to_index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Two or more requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Group([Member; MAX_GROUP_SIZE]);
+
+impl Group {
+    pub fn members(&self) -> impl Iterator<Item = Member> + Clone {
+        self.0.into_iter().take_while(|member| member.0 != 0)
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = RequestSlot> + Clone {
+        self.members().map(Member::request)
+    }
+
+    /// Sums `member_values` over the members, without a branch. Its first element must be 0.
     #[inline]
-    pub fn sum_weights(&self, weights: &[f32]) -> f32 {
-        self.0.iter().map(|&element| weights[usize::from(element)]).sum()
+    pub fn sum_weights(&self, member_values: &[f32]) -> f32 {
+        self.0.iter().map(|member| member_values[member.to_index()]).sum()
+    }
+
+    /// Keeps only `segments` for the members that request `clip`.
+    pub fn retain_segments(&mut self, cell: &Cell, clip: ClipSlot, segments: u8) {
+        for member in self.0.iter_mut().filter(|member| member.0 != 0 && cell.requests[member.request()].clip == clip) {
+            member.0 &= u16::from(segments) | !(SEGMENT_SET_COUNT as u16 - 1);
+        }
     }
 
     fn with_member(mut self, slot: RequestSlot) -> Self {
-        self.0[self.members().count()] = slot as u16 + 1;
+        self.0[self.members().count()] = Member((Member::get_first_index(slot + 1) - 1) as u16);
         self
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.members().any(|member| member.segments() == 0)
     }
 }
 
@@ -48,7 +93,10 @@ impl GroupPool {
     pub fn add_request(&mut self, cell: &Cell, matcher: &mut Matcher, slot: RequestSlot, test_limit: usize) -> usize {
         let is_partner = |&other: &RequestSlot| {
             let request = &cell.requests[other];
-            request.stage == Stage::Searched && cell.is_on_bus(request) && request.estimate_remaining() > 0.0
+            other.max(slot) <= MAX_MEMBER_SLOT
+                && request.stage == Stage::Searched
+                && cell.is_on_bus(request)
+                && request.sum_remaining() > 0.0
         };
         let partners: Vec<_> = cell.queue.iter().rev().copied().filter(is_partner).collect();
         let own_clip = cell.requests[slot].clip;
@@ -61,10 +109,11 @@ impl GroupPool {
             test_count += range.len();
             let start = extensions.len();
             for index in range {
-                let group = base.with_member(extensions[index]);
-                if matcher.load_group(cell, &group, PROBE_CANDIDATE_LIMIT) {
+                let mut group = base.with_member(extensions[index]);
+                if matcher.load_group(cell, &group, &[], PROBE_CANDIDATE_LIMIT) {
                     extensions.push(extensions[index]);
-                    if group.members().any(|member| cell.requests[member].clip != own_clip) {
+                    if group.requests().any(|member| cell.requests[member].clip != own_clip) {
+                        matcher.retain_loaded_segments(cell, &mut group);
                         self.groups.push(group);
                     }
                 }
@@ -78,18 +127,18 @@ impl GroupPool {
     }
 
     pub fn remove_request(&mut self, slot: RequestSlot) {
-        self.groups.retain(|group| !group.0.contains(&(slot as u16 + 1)));
+        self.groups.retain(|group| !group.0.iter().any(|member| member.to_index() / SEGMENT_SET_COUNT == slot + 1));
     }
 
-    /// Empties the group at `index`. Indexes stay valid until [`Self::remove_exhausted`].
-    pub fn mark_exhausted(&mut self, index: usize) {
-        self.groups[index] = Group::default();
-        self.has_exhausted_groups = true;
+    /// Keeps only `segments` of `clip` in the group at `index`. Indexes stay valid until [`Self::remove_exhausted`].
+    pub fn retain_segments(&mut self, cell: &Cell, index: usize, clip: ClipSlot, segments: u8) {
+        self.groups[index].retain_segments(cell, clip, segments);
+        self.has_exhausted_groups |= self.groups[index].is_exhausted();
     }
 
     pub fn remove_exhausted(&mut self) {
         if std::mem::take(&mut self.has_exhausted_groups) {
-            self.groups.retain(|group| group.0[0] != 0);
+            self.groups.retain(|group| !group.is_exhausted());
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use xorcast_admission::OriginLedger;
 use xorcast_proto::{
-    ContentId, CoordinatorMessage, Grant, Hash, Layout, PhoneId, PieceIndex, PieceSet, RefusalReason, RequestId, Role,
-    Timestamp,
+    ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet,
+    RefusalReason, Rendition, RequestId, Role, Segment, Timestamp,
 };
 
 /// Read access to the committed placement. The planner orders only pieces that it finds here.
@@ -18,6 +19,8 @@ pub trait PlacementView {
     /// Returns the committed record of `phone` for `content`, if any.
     /// The planner calls this for every phone of its cell when a clip gets its first requester.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
+
+    fn get_origin_ledger(&self) -> &OriginLedger;
 
     /// Returns whether a running origin holds `content` intact.
     fn has_origin(&self, _content: ContentId) -> bool {
@@ -40,12 +43,43 @@ pub struct RequestSpec {
     pub id: RequestId,
     pub content: ContentId,
     pub encoding_hash: Hash,
-    pub source_piece_count: u32,
+    pub rendition: Rendition,
+    pub segments: PerSegment<Segment>,
+    /// Whether the segments have playback times. Otherwise only a small file is due before its deadline.
+    pub has_playback: bool,
+    /// The source pieces of the low rendition that the phone takes if this request is refused.
+    pub low_piece_count: Option<u32>,
     /// When the fan must have the clip: the time of the fan's request plus the venue's deadline.
     /// The planner subtracts its own time reserves.
     pub deadline: Timestamp,
     /// If present, the phone holds only these of the pieces in its record.
     pub intact_pieces: Option<PieceSet>,
+}
+
+impl RequestSpec {
+    pub fn new(
+        id: RequestId,
+        content: ContentId,
+        encoding_hash: Hash,
+        manifest: &Manifest,
+        deadline: Timestamp,
+    ) -> Self {
+        Self {
+            id,
+            content,
+            encoding_hash,
+            rendition: Rendition::Original,
+            segments: manifest.list_segments(),
+            has_playback: manifest.playback.is_some(),
+            low_piece_count: None,
+            deadline,
+            intact_pieces: None,
+        }
+    }
+
+    pub fn count_source_pieces(&self) -> u32 {
+        self.segments.iter().map(|segment| segment.source_piece_count).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,21 +8,32 @@ mod bits;
 mod bus_clock;
 mod cell;
 mod clip;
+mod demands;
 mod flow;
 mod grants;
 mod groups;
 mod guard;
 mod interface;
 mod matcher;
+mod pairing;
 mod phones;
 mod planner;
 mod prober;
 mod relays;
 mod request;
 mod round;
+mod segments;
 mod tuning;
 mod weights;
 
 pub use interface::*;
 pub use planner::Planner;
 pub use tuning::Tuning;
+
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |value| value.parse().unwrap()))
+    }};
+}
+pub(crate) use knob;

@@ -4,22 +4,30 @@
 //! held by all its other members, and one sharer holds every term.
 
 use arrayvec::ArrayVec;
-use xorcast_proto::{MAX_TERMS, PieceIndex};
+use xorcast_proto::{MAX_TERMS, PerSegment, PieceIndex};
 
 use crate::bits;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::groups::Group;
 use crate::phones::PhoneSlot;
-use crate::request::RequestSlot;
+use crate::segments::Part;
 
 /// A sender is the least used of this many candidates.
 const SENDER_CHOICES: usize = 3;
+/// Pieces among which a plain transmission looks for one that a preferred sender holds.
+const PREFERENCE_SEARCH_LIMIT: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Match {
     pub sender: PhoneSlot,
     pub terms: ArrayVec<(ClipSlot, PieceIndex), MAX_TERMS>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SegmentFilter {
+    pub clip: ClipSlot,
+    pub segments: PerSegment<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -54,7 +62,14 @@ impl Matcher {
     }
 
     /// Loads up to `candidate_limit` candidates for each term of `group`. Returns whether they allow a transmission.
-    pub fn load_group(&mut self, cell: &Cell, group: &Group, candidate_limit: usize) -> bool {
+    /// A clip in `filters` gives only pieces of those segments, and the first one's first.
+    pub fn load_group(
+        &mut self,
+        cell: &Cell,
+        group: &Group,
+        filters: &[SegmentFilter],
+        candidate_limit: usize,
+    ) -> bool {
         if !self.collect_sets(cell, group) {
             return false;
         }
@@ -63,11 +78,22 @@ impl Matcher {
             return false;
         }
         for term in &mut self.terms[..self.term_count] {
-            let start = self.random.usize(..term.set.len());
+            let (clip, start) = (&cell.clips[term.clip], self.random.usize(..term.set.len()));
+            let append_pieces = |set: &[u64], pieces: &mut Vec<PieceIndex>| {
+                let count = candidate_limit - pieces.len();
+                pieces.extend(bits::iterate_from(set, start).take(count).map(|piece| piece as PieceIndex));
+            };
             term.pieces.clear();
-            term.pieces
-                .extend(bits::iterate_from(&term.set, start).take(candidate_limit).map(|piece| piece as PieceIndex));
-            let clip = &cell.clips[term.clip];
+            match filters.iter().find(|filter| filter.clip == term.clip) {
+                None => append_pieces(&term.set, &mut term.pieces),
+                Some(filter) => {
+                    for &segment in &filter.segments {
+                        bits::assign(&mut self.piece_set, &term.set);
+                        bits::intersect(&mut self.piece_set, clip.segments.mask(segment));
+                        append_pieces(&self.piece_set, &mut term.pieces);
+                    }
+                }
+            }
             self.phone_set.clear();
             self.phone_set.resize(self.senders.len(), 0);
             term.pieces.iter().for_each(|&piece| bits::unite(&mut self.phone_set, clip.holders(piece)));
@@ -79,9 +105,16 @@ impl Matcher {
         true
     }
 
+    /// Removes the segments of which the loaded `group` has no candidate.
+    pub fn retain_loaded_segments(&self, cell: &Cell, group: &mut Group) {
+        for term in &self.terms[..self.term_count] {
+            group.retain_segments(cell, term.clip, cell.clips[term.clip].segments.list_segments_of(&term.set));
+        }
+    }
+
     fn collect_sets(&mut self, cell: &Cell, group: &Group) -> bool {
         let mut clips: ArrayVec<ClipSlot, MAX_TERMS> = ArrayVec::new();
-        for clip in group.members().map(|slot| cell.requests[slot].clip) {
+        for clip in group.requests().map(|slot| cell.requests[slot].clip) {
             if !clips.contains(&clip) {
                 clips.push(clip);
             }
@@ -94,7 +127,7 @@ impl Matcher {
             let clip = &cell.clips[clip_slot];
             term.clip = clip_slot;
             bits::assign(&mut term.set, &clip.available);
-            for slot in group.members() {
+            for slot in group.requests() {
                 let request = &cell.requests[slot];
                 let allowed = if request.clip == clip_slot { &request.unsent } else { clip.side_information(slot) };
                 bits::intersect(&mut term.set, allowed);
@@ -104,7 +137,7 @@ impl Matcher {
     }
 
     fn confine_to_role_group(&mut self, cell: &Cell, group: &Group) -> bool {
-        let mut phones = group.members().map(|slot| cell.requests[slot].phone);
+        let mut phones = group.requests().map(|slot| cell.requests[slot].phone);
         let first_phone = phones.next().expect("a group has members");
         let mut clips = self.terms[..self.term_count].iter().map(|term| &cell.clips[term.clip]);
         let Some(clip) = clips.find(|clip| clip.get_role_group(first_phone).is_some()) else { return true };
@@ -117,15 +150,20 @@ impl Matcher {
         true
     }
 
+    /// Limits the loaded group to `senders`.
+    pub fn restrict_senders(&mut self, senders: &[u64]) {
+        bits::intersect(&mut self.senders, senders);
+    }
+
     /// Takes one transmission from the loaded group. Senders in `preferred` come first, which saves orders.
     pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
         let (scarcest, others) = self.terms[..self.term_count].split_first_mut()?;
-        while !scarcest.pieces.is_empty() {
+        while !scarcest.pieces.is_empty() && !bits::is_empty(&self.senders) {
             bits::assign(&mut self.phone_set, &self.senders);
             bits::intersect(&mut self.phone_set, preferred);
             let has_preferred_holder =
                 |&piece: &PieceIndex| bits::intersects(cell.clips[scarcest.clip].holders(piece), &self.phone_set);
-            let piece = scarcest.pieces.swap_remove(scarcest.pieces.iter().position(has_preferred_holder).unwrap_or(0));
+            let piece = scarcest.pieces.remove(scarcest.pieces.iter().position(has_preferred_holder).unwrap_or(0));
             bits::assign(&mut self.phone_set, cell.clips[scarcest.clip].holders(piece));
             bits::intersect(&mut self.phone_set, &self.senders);
             while let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) {
@@ -138,7 +176,7 @@ impl Matcher {
                     let other_terms = others
                         .iter_mut()
                         .zip(positions)
-                        .map(|(term, position)| (term.clip, term.pieces.swap_remove(position)));
+                        .map(|(term, position)| (term.clip, term.pieces.remove(position)));
                     return Some(Match {
                         sender,
                         terms: std::iter::once((scarcest.clip, piece)).chain(other_terms).collect(),
@@ -154,15 +192,16 @@ impl Matcher {
     /// Returns up to `limit` plain transmissions for `leader`, from few senders.
     ///
     /// It prefers pieces that the clip's other requesters also lack, then pieces that no XOR partner holds.
-    pub fn match_plain(&mut self, cell: &Cell, leader: RequestSlot, limit: usize, preferred: &[u64]) -> Vec<Match> {
-        let clip_slot = cell.requests[leader].clip;
+    pub fn match_plain(&mut self, cell: &Cell, leader: Part, limit: usize, preferred: &[u64]) -> Vec<Match> {
+        let clip_slot = cell.requests[leader.request].clip;
         let clip = &cell.clips[clip_slot];
         let Candidates { set, pieces, .. } = &mut self.terms[0];
         bits::assign(set, &clip.available);
-        bits::intersect(set, &cell.requests[leader].unsent);
+        bits::intersect(set, &cell.requests[leader.request].unsent);
+        bits::intersect(set, clip.segments.mask(leader.segment));
         if cell.is_multicast() {
             for other in clip.requesters.iter().map(|&slot| &cell.requests[slot]) {
-                if other.estimate_remaining() > 0.0 && bits::intersects(set, &other.unsent) {
+                if other.estimate_remaining(leader.segment) > 0.0 && bits::intersects(set, &other.unsent) {
                     bits::intersect(set, &other.unsent);
                 }
             }
@@ -178,7 +217,9 @@ impl Matcher {
         }
         let mut matches = Vec::new();
         while matches.len() < limit {
-            let Some(first_piece) = bits::iterate(set).next() else { break };
+            let has_preferred_holder = |&piece: &usize| bits::intersects(clip.holders(piece as PieceIndex), preferred);
+            let preferred_piece = bits::iterate(set).take(PREFERENCE_SEARCH_LIMIT).find(has_preferred_holder);
+            let Some(first_piece) = preferred_piece.or_else(|| bits::iterate(set).next()) else { break };
             bits::assign(&mut self.phone_set, clip.holders(first_piece as PieceIndex));
             bits::intersect(&mut self.phone_set, cell.phones.sharers());
             let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) else {

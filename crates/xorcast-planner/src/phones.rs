@@ -24,6 +24,7 @@ pub type PhoneSlot = usize;
 pub struct Phone {
     pub id: PhoneId,
     pub has_radio: bool,
+    pub decode_mb_s: u32,
     pub seeds: Vec<Seed>,
     is_consenting: bool,
     lease_expires_at: Timestamp,
@@ -90,6 +91,11 @@ impl PhoneTable {
         self.is_sharer(slot) && !self.reporters_by_sender.contains_key(&self.phones[slot].id)
     }
 
+    /// Like [`Self::can_relay`], but also tests the lease, which only [`Self::expire_leases`] ends.
+    pub fn is_trusted_sharer(&self, now: Timestamp, slot: PhoneSlot) -> bool {
+        self.can_relay(slot) && now < self.phones[slot].lease_expires_at
+    }
+
     pub fn count_sharers(&self) -> usize {
         bits::count_common(&self.sharers, &self.sharers) as usize
     }
@@ -106,6 +112,7 @@ impl PhoneTable {
         let phone = Phone {
             id,
             has_radio: status.has_radio,
+            decode_mb_s: status.decode_mb_s,
             seeds: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
             is_consenting: status.is_sharing && status.has_radio,
             lease_expires_at: now,

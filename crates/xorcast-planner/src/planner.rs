@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use xorcast_admission::{CellLoad, Demand, OriginBooking};
+use xorcast_admission::{Booking, CellLoad, Demand, Scenario, compute_schedule};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
     Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
 };
 
-use crate::admission::{Admission, Overloaded, is_harmless_to_resume, is_still_feasible};
+use crate::admission::{Admission, Overloaded};
 use crate::bus_clock::{BusClock, ROUND_DURATION, SAMPLES_PER_ROUND};
 use crate::cell::Cell;
 use crate::clip::Clip;
@@ -82,12 +82,12 @@ impl Planner {
             cell_id: cell,
             epoch,
             cell: Cell::new(parameters, tuning),
-            clock: BusClock::new(parameters, tuning.xor_credit, now),
+            clock: BusClock::new(parameters, now),
             pool: GroupPool::default(),
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
             ledger: GrantLedger::new(random.u64(..1 << 55)),
-            admission: Admission::new(cell, now),
+            admission: Admission::new(cell),
             search_effort: 1.0,
             next_round_at: now,
             estimated_at: now,
@@ -108,7 +108,7 @@ impl Planner {
     pub fn remove_phone(&mut self, phone: PhoneId) {
         let Some(slot) = self.cell.phones.find_slot(phone) else { return };
         let requests = self.cell.requests.iter().filter(|(_, request)| request.phone == slot);
-        self.departed_requests.extend(requests.clone().map(
+        self.departed_requests.extend(requests.map(
             |(_, &Request { id, deadline, airtime_allowance, grant_allowance, .. })| DepartedRequest {
                 id,
                 deadline,
@@ -117,11 +117,30 @@ impl Planner {
             },
         ));
         self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
-        self.admission.record_outflow(requests.map(|(_, request)| request.estimate_remaining()).sum());
         self.remove_requests(|request| request.phone == slot);
         self.ledger.remove_phone(slot);
         self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
         self.cell.phones.remove(slot);
+    }
+
+    /// Counts a phone that has moved out of or into the cell, as opposed to connecting or disconnecting.
+    pub fn record_move(&mut self, now: Timestamp, is_departure: bool) {
+        self.admission.net_departures.add_amount(now, if is_departure { 1.0 } else { -1.0 });
+    }
+
+    /// Lists the phones that may be ordered to transmit at `now`, and that no receiver has reported.
+    pub fn list_trusted_sharers(&self, now: Timestamp) -> impl Iterator<Item = PhoneId> {
+        let phones = &self.cell.phones;
+        phones.iter().filter(move |&(slot, _)| phones.is_trusted_sharer(now, slot)).map(|(_, phone)| phone.id)
+    }
+
+    pub fn is_trusted_sharer(&self, now: Timestamp, phone: PhoneId) -> bool {
+        self.cell.phones.find_slot(phone).is_some_and(|slot| self.cell.phones.is_trusted_sharer(now, slot))
+    }
+
+    /// Records that `reporter` has received wrong pieces from `senders` outside a request.
+    pub fn report_senders(&mut self, reporter: PhoneId, senders: &[PhoneId]) {
+        senders.iter().for_each(|&sender| _ = self.cell.phones.report_sender(reporter, sender));
     }
 
     /// Rereads the records of `phone` after a commit has changed them.
@@ -142,14 +161,14 @@ impl Planner {
     }
 
     /// Reserves capacity for a request of a known phone while its admission commits.
-    /// The commit must also enter the returned booking, if any, in the origin pool.
-    pub fn admit(
+    /// The commit must also enter the returned booking, if any, in the origin ledger.
+    pub fn admit_request(
         &mut self,
         now: Timestamp,
         view: &dyn PlacementView,
         spec: RequestSpec,
-    ) -> Result<Option<OriginBooking>, Refusal> {
-        self.close(spec.id);
+    ) -> Result<Option<Booking>, Refusal> {
+        self.close_request(spec.id);
         let phone = self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
         if self.cell.requests.iter().filter(|(_, request)| request.phone == phone).count()
             >= MAX_OPEN_REQUESTS_PER_PHONE
@@ -161,22 +180,27 @@ impl Planner {
         }
         self.recover_estimates(now);
         let slot = self.cell.insert_request(now, view, phone, &spec);
-        self.admission.admit_request(now, &mut self.cell, &self.clock, slot).map_err(|Overloaded| {
+        self.admission.admit_request(now, view, (&mut self.cell, &self.clock), slot, &spec).map_err(|Overloaded| {
             self.remove_request(slot);
             self.refuse(RefusalReason::Overloaded)
         })
     }
 
-    /// Returns what the cell needs from the origin now. Faults, handovers and progress change it between admissions.
-    pub fn measure_load(&mut self, now: Timestamp) -> CellLoad {
-        self.admission.measure_load(now, &mut self.cell, &self.clock)
+    /// Returns the cell's load if faults, moves or progress have changed it enough to record it. Call it periodically.
+    pub fn measure_load(&mut self, now: Timestamp, view: &dyn PlacementView) -> Option<CellLoad> {
+        self.admission.measure_load(now, view, (&mut self.cell, &self.clock))
     }
 
     /// Starts to deliver an admitted request, or refuses and forgets it if the capacity has vanished since.
-    pub fn activate(&mut self, now: Timestamp, request: RequestId) -> Result<Activation, Refusal> {
+    pub fn activate_request(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        request: RequestId,
+    ) -> Result<Activation, Refusal> {
         let slot = self.cell.find_request(request).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
         if !self.cell.requests[slot].is_active() {
-            if !is_still_feasible(now, &mut self.cell, &self.clock, slot) {
+            if !self.admission.can_activate(now, view, (&mut self.cell, &self.clock), slot) {
                 self.remove_request(slot);
                 return Err(self.refuse(RefusalReason::Overloaded));
             }
@@ -188,7 +212,7 @@ impl Planner {
         let count = clip.source_piece_count;
         Ok(Activation {
             seed_piece_count: if cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count },
-            admitted_deficit: self.cell.requests[slot].reported_deficit,
+            admitted_deficit: self.cell.requests[slot].sum_deficits(),
         })
     }
 
@@ -196,7 +220,7 @@ impl Planner {
     ///
     /// An overdue request, or one of a suspended phone, has missed the capacity that was reserved for it. It gets a
     /// later deadline if the original one would take capacity from other requests.
-    pub fn resume(
+    pub fn resume_request(
         &mut self,
         now: Timestamp,
         view: &dyn PlacementView,
@@ -206,8 +230,6 @@ impl Planner {
     ) -> Timestamp {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
-        // A phone at the edge of the cell returns again and again, but adds its work only once.
-        let is_inflow = known_slot.is_none() && !self.is_returning(now, spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
         for departed in self
             .departed_requests
@@ -221,18 +243,19 @@ impl Planner {
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
         }
+        if known_slot.is_none() {
+            self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.deadline();
+        }
         self.handle_progress(now, slot, progress);
         if was_suspended || spec.deadline <= now {
             let start = spec.deadline.max(now);
             for postponement in POSTPONEMENTS {
-                if is_harmless_to_resume(now, &mut self.cell, &self.clock, slot) {
+                if self.admission.can_keep_deadline(now, view, (&mut self.cell, &self.clock), slot) {
                     break;
                 }
                 spec.deadline = start + self.cell.parameters.deadline().mul_f64(postponement);
                 self.cell.postpone_request(slot, spec.deadline);
             }
-        } else if is_inflow {
-            self.admission.record_inflow(now, self.cell.requests[slot].estimate_remaining());
         }
         spec.deadline
     }
@@ -241,13 +264,13 @@ impl Planner {
         self.cell.find_request(request).is_some()
     }
 
-    /// Returns whether [`Self::resume`] would continue the allowances that `request` had when its phone left.
+    /// Returns whether [`Self::resume_request`] would continue the allowances that `request` had when its phone left.
     pub fn is_returning(&self, now: Timestamp, request: RequestId) -> bool {
         self.departed_requests.iter().any(|departed| departed.id == request && now < departed.deadline)
     }
 
     /// Forgets a request, whether admitted or active. Idempotent.
-    pub fn close(&mut self, request: RequestId) {
+    pub fn close_request(&mut self, request: RequestId) {
         self.remove_requests(|open| open.id == request);
     }
 
@@ -267,7 +290,8 @@ impl Planner {
                 self.handle_progress(now, slot, progress);
                 let request = &self.cell.requests[slot];
                 let is_piece_set_requested =
-                    request.is_piece_set_needed || now - request.piece_set_reported_at > PIECE_SET_INTERVAL;
+                    request.segments.iter().any(|segment| segment.is_supply_short && segment.reported_deficit > 0)
+                        || now - request.piece_set_reported_at > PIECE_SET_INTERVAL;
                 let message = CoordinatorMessage::ProgressAck {
                     epoch: self.epoch,
                     serial: progress.serial,
@@ -301,9 +325,9 @@ impl Planner {
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.refresh(now);
-        let demands = self.cell.list_demands(self.clock.get_start_time(now));
+        let demands = self.cell.list_demands(&self.clock, now);
         let backlog_share = self.measure_backlog_share(&demands);
-        self.issue_grants(now, &demands, backlog_share, outputs);
+        let bus_demands = self.issue_grants(now, &demands, backlog_share, outputs);
         self.next_round_at = now + ROUND_DURATION;
         if now >= self.clock.get_next_round_time() {
             self.search_groups();
@@ -311,7 +335,7 @@ impl Planner {
             let weights = Weights::new(&self.cell, &demands, &unplanned_counts, backlog_share);
             let round_planner =
                 RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
-            let plan = round_planner.plan_round(demands);
+            let plan = round_planner.plan_round(bus_demands, self.admission.allowance);
             self.issue_orders(now, plan, outputs);
         }
         self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
@@ -383,9 +407,10 @@ impl Planner {
 
     /// Returns the airtime of the plain schedule as a share of the venue's deadline.
     fn measure_backlog_share(&self, demands: &[Demand]) -> f64 {
-        let mut schedule = xorcast_admission::PlainSchedule::default();
-        demands.iter().for_each(|demand| _ = schedule.append_transmissions(demand, f64::INFINITY));
-        schedule.total_count() / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
+        let schedule =
+            compute_schedule(&self.cell.envelope, self.clock.get_conditions(0.0), Scenario::Nominal, demands);
+        let transmission_count: f64 = schedule.iter().map(|work| work.transmission_count).sum();
+        transmission_count / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
     }
 
     /// Lets the estimates of an idle bus double each second. The next accepted request then measures them again.
@@ -401,16 +426,18 @@ impl Planner {
         }
     }
 
+    /// Returns the demands that remain for the bus.
     fn issue_grants(
         &mut self,
         now: Timestamp,
         demands: &[Demand],
         backlog_share: f64,
         outputs: &mut Vec<PlannerOutput>,
-    ) {
-        let first_output = outputs.len();
-        self.ledger.issue_rescue_grants(now, &mut self.cell, demands, self.clock.get_transmission_rate(), outputs);
-        if backlog_share > SPARE_BACKLOG_SHARE && self.cell.tuning.uses_spare_origin {
+    ) -> Vec<Demand> {
+        let (first_output, has_slack) = (outputs.len(), self.admission.allowance.has_slack);
+        let bus_demands =
+            self.ledger.issue_rescue_grants(now, (&mut self.cell, &self.clock), demands, has_slack, outputs);
+        if backlog_share > crate::knob!("SPAREB", SPARE_BACKLOG_SHARE) && self.cell.tuning.uses_spare_origin {
             self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
         }
         for output in &outputs[first_output..] {
@@ -422,16 +449,17 @@ impl Planner {
                 *counter += u64::from(grant.piece_count);
             }
         }
+        bus_demands
     }
 
     /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
     fn search_groups(&mut self) {
-        let test_limit = 1 + (MAX_TESTED_SETS * self.search_effort) as usize;
+        let test_limit = 1 + (crate::knob!("SETS", MAX_TESTED_SETS) * self.search_effort) as usize;
         let mut test_count = 0;
         for position in 0..self.cell.queue.len() {
             let slot = self.cell.queue[position];
             let request = &self.cell.requests[slot];
-            let is_due = request.stage == Stage::Activated && request.estimate_remaining() > 0.0;
+            let is_due = request.stage == Stage::Activated && request.sum_remaining() > 0.0;
             if is_due && test_count < test_limit.max(500) && self.cell.is_coding() && self.cell.is_on_bus(request) {
                 test_count += self.pool.add_request(&self.cell, &mut self.matcher, slot, test_limit);
                 self.cell.requests[slot].stage = Stage::Searched;
@@ -439,18 +467,25 @@ impl Planner {
         }
     }
 
-    /// Returns the pieces that the bus should still deliver to each request of the queue.
+    /// Returns the pieces that the bus should still deliver for each of `demands`.
     fn list_unplanned_counts(&self, now: Timestamp, demands: &[Demand]) -> Vec<f64> {
-        let count_unplanned = |(&slot, demand): (&RequestSlot, &Demand)| {
-            let request = &self.cell.requests[slot];
+        let count_unplanned = |demand: &Demand| {
+            let request = &self.cell.requests[demand.request];
             if !request.is_reporting(now) || !self.cell.is_on_bus(request) {
                 return 0.0;
             }
             // Close to the deadline a few extra pieces are cheaper than another round trip.
-            let margin = if demand.time_left_s < 0.6 { 3.0 } else { 0.0 };
-            request.estimate_remaining_with_margin(margin) - self.ledger.count_exclusive_pieces(now, &self.cell, slot)
+            let margin = if demand.time_left_s < 0.6 {
+                3.0
+            } else if demand.due_in_s < 0.2 {
+                crate::knob!("FEC", 1.0)
+            } else {
+                0.0
+            };
+            request.estimate_remaining_with_margin(demand.segment, margin)
+                - self.ledger.count_exclusive_pieces(now, &self.cell, demand)
         };
-        self.cell.queue.iter().zip(demands).map(count_unplanned).collect()
+        demands.iter().map(count_unplanned).collect()
     }
 
     fn issue_orders(&mut self, now: Timestamp, plan: RoundPlan, outputs: &mut Vec<PlannerOutput>) {

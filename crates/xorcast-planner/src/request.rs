@@ -6,8 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use xorcast_proto::{PieceIndex, PieceSet, Progress, RequestId, Timestamp, count_code_pieces};
+use xorcast_proto::timing::PROGRESS_INTERVAL;
+use xorcast_proto::{
+    MAX_SEGMENTS, PerSegment, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
+    count_code_pieces,
+};
 
+use crate::RequestSpec;
 use crate::bits;
 use crate::bus_clock::{BusClock, RoundIndex};
 use crate::clip::{Clip, ClipSlot};
@@ -19,11 +24,13 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(1000);
 const MIN_REPLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
-/// Weight that reception samples keep from one report to the next.
+/// Weight that reception samples keep over one [`PROGRESS_INTERVAL`].
 const SAMPLE_DECAY: f64 = 0.85;
 /// Limits on what one request can cost whatever its phone reports, as multiples of its clip.
 const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
+/// A file of up to 2% of a typical clip, such as a poster or a playlist, is due at once.
+const MAX_SMALL_FILE_PIECES: u32 = TYPICAL_SOURCE_PIECES.div_ceil(50) as u32;
 
 /// Index of a request in its cell.
 pub type RequestSlot = usize;
@@ -42,7 +49,7 @@ pub enum Stage {
 struct InFlightRound {
     index: RoundIndex,
     audible_count: u32,
-    useful_count: u32,
+    useful_counts: [u32; MAX_SEGMENTS],
 }
 
 /// Decayed counts of transmissions.
@@ -59,33 +66,53 @@ impl ReceptionSamples {
 }
 
 #[derive(Debug)]
+pub struct SegmentState {
+    pub source_piece_count: u32,
+    /// When a player needs the segment, after the start of playback. `None` if only the deadline applies.
+    pub start_time: Option<Duration>,
+    pub reported_deficit: u32,
+    /// Pieces that have arrived for open grants.
+    pub open_fetch_piece_count: u32,
+    /// Whether unsent pieces may run out, so that the planner needs to know which ones were lost.
+    pub is_supply_short: bool,
+    pub are_losses_repeated: bool,
+    /// Useful transmissions in the rounds that are not settled.
+    unsettled_count: u32,
+    /// The part of those that the last report does not reflect.
+    in_flight_count: f64,
+}
+
+impl SegmentState {
+    /// Returns the different pieces that the phone lacks even if every transmission in flight arrives.
+    pub fn count_distinct_remaining(&self) -> f64 {
+        f64::from(self.reported_deficit.saturating_sub(self.unsettled_count))
+    }
+}
+
+#[derive(Debug)]
 pub struct Request {
     pub id: RequestId,
     pub phone: PhoneSlot,
     pub clip: ClipSlot,
     pub deadline: Timestamp,
     pub delivery_deadline: Timestamp,
+    /// What the phone needs to decode the clip once.
+    pub decode_time: Duration,
+    /// The earliest time from which the player has not stalled.
+    pub playback_start: Timestamp,
     pub stage: Stage,
+    pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
     pub unsent: Vec<u64>,
+    /// The share of the last segment's remainder that [`crate::pairing`] has found XORs for.
+    pub riding_share: f64,
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
     pub reported_at: Timestamp,
     pub piece_set_reported_at: Timestamp,
-    /// Pieces that have arrived for open grants.
-    pub open_fetch_piece_count: u32,
-    /// Pieces that admission has assigned to the origin and that have not been fetched yet.
-    pub booked_count: u32,
-    /// Whether unsent pieces may run out, so that the planner needs to know which ones were lost.
-    pub is_piece_set_needed: bool,
-    pub are_losses_repeated: bool,
     /// Transmissions and granted pieces that the request may still cost.
     pub airtime_allowance: i64,
     pub grant_allowance: i64,
-    pub reported_deficit: u32,
-    source_piece_count: u32,
-    /// Useful transmissions that the last report does not reflect.
-    in_flight_count: f64,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
@@ -93,40 +120,51 @@ pub struct Request {
 }
 
 impl Request {
+    /// The caller sets the times that depend on the venue and on the phone.
     pub fn new(
         now: Timestamp,
-        spec: &crate::RequestSpec,
-        (phone, clip): (PhoneSlot, ClipSlot),
-        delivery_deadline: Timestamp,
+        spec: &RequestSpec,
+        (phone, clip_slot): (PhoneSlot, ClipSlot),
+        clip: &Clip,
         held_pieces: &[PieceIndex],
         delivery_ratio: f64,
     ) -> Self {
-        let code_piece_count = count_code_pieces(spec.source_piece_count);
-        let mut unsent = bits::create_full(code_piece_count as usize);
+        let mut unsent = bits::create_full(count_code_pieces(clip.source_piece_count) as usize);
         held_pieces.iter().for_each(|&piece| bits::remove(&mut unsent, piece.into()));
-        let held_count = code_piece_count - bits::count_common(&unsent, &unsent);
-        let get_allowance = |multiple: f64| (multiple * f64::from(spec.source_piece_count)) as i64 + 64;
+        let is_timed = spec.has_playback || clip.source_piece_count <= MAX_SMALL_FILE_PIECES;
+        let build_segment = |(index, segment): (usize, &xorcast_proto::Segment)| {
+            let mask = clip.segments.mask(index);
+            let held_count = bits::count_common(mask, mask) - bits::count_common(mask, &unsent);
+            SegmentState {
+                source_piece_count: segment.source_piece_count,
+                start_time: is_timed.then_some(segment.start_time),
+                reported_deficit: segment.source_piece_count.saturating_sub(held_count),
+                open_fetch_piece_count: 0,
+                is_supply_short: false,
+                are_losses_repeated: true,
+                unsettled_count: 0,
+                in_flight_count: 0.0,
+            }
+        };
+        let get_allowance = |multiple: f64| (multiple * f64::from(clip.source_piece_count)) as i64 + 64;
         Self {
             id: spec.id,
             phone,
-            clip,
+            clip: clip_slot,
             deadline: spec.deadline,
-            delivery_deadline,
+            delivery_deadline: spec.deadline,
+            decode_time: Duration::ZERO,
+            playback_start: now,
             stage: Stage::Admitted,
+            segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,
+            riding_share: 0.0,
             delivery_ratio,
             samples: ReceptionSamples::default(),
             reported_at: now,
             piece_set_reported_at: now,
-            open_fetch_piece_count: 0,
-            booked_count: 0,
-            is_piece_set_needed: false,
-            are_losses_repeated: true,
             airtime_allowance: get_allowance(AIRTIME_ALLOWANCE),
             grant_allowance: get_allowance(GRANT_ALLOWANCE),
-            source_piece_count: spec.source_piece_count,
-            reported_deficit: spec.source_piece_count.saturating_sub(held_count),
-            in_flight_count: 0.0,
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,
@@ -143,34 +181,48 @@ impl Request {
         self.is_active() && now - self.reported_at <= REPORT_TIMEOUT
     }
 
-    /// Returns the pieces that the phone is expected to lack after the transmissions in flight.
-    pub fn estimate_remaining(&self) -> f64 {
-        self.estimate_remaining_with_margin(0.0)
+    /// Returns the pieces of `segment` that the phone is expected to lack after the transmissions in flight.
+    pub fn estimate_remaining(&self, segment: usize) -> f64 {
+        self.estimate_remaining_with_margin(segment, 0.0)
     }
 
     /// Like [`Self::estimate_remaining`], if `margin` more of the transmissions in flight are lost.
-    pub fn estimate_remaining_with_margin(&self, margin: f64) -> f64 {
-        if self.reported_deficit == 0 {
-            return 0.0;
+    pub fn estimate_remaining_with_margin(&self, segment: usize, margin: f64) -> f64 {
+        match self.segments[segment] {
+            SegmentState { reported_deficit: 0, .. } => 0.0,
+            SegmentState { reported_deficit, in_flight_count, .. } => {
+                (f64::from(reported_deficit) + margin - in_flight_count * self.delivery_ratio).max(0.0)
+            }
         }
-        (f64::from(self.reported_deficit) + margin - self.in_flight_count * self.delivery_ratio).max(0.0)
     }
 
-    /// Returns the different pieces that the phone lacks even if every transmission in flight arrives.
-    pub fn count_distinct_remaining(&self) -> f64 {
-        f64::from(self.reported_deficit.saturating_sub(self.in_flight_pieces.len() as u32))
+    pub fn sum_remaining(&self) -> f64 {
+        (0..self.segments.len()).map(|segment| self.estimate_remaining(segment)).sum()
     }
 
-    /// Records a transmission of the request's clip. `useful_piece` is what the phone can decode from it, if anything.
-    pub fn record_transmission(&mut self, round: RoundIndex, useful_piece: Option<PieceIndex>) {
+    pub fn sum_deficits(&self) -> u32 {
+        self.segments.iter().map(|segment| segment.reported_deficit).sum()
+    }
+
+    /// Delays the start of playback so that no incomplete segment is overdue. A stall delays all later segments too.
+    pub fn delay_playback(&mut self, now: Timestamp) {
+        let mut incomplete = self.segments.iter().filter(|segment| segment.reported_deficit > 0);
+        if let Some(start_time) = incomplete.next().and_then(|segment| segment.start_time) {
+            self.playback_start = self.playback_start.max(now - start_time);
+        }
+    }
+
+    /// Records a transmission of the request's clip, and the piece and segment that the phone can decode from it.
+    pub fn record_transmission(&mut self, round: RoundIndex, useful: Option<(PieceIndex, usize)>) {
         if self.in_flight_rounds.back().is_none_or(|last| last.index != round) {
-            self.in_flight_rounds.push_back(InFlightRound { index: round, audible_count: 0, useful_count: 0 });
+            self.in_flight_rounds.push_back(InFlightRound { index: round, audible_count: 0, useful_counts: [0; _] });
         }
         let in_flight = self.in_flight_rounds.back_mut().expect("a round has just been ensured");
         in_flight.audible_count += 1;
-        if let Some(piece) = useful_piece {
-            in_flight.useful_count += 1;
-            self.in_flight_count += 1.0;
+        if let Some((piece, segment)) = useful {
+            in_flight.useful_counts[segment] += 1;
+            self.segments[segment].unsettled_count += 1;
+            self.segments[segment].in_flight_count += 1.0;
             self.in_flight_pieces.push_back(piece);
             self.airtime_allowance -= 1;
             bits::remove(&mut self.unsent, piece.into());
@@ -178,17 +230,20 @@ impl Request {
     }
 
     /// Credits the pieces of an ended grant, so that a round planned before the next report does not grant them again.
-    pub fn record_fetch(&mut self, fetched_count: u32) {
-        let reflected_count = fetched_count.min(self.open_fetch_piece_count);
-        self.open_fetch_piece_count -= reflected_count;
-        self.booked_count = self.booked_count.saturating_sub(fetched_count);
-        self.reported_deficit = self.reported_deficit.saturating_sub(fetched_count - reflected_count);
+    pub fn record_fetch(&mut self, segment: usize, fetched_count: u32) {
+        let segment = &mut self.segments[segment];
+        let reflected_count = fetched_count.min(segment.open_fetch_piece_count);
+        segment.open_fetch_piece_count -= reflected_count;
+        segment.reported_deficit = segment.reported_deficit.saturating_sub(fetched_count - reflected_count);
     }
 
     pub fn handle_progress(&mut self, now: Timestamp, clock: &BusClock, stripe_count: f64, progress: &Progress) {
+        let decay = SAMPLE_DECAY.powf((now - self.reported_at).div_duration_f64(PROGRESS_INTERVAL).min(1.0));
         self.reported_at = now;
-        self.reported_deficit = progress.sum_deficits().min(self.source_piece_count);
-        self.open_fetch_piece_count = progress.segments.iter().map(|segment| segment.open_fetch_piece_count).sum();
+        for (segment, report) in self.segments.iter_mut().zip(&progress.segments) {
+            segment.reported_deficit = report.deficit.min(segment.source_piece_count);
+            segment.open_fetch_piece_count = report.open_fetch_piece_count;
+        }
 
         let first_unsettled = clock.get_first_unsettled(now);
         let (current_round, current_frame_count) = progress
@@ -199,13 +254,19 @@ impl Request {
         let mut ordered_count = 0;
         while let Some(round) = self.in_flight_rounds.pop_front_if(|round| round.index < current_round) {
             ordered_count += round.audible_count;
-            self.in_flight_pieces.drain(..round.useful_count as usize);
+            for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
+                segment.unsettled_count -= useful_count;
+                self.in_flight_pieces.drain(..useful_count as usize);
+            }
         }
-        self.in_flight_count = self.in_flight_pieces.len() as f64;
+        self.segments.iter_mut().for_each(|segment| segment.in_flight_count = segment.unsettled_count.into());
         if let Some(round) = self.in_flight_rounds.front().filter(|round| round.index == current_round) {
-            let expected_frame_count = f64::from(round.audible_count) * stripe_count * self.delivery_ratio;
-            let elapsed_share = (f64::from(current_frame_count) / expected_frame_count).min(1.0);
-            self.in_flight_count -= f64::from(round.useful_count) * elapsed_share;
+            // The frames that have been heard may belong to the round's other transmissions.
+            let heard_count = f64::from(current_frame_count) / stripe_count / self.delivery_ratio;
+            for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
+                let other_count = f64::from(round.audible_count - useful_count);
+                segment.in_flight_count -= (heard_count - other_count).clamp(0.0, useful_count.into());
+            }
         }
 
         let settled_frame_count = progress.frame_count.saturating_sub(current_frame_count);
@@ -213,9 +274,8 @@ impl Request {
         self.settled_frame_count = settled_frame_count;
         // The first settled frames include rounds that were ordered before the request, which would hide losses.
         if self.has_settled_round {
-            self.samples.ordered = self.samples.ordered * SAMPLE_DECAY + f64::from(ordered_count);
-            self.samples.heard =
-                (self.samples.heard * SAMPLE_DECAY + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
+            self.samples.ordered = self.samples.ordered * decay + f64::from(ordered_count);
+            self.samples.heard = (self.samples.heard * decay + heard_count).min(self.samples.ordered + PRIOR_WEIGHT);
         }
         self.has_settled_round |= ordered_count > 0;
     }
@@ -223,12 +283,17 @@ impl Request {
     /// Makes the lost pieces unsent again, unless new pieces of `clip` replace them.
     pub fn handle_piece_set(&mut self, now: Timestamp, clip: &Clip, held: &PieceSet) {
         self.piece_set_reported_at = now;
-        let new_pieces = || bits::iterate(&self.unsent).take_while(|&piece| piece < clip.bus_piece_count);
-        self.are_losses_repeated = !(clip.is_relayed && clip.has_many_requesters())
-            || self.delivery_deadline < now + MIN_REPLACEMENT_TIME
-            || (new_pieces().count() as f64) < self.count_distinct_remaining();
-        if self.are_losses_repeated {
-            self.unsent = bits::create_full(count_code_pieces(self.source_piece_count) as usize);
+        let can_replace = clip.is_relayed && clip.has_many_requesters();
+        for (index, segment) in self.segments.iter_mut().enumerate() {
+            let mask = clip.segments.mask(index);
+            let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);
+            let count_new = || bits::count_common_within(&self.unsent, &bits::create_full(clip.bus_piece_count), mask);
+            segment.are_losses_repeated = !can_replace
+                || self.delivery_deadline.min(due_at) < now + MIN_REPLACEMENT_TIME
+                || f64::from(count_new()) < segment.count_distinct_remaining();
+            if segment.are_losses_repeated {
+                bits::unite(&mut self.unsent, mask);
+            }
         }
         self.unsent.iter_mut().zip(held.iterate_words()).for_each(|(word, held)| *word &= !held);
         self.in_flight_pieces.iter().for_each(|&piece| bits::remove(&mut self.unsent, piece.into()));

@@ -2,17 +2,23 @@
 
 use std::collections::BinaryHeap;
 
+use arrayvec::ArrayVec;
 use xorcast_admission::Demand;
-use xorcast_proto::{Term, Transmission};
+use xorcast_proto::{MAX_SEGMENTS, MAX_TERMS, PerSegment, Term, Transmission};
 
+use crate::admission::OriginAllowance;
 use crate::bits;
 use crate::bus_clock::{BusClock, ROUND_DURATION};
 use crate::cell::Cell;
-use crate::groups::GroupPool;
-use crate::guard::{Obligation, find_obligation};
-use crate::matcher::{Match, Matcher};
+use crate::clip::ClipSlot;
+use crate::demands::list_playback_demands;
+use crate::groups::{Group, GroupPool};
+use crate::guard::{GUARDED_SCENARIOS, Obligation, find_bus_obligation, find_origin_obligation};
+use crate::knob;
+use crate::matcher::{Match, Matcher, SegmentFilter};
 use crate::phones::PhoneSlot;
 use crate::request::RequestSlot;
+use crate::segments::Part;
 use crate::weights::Weights;
 
 /// Transmissions that are taken from one choice before the weights are compared again.
@@ -23,15 +29,30 @@ const STALE_KEY_RATIO: f32 = 0.97;
 const MIN_RELATIVE_VALUE: f32 = 0.7;
 /// Plain multicast is possible at any time, whereas an XOR needs its partners to be present, so it counts for less.
 const PLAIN_DISCOUNT: f32 = 0.75;
+/// A sender is preferred until its order has this many transmissions, so that no phone sends a whole round.
+const PREFERRED_ORDER_LENGTH: usize = 24;
+/// A turnaround counts this many times its airtime, because the XOR may be free of one in a later round.
+const TURNAROUND_COST: f64 = 2.0;
 /// Candidates per term when transmissions are taken from a group.
 const CANDIDATE_LIMIT: usize = 96;
+/// The part of the phone's final fetch margin that playback times may take from a deadline.
+const PLAYBACK_PRIORITY_S: f64 = 0.4;
+/// Added to the usable time before a playback time. What remains of the fault reserve repairs one loss.
+const PLAYBACK_EXTRA_TIME_S: f64 = 0.25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum SenderSet {
+    Any,
+    /// The phones that already have an order in the round, and so need no turnaround.
+    Current,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Choice {
-    /// Plain multicast of pieces that this request lacks.
-    Plain(u32),
+    /// Plain multicast of pieces that this segment lacks.
+    Plain(Part),
     /// An index into the group pool.
-    Xor(u32),
+    Xor(u32, SenderSet),
 }
 
 /// A round's transmissions by sender, in the order of the senders' first use.
@@ -49,6 +70,10 @@ pub struct RoundPlanner<'a> {
     weights: Weights,
     /// Phones that have an order in this round.
     senders: Vec<u64>,
+    /// Those among them whose order is shorter than [`PREFERRED_ORDER_LENGTH`].
+    preferred_senders: Vec<u64>,
+    /// What an XOR's value is multiplied by if it needs a further sender.
+    turnaround_discount: f32,
     plan: RoundPlan,
 }
 
@@ -61,25 +86,61 @@ impl<'a> RoundPlanner<'a> {
         weights: Weights,
     ) -> Self {
         let senders = vec![0; cell.phones.sharers().len()];
-        Self { cell, pool, matcher, clock, weights, senders, plan: RoundPlan::default() }
+        let turnaround_discount =
+            (1.0 + knob!("TCOST", TURNAROUND_COST) * clock.turnaround_s() / clock.get_airtime_s(1)).recip() as f32;
+        Self {
+            cell,
+            pool,
+            matcher,
+            clock,
+            weights,
+            preferred_senders: senders.clone(),
+            turnaround_discount,
+            senders,
+            plan: RoundPlan::default(),
+        }
     }
 
-    pub fn plan_round(mut self, mut demands: Vec<Demand>) -> RoundPlan {
+    /// `demands` hold what the bus has to deliver, without what overflows to the origin.
+    pub fn plan_round(mut self, mut demands: Vec<Demand>, allowance: OriginAllowance) -> RoundPlan {
         while self.get_free_airtime_s() > 0.0 {
-            for (demand, &slot) in demands.iter_mut().zip(&self.cell.queue) {
-                let usable_count = self.weights.count_usable(slot) as f64 * demand.delivery_ratio;
+            for demand in &mut demands {
+                let usable_count = self.weights.count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
                 demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
             }
-            let bus_rate = self.clock.get_transmission_rate();
-            let Some(obligation) = find_obligation(&demands, bus_rate, self.get_free_airtime_s()) else { break };
-            if !self.fill(Some(&obligation)) {
-                // No sharer can serve this prefix, which leaves it to the origin.
-                demands[..obligation.exclusive_counts.len()].iter_mut().for_each(|demand| demand.bus_piece_count = 0.0);
+            let Some(obligation) = self.find_obligation(&demands) else { break };
+            if !self.add_transmissions(Some(&obligation)) {
+                // No sharer can serve these demands, which leaves them to the origin.
+                let is_leader = |demand: &Demand| {
+                    obligation.leaders.iter().any(|(leader, _)| Part::from(leader) == Part::from(demand))
+                };
+                demands.iter_mut().filter(|demand| is_leader(demand)).for_each(|demand| demand.bus_piece_count = 0.0);
             }
         }
-        while self.get_free_airtime_s() > 0.0 && self.fill(None) {}
+        for limit in GUARDED_SCENARIOS.into_iter().zip(allowance.rates).filter(|_| knob!("OGUARD", 1.0) > 0.0) {
+            let conditions = self.clock.get_conditions(0.0);
+            if let Some(obligation) = find_origin_obligation(&self.cell.envelope, conditions, &demands, limit) {
+                self.add_transmissions(Some(&obligation));
+            }
+        }
+        while self.add_transmissions(None) {}
         self.pool.remove_exhausted();
         self.plan
+    }
+
+    /// Playback times come first. Once a deadline has lost [`PLAYBACK_PRIORITY_S`] of its slack, that holds only among
+    /// the demands whose transmissions also serve that deadline.
+    fn find_obligation(&self, demands: &[Demand]) -> Option<Obligation> {
+        let find = |demands: &[Demand], extra_time_s| {
+            find_bus_obligation(&self.cell.envelope, self.clock.get_conditions(extra_time_s), demands)
+        };
+        let obligation = find(demands, 0.0);
+        let urgent = obligation.as_ref().and_then(|_| find(demands, knob!("PPRIO", PLAYBACK_PRIORITY_S)));
+        let last_leader = urgent.as_ref().and_then(|obligation| obligation.leaders.last());
+        let time_left_s = last_leader.map_or(f64::INFINITY, |(leader, _)| leader.time_left_s);
+        let early =
+            list_playback_demands(&demands[..demands.partition_point(|demand| demand.time_left_s <= time_left_s)]);
+        find(&early, knob!("PEXTRA", PLAYBACK_EXTRA_TIME_S)).or(obligation)
     }
 
     fn get_free_airtime_s(&self) -> f64 {
@@ -87,23 +148,19 @@ impl<'a> RoundPlanner<'a> {
     }
 
     /// Adds transmissions until the round is full or `obligation` is met. Returns whether it added any.
-    fn fill(&mut self, obligation: Option<&Obligation>) -> bool {
-        let mut exclusive_counts = vec![if obligation.is_some() { 0 } else { usize::MAX }; self.weights.values().len()];
-        let mut leader_count = self.cell.queue.len();
-        let mut limit = usize::MAX;
-        if let Some(obligation) = obligation {
-            self.cell
-                .queue
-                .iter()
-                .zip(&obligation.exclusive_counts)
-                .for_each(|(&slot, &count)| exclusive_counts[slot] = count);
-            (leader_count, limit) = (obligation.exclusive_counts.len(), obligation.transmission_count);
+    fn add_transmissions(&mut self, obligation: Option<&Obligation>) -> bool {
+        if self.get_free_airtime_s() <= 0.0 {
+            return false;
         }
-        let mut heap = self.rank_choices(leader_count, &exclusive_counts);
-        let batch = BATCH_LIMIT;
-        let mut added_count = 0;
+        // For each part that may lead a transmission, the XORs that it may lead.
+        let mut leaders = vec![obligation.is_none().then_some(usize::MAX); self.weights.part_count()];
+        for (demand, exclusive_count) in obligation.iter().flat_map(|obligation| &obligation.leaders) {
+            leaders[Part::from(demand).to_index()] = Some(*exclusive_count);
+        }
+        let limit = obligation.map_or(usize::MAX, |obligation| obligation.transmission_count);
+        let (mut heap, mut added_count) = (self.rank_choices(&leaders), 0);
         while let Some((key, choice)) = heap.pop().filter(|_| added_count < limit && self.get_free_airtime_s() > 0.0) {
-            let value = self.evaluate(choice);
+            let value = self.evaluate_choice(choice);
             if value <= 0.0 {
                 continue;
             }
@@ -111,96 +168,160 @@ impl<'a> RoundPlanner<'a> {
                 heap.push((value.to_bits(), choice));
                 continue;
             }
-            let batch_limit = (limit - added_count).min(batch);
-            let (count, is_exhausted) = match choice {
-                Choice::Plain(slot) => self.take_plain(slot as usize, batch_limit),
-                Choice::Xor(index) => self.take_xor(index as usize, batch_limit, &mut exclusive_counts),
+            let batch_limit = (limit - added_count).min(knob!("BATCH", BATCH_LIMIT) as usize);
+            let (count, next_choice) = match choice {
+                Choice::Plain(part) => self.take_plain(part, batch_limit),
+                Choice::Xor(index, senders) => self.take_xor(index, senders, batch_limit, &mut leaders),
             };
             added_count += count;
-            if !is_exhausted {
-                heap.push((self.evaluate(choice).max(0.0).to_bits(), choice));
-            }
+            heap.extend(next_choice.map(|choice| (self.evaluate_choice(choice).max(0.0).to_bits(), choice)));
         }
         added_count > 0
     }
 
     /// The keys are positive floats, whose bit patterns sort like their values.
-    fn rank_choices(&self, leader_count: usize, exclusive_counts: &[usize]) -> BinaryHeap<(u32, Choice)> {
-        let plain_choices = self.cell.queue[..leader_count].iter().map(|&slot| Choice::Plain(slot as u32));
-        let mut choices: Vec<_> =
-            plain_choices.map(|choice| (self.evaluate(choice).max(0.0).to_bits(), choice)).collect();
+    fn rank_choices(&self, leaders: &[Option<usize>]) -> BinaryHeap<(u32, Choice)> {
+        let mut choices = Vec::new();
+        // For each request, the segments that may lead an XOR.
+        let mut leading_segments = vec![0_u8; leaders.len()];
+        for &request in &self.cell.queue {
+            for part in (0..self.cell.requests[request].segments.len()).map(|segment| Part { request, segment }) {
+                if let Some(exclusive_count) = leaders[part.to_index()].filter(|_| self.weights.get_value(part) > 0.0) {
+                    choices.push((self.evaluate_choice(Choice::Plain(part)).to_bits(), Choice::Plain(part)));
+                    leading_segments[request] |= u8::from(exclusive_count > 0) << part.segment;
+                }
+            }
+        }
         let best_plain_value = f32::from_bits(choices.iter().map(|&(key, _)| key).max().unwrap_or(0));
-        let threshold = best_plain_value * MIN_RELATIVE_VALUE;
+        let threshold = best_plain_value * knob!("MINREL", MIN_RELATIVE_VALUE) as f32;
         for (index, group) in self.pool.groups().iter().enumerate() {
-            let value = group.sum_weights(self.weights.values());
-            if value > threshold && group.members().any(|slot| exclusive_counts[slot] > 0) {
-                choices.push((value.to_bits(), Choice::Xor(index as u32)));
+            let value = group.sum_weights(self.weights.member_values());
+            if value > threshold
+                && group.members().any(|member| leading_segments[member.request()] & member.segments() != 0)
+            {
+                choices.push((value.to_bits(), Choice::Xor(index as u32, self.get_first_sender_set())));
             }
         }
         choices.into()
     }
 
-    fn evaluate(&self, choice: Choice) -> f32 {
+    fn get_first_sender_set(&self) -> SenderSet {
+        if self.turnaround_discount < 1.0 { SenderSet::Current } else { SenderSet::Any }
+    }
+
+    fn evaluate_choice(&self, choice: Choice) -> f32 {
         match choice {
-            Choice::Xor(index) => self.pool.groups()[index as usize].sum_weights(self.weights.values()),
-            Choice::Plain(slot) => {
-                let own_value = self.weights.get_value(slot as usize);
+            Choice::Xor(index, senders) => {
+                let value = self.pool.groups()[index as usize].sum_weights(self.weights.member_values());
+                if senders == SenderSet::Any { value * self.turnaround_discount } else { value }
+            }
+            Choice::Plain(part) => {
+                let own_value = self.weights.get_value(part);
                 if own_value <= 0.0 || !self.cell.is_multicast() {
                     return own_value;
                 }
-                let requesters = &self.cell.clips[self.cell.requests[slot as usize].clip].requesters;
-                let total: f32 = requesters.iter().map(|&other| self.weights.get_value(other).max(0.0)).sum();
+                let requesters = &self.cell.clips[self.cell.requests[part.request].clip].requesters;
+                let total: f32 =
+                    requesters.iter().map(|&request| self.weights.get_value(Part { request, ..part }).max(0.0)).sum();
                 // The most urgent requester of a clip leads, because the leader's lacking pieces are sent.
-                (total * 0.999 + own_value * 0.001) * PLAIN_DISCOUNT
+                (total * 0.999 + own_value * 0.001)
+                    * knob!("PLAIN", PLAIN_DISCOUNT) as f32
+                    * self.turnaround_discount.powf(knob!("TPLAIN", 0.7) as f32)
             }
         }
     }
 
-    /// Returns the number of transmissions added, and whether the choice has none left.
-    fn take_plain(&mut self, leader: RequestSlot, limit: usize) -> (usize, bool) {
+    /// Returns the number of transmissions added, and the choice that may have more.
+    fn take_plain(&mut self, leader: Part, limit: usize) -> (usize, Option<Choice>) {
         let airtime_limit = (self.get_free_airtime_s() / self.clock.get_airtime_s(1)).ceil() as usize;
         let limit = limit.min(airtime_limit).min(self.weights.count_usable(leader));
-        // A sender that is preferred again and again would send a whole round of a popular clip alone.
-        let matches = self.matcher.match_plain(self.cell, leader, limit, &vec![0; self.senders.len()]);
-        let addressee = (!self.cell.is_multicast()).then_some(leader);
+        let matches = self.matcher.match_plain(self.cell, leader, limit, &self.preferred_senders);
+        let addressee = (!self.cell.is_multicast()).then_some(leader.request);
         matches.iter().for_each(|found| self.add_transmission(found, addressee));
-        self.update_weights(leader);
-        (matches.len(), matches.is_empty())
+        self.update_weights(self.cell.requests[leader.request].clip);
+        (matches.len(), (!matches.is_empty()).then_some(Choice::Plain(leader)))
     }
 
-    fn take_xor(&mut self, index: usize, limit: usize, exclusive_counts: &mut [usize]) -> (usize, bool) {
-        let group = self.pool.groups()[index];
-        let exclusive_count = group.members().map(|slot| exclusive_counts[slot]).max().unwrap_or(0);
-        let limit =
-            group.members().map(|slot| self.weights.count_usable(slot)).fold(limit.min(exclusive_count), usize::min);
-        if limit == 0 {
-            return (0, true);
-        }
-        let mut count = 0;
-        let mut is_exhausted = !self.matcher.load_group(self.cell, &group, CANDIDATE_LIMIT);
-        while !is_exhausted && count < limit && self.get_free_airtime_s() > 0.0 {
-            match self.matcher.take_match(self.cell, &self.senders) {
-                Some(found) => {
-                    self.add_transmission(&found, None);
-                    count += 1;
+    /// Returns, for each of the group's clips, the segments that all its requesters can use, by descending value.
+    fn list_usable_segments(&self, group: &Group) -> ArrayVec<SegmentFilter, MAX_TERMS> {
+        let mut filters: ArrayVec<SegmentFilter, MAX_TERMS> = ArrayVec::new();
+        for member in group.members() {
+            let (request, clip) = (member.request(), self.cell.requests[member.request()].clip);
+            let get_value = |&segment: &usize| self.weights.get_value(Part { request, segment });
+            let is_usable = |segment: &usize| member.segments() >> segment & 1 == 1 && get_value(segment) > 0.0;
+            match filters.iter_mut().find(|filter| filter.clip == clip) {
+                Some(filter) => filter.segments.retain(|segment| is_usable(segment)),
+                None => {
+                    let mut segments: PerSegment<_> = (0..MAX_SEGMENTS).filter(is_usable).collect();
+                    segments.sort_by(|left, right| get_value(right).total_cmp(&get_value(left)));
+                    filters.push(SegmentFilter { clip, segments });
                 }
-                None => is_exhausted = true,
+            }
+        }
+        filters
+    }
+
+    /// One part leads the XORs: the one of the highest value that may. The other terms come from any usable segment.
+    fn take_xor(
+        &mut self,
+        index: u32,
+        senders: SenderSet,
+        limit: usize,
+        leaders: &mut [Option<usize>],
+    ) -> (usize, Option<Choice>) {
+        let group = self.pool.groups()[index as usize];
+        let mut filters = self.list_usable_segments(&group);
+        let list_parts = |request: RequestSlot| {
+            let filter = filters.iter().find(|filter| filter.clip == self.cell.requests[request].clip);
+            filter.into_iter().flat_map(|filter| &filter.segments).map(move |&segment| Part { request, segment })
+        };
+        let parts: ArrayVec<_, { MAX_TERMS * MAX_SEGMENTS }> = group.requests().flat_map(list_parts).collect();
+        let leader = (parts.iter().filter(|part| leaders[part.to_index()] > Some(0)))
+            .max_by(|&&left, &&right| self.weights.get_value(left).total_cmp(&self.weights.get_value(right)));
+        let Some(&leader) = leader.filter(|_| filters.iter().all(|filter| !filter.segments.is_empty())) else {
+            return (0, None);
+        };
+        let leader_clip = self.cell.requests[leader.request].clip;
+        filters
+            .iter_mut()
+            .filter(|filter| filter.clip == leader_clip)
+            .for_each(|filter| filter.segments.retain(|segment| *segment == leader.segment));
+
+        let limit = limit.min(leaders[leader.to_index()].unwrap_or(0));
+        let (mut count, mut senders) = (0, senders);
+        let mut is_exhausted =
+            !self.matcher.load_group(self.cell, &group, &filters, knob!("CAND", CANDIDATE_LIMIT) as usize);
+        if senders == SenderSet::Current {
+            self.matcher.restrict_senders(&self.preferred_senders);
+        }
+        let mut next_senders = self.get_first_sender_set();
+        while !is_exhausted && count < limit && self.get_free_airtime_s() > 0.0 {
+            let Some(found) = self.matcher.take_match(self.cell, &self.preferred_senders) else {
+                (is_exhausted, next_senders) = (senders == SenderSet::Any, SenderSet::Any);
+                break;
+            };
+            self.add_transmission(&found, None);
+            count += 1;
+            if parts.iter().any(|&part| self.weights.count_usable(part) == 0) {
+                break;
+            }
+            if senders == SenderSet::Any && self.turnaround_discount < 1.0 {
+                senders = SenderSet::Current;
+                self.matcher.restrict_senders(&self.preferred_senders);
             }
         }
         if is_exhausted {
-            self.pool.mark_exhausted(index);
+            self.pool.retain_segments(self.cell, index as usize, leader_clip, !(1 << leader.segment));
         }
-        for slot in group.members().filter(|_| count > 0) {
-            exclusive_counts[slot] = exclusive_counts[slot].saturating_sub(count);
-            self.update_weights(slot);
+        if count > 0 {
+            leaders[leader.to_index()] = leaders[leader.to_index()].map(|exclusive_count| exclusive_count - count);
+            filters.iter().for_each(|filter| self.update_weights(filter.clip));
         }
-        (count, is_exhausted)
+        (count, Some(Choice::Xor(index, next_senders)))
     }
 
-    /// Updates the weights of all requesters of the clip of `slot`.
-    fn update_weights(&mut self, slot: RequestSlot) {
-        let requesters = &self.cell.clips[self.cell.requests[slot].clip].requesters;
-        requesters.iter().for_each(|&other| self.weights.update_value(other));
+    fn update_weights(&mut self, clip: ClipSlot) {
+        self.cell.clips[clip].requesters.iter().for_each(|&slot| self.weights.update_values(slot));
     }
 
     /// Appends a transmission to its sender's order, and credits it to every requester that can decode it.
@@ -208,6 +329,7 @@ impl<'a> RoundPlanner<'a> {
         let Cell { clips, requests, phones, .. } = &mut *self.cell;
         let addressee = addressee.map(|slot| requests[slot].phone);
         for &(clip_slot, piece) in &found.terms {
+            let segment = clips[clip_slot].segments.get_segment(piece);
             for &slot in &clips[clip_slot].requesters {
                 let request = &mut requests[slot];
                 if request.is_active()
@@ -219,9 +341,9 @@ impl<'a> RoundPlanner<'a> {
                             other_clip == clip_slot
                                 || bits::contains(clips[other_clip].side_information(slot), other_piece.into())
                         });
-                    request.record_transmission(self.clock.next_index(), is_useful.then_some(piece));
+                    request.record_transmission(self.clock.next_index(), is_useful.then_some((piece, segment)));
                     if is_useful {
-                        self.weights.record_transmission(slot);
+                        self.weights.record_transmission(Part { request: slot, segment });
                     }
                 }
             }
@@ -234,8 +356,13 @@ impl<'a> RoundPlanner<'a> {
         self.plan.airtime_s += self.clock.get_airtime_s(found.terms.len());
         if bits::contains(&self.senders, found.sender) {
             let order = self.plan.orders.iter_mut().rfind(|(sender, _)| *sender == found.sender);
-            order.expect("a phone in `senders` has an order").1.push(transmission);
+            let (_, transmissions) = order.expect("a phone in `senders` has an order");
+            transmissions.push(transmission);
+            if transmissions.len() >= PREFERRED_ORDER_LENGTH {
+                bits::remove(&mut self.preferred_senders, found.sender);
+            }
         } else {
+            bits::insert(&mut self.preferred_senders, found.sender);
             bits::insert(&mut self.senders, found.sender);
             self.plan.airtime_s += self.clock.turnaround_s();
             self.plan.orders.push((found.sender, vec![transmission]));

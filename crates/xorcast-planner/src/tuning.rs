@@ -5,10 +5,10 @@ use crate::groups::MAX_GROUP_SIZE;
 /// journal/delivery-tuning.md gives what each switch gains.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tuning {
-    /// Admission assumes that one transmission replaces this many plain ones. 1.6 serves up to 1.4 points more, but any
-    /// value above 1 counts on XORs that a sharer loss can remove, and so voids the deadline promise. Raise it only to
-    /// measure the price of that promise (journal/admission.md).
-    pub xor_credit: f64,
+    /// Scales the bus occupancy up to which requests are admitted. The origin's ledger backs what exceeds the bus.
+    pub bus_credit: f64,
+    /// Share of the window that originals leave free when all requests in low renditions would just fill the bus.
+    pub low_reserve: f64,
     /// Share of the window that admission keeps for requests that cost little airtime.
     pub reserved_share: f64,
     /// Limit on the receivers that the search combines.
@@ -22,8 +22,9 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            xor_credit: 1.0,
-            reserved_share: 0.3,
+            bus_credit: crate::knob!("CREDIT", 1.0),
+            low_reserve: crate::knob!("LOWRES", 0.4),
+            reserved_share: crate::knob!("RESERVED", 0.35),
             max_group_size: MAX_GROUP_SIZE,
             is_paced: true,
             uses_spare_origin: true,

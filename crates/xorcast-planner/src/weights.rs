@@ -1,16 +1,20 @@
-//! The value of delivering one piece to each request.
+//! The value of delivering one piece to each segment of each request.
 //!
 //! A weight is a price times an urgency. The price is the airtime that a piece of the request usually costs, so a
-//! partner that is hard to serve otherwise is preferred. The urgency paces the request over its whole window, in which
-//! it meets the most partners. A lightly loaded cell needs no partners, and serves in deadline order instead.
+//! partner that is hard to serve otherwise is preferred. The urgency paces each segment over its whole window, in which
+//! it meets the most partners. A lightly loaded cell needs no partners, and serves in order of due time instead.
 
 use xorcast_admission::Demand;
 use xorcast_admission::time_budget::FAULT_GAP_S;
+use xorcast_proto::MAX_SEGMENTS;
 use xorcast_proto::timing::PROGRESS_INTERVAL;
 
 use crate::cell::Cell;
 use crate::clip::Clip;
+use crate::groups::{Member, SEGMENT_SET_COUNT};
+use crate::knob;
 use crate::request::RequestSlot;
+use crate::segments::Part;
 
 /// A cell paces its requests when its plain schedule is longer than this share of the deadline.
 const PACING_BACKLOG_SHARE: f64 = 0.2;
@@ -32,13 +36,19 @@ pub fn estimate_price(cell: &Cell, clip: &Clip) -> f64 {
     // An XOR needs the piece on a partner and on another phone that sends it.
     let replicated_share = (clip.mean_holder_count - 1.0).clamp(0.0, SUFFICIENT_SENDER_COUNT) / SUFFICIENT_SENDER_COUNT;
     let partner_count = cell.requests.len() as f64 * clip.cached_fraction * replicated_share;
-    (1.0 + PRICE_SLOPE * partner_count).powf(-PRICE_EXPONENT)
+    (1.0 + knob!("PSLOPE", PRICE_SLOPE) * partner_count).powf(-knob!("PEXP", PRICE_EXPONENT))
+}
+
+/// Returns the expected receivers of a transmission of `clip`.
+pub fn estimate_receiver_count(cell: &Cell, clip: &Clip) -> f64 {
+    let other_count = if cell.is_multicast() { clip.requesters.len() - 1 } else { 0 };
+    1.0 / estimate_price(cell, clip) + knob!("MGAIN", MULTICAST_GAIN) * other_count as f64
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Pace {
     price: f32,
-    /// Pieces that the request would have left if it advanced evenly.
+    /// Pieces that the segment would have left if it advanced evenly.
     even_piece_count: f32,
     unplanned_count: f32,
     delivery_ratio: f32,
@@ -46,71 +56,93 @@ struct Pace {
 
 #[derive(Debug, Default)]
 pub struct Weights {
+    /// Indexed by [`Part::to_index`], like `values`.
     paces: Vec<Pace>,
-    /// Indexed as [`crate::groups::Group::sum_weights`] expects. Negative infinity for a request that needs nothing.
+    /// Negative infinity for a segment that needs nothing.
     values: Vec<f32>,
+    /// For each [`Member`], the highest value among its segments.
+    member_values: Vec<f32>,
     is_paced: bool,
 }
 
 impl Weights {
-    /// `unplanned_counts` parallels `cell.queue` and `demands`: the pieces that the bus should still deliver.
+    /// `unplanned_counts` parallels `demands`: the pieces that the bus should still deliver.
     pub fn new(cell: &Cell, demands: &[Demand], unplanned_counts: &[f64], backlog_share: f64) -> Self {
         let slot_count = cell.queue.iter().max().map_or(0, |slot| slot + 1);
         let mut weights = Self {
-            paces: vec![Pace::default(); slot_count],
-            values: vec![0.0; slot_count + 1],
-            is_paced: backlog_share > PACING_BACKLOG_SHARE && cell.tuning.is_paced && cell.is_multicast(),
+            paces: vec![Pace::default(); slot_count * MAX_SEGMENTS],
+            values: vec![f32::NEG_INFINITY; slot_count * MAX_SEGMENTS],
+            member_values: vec![f32::NEG_INFINITY; (slot_count + 1) * SEGMENT_SET_COUNT],
+            is_paced: backlog_share > knob!("PACE", PACING_BACKLOG_SHARE)
+                && cell.tuning.is_paced
+                && cell.is_multicast(),
         };
-        let mut rank = 0.0;
-        for ((&slot, demand), &unplanned_count) in cell.queue.iter().zip(demands).zip(unplanned_counts) {
-            let clip = &cell.clips[cell.requests[slot].clip];
-            let price = if weights.is_paced {
-                1.0 / (1.0 / estimate_price(cell, clip) + MULTICAST_GAIN * (clip.requesters.len() - 1) as f64)
+        weights.member_values[0] = 0.0;
+        let mut order: Vec<_> = demands.iter().zip(unplanned_counts).filter(|(_, count)| **count > 0.0).collect();
+        if !weights.is_paced {
+            order.sort_by(|left, right| left.0.due_in_s.total_cmp(&right.0.due_in_s));
+        }
+        for (rank, (demand, &unplanned_count)) in (1..).zip(order) {
+            let segment = &cell.requests[demand.request].segments[demand.segment];
+            let deadline_s = cell.parameters.deadline_s;
+            let (price, time_share) = if demand.due_in_s < demand.time_left_s - knob!("EARLY", 1.0) {
+                let window_s = segment.start_time.map_or(0.0, |time| time.as_secs_f64()).max(1.0);
+                (knob!("BOOST", 1.2), (demand.due_in_s - knob!("PMARGIN", 0.3)).max(0.02) / window_s)
             } else {
-                rank += f64::from(unplanned_count > 0.0);
-                1.0 + 1.0 / rank.max(1.0)
+                (1.0, (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02) / deadline_s)
             };
-            let time_share = (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02)
-                / cell.parameters.deadline_s;
-            weights.paces[slot] = Pace {
-                price: price as f32,
-                even_piece_count: (f64::from(clip.source_piece_count) * time_share) as f32,
+            weights.paces[Part::from(demand).to_index()] = Pace {
+                price: if weights.is_paced { price / demand.receiver_count } else { 1.0 + 1.0 / f64::from(rank) }
+                    as f32,
+                even_piece_count: (f64::from(segment.source_piece_count) * time_share) as f32,
                 unplanned_count: unplanned_count as f32,
                 delivery_ratio: demand.delivery_ratio as f32,
             };
-            weights.update_value(slot);
         }
+        cell.queue.iter().for_each(|&slot| weights.update_values(slot));
         weights
     }
 
-    pub fn values(&self) -> &[f32] {
-        &self.values
+    pub fn member_values(&self) -> &[f32] {
+        &self.member_values
     }
 
-    pub fn get_value(&self, slot: RequestSlot) -> f32 {
-        self.values[slot + 1]
+    pub fn part_count(&self) -> usize {
+        self.values.len()
     }
 
-    /// Returns the transmissions that `slot` can still use.
-    pub fn count_usable(&self, slot: RequestSlot) -> usize {
-        let pace = &self.paces[slot];
+    pub fn get_value(&self, part: Part) -> f32 {
+        self.values[part.to_index()]
+    }
+
+    /// Returns the transmissions that `part` can still use.
+    pub fn count_usable(&self, part: Part) -> usize {
+        let pace = &self.paces[part.to_index()];
         (pace.unplanned_count / pace.delivery_ratio).ceil() as usize
     }
 
-    /// Counts a transmission for `slot`. Its value changes at the next [`Self::update_value`].
-    pub fn record_transmission(&mut self, slot: RequestSlot) {
-        let pace = &mut self.paces[slot];
+    /// Counts a transmission for `part`. Its value changes at the next [`Self::update_values`].
+    pub fn record_transmission(&mut self, part: Part) {
+        let pace = &mut self.paces[part.to_index()];
         pace.unplanned_count -= pace.delivery_ratio;
     }
 
-    pub fn update_value(&mut self, slot: RequestSlot) {
-        let pace = &self.paces[slot];
-        self.values[slot + 1] = if pace.unplanned_count <= 0.0 {
-            f32::NEG_INFINITY
-        } else if self.is_paced {
-            pace.price * (pace.unplanned_count / pace.even_piece_count).min(MAX_URGENCY)
-        } else {
-            pace.price
-        };
+    pub fn update_values(&mut self, request: RequestSlot) {
+        let member_values = &mut self.member_values[Member::get_first_index(request)..][..SEGMENT_SET_COUNT];
+        for segment in 0..MAX_SEGMENTS {
+            let index = Part { request, segment }.to_index();
+            let pace = &self.paces[index];
+            let value = if pace.unplanned_count <= 0.0 {
+                f32::NEG_INFINITY
+            } else if self.is_paced {
+                pace.price
+                    * (pace.unplanned_count / pace.even_piece_count).powf(knob!("UEXP", 0.5) as f32).min(MAX_URGENCY)
+            } else {
+                pace.price
+            };
+            self.values[index] = value;
+            let (without, with) = member_values.split_at_mut(1 << segment);
+            with.iter_mut().zip(without).for_each(|(target, other)| *target = value.max(*other));
+        }
     }
 }

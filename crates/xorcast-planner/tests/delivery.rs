@@ -206,7 +206,7 @@ fn overdue_requests_of_resumed_phones_make_no_other_request_late() {
     cell.run_for(15.0, 4.0);
     let suspended = std::mem::take(&mut cell.open);
     let suspended_ids: Vec<_> = suspended.iter().map(|download| download.spec.id).collect();
-    suspended_ids.iter().for_each(|&id| cell.planner.close(id));
+    suspended_ids.iter().for_each(|&id| cell.planner.close_request(id));
     cell.run_for(21.0, 4.0);
     suspended.into_iter().for_each(|download| cell.resume_download(download));
     cell.run_for(40.0, 4.0);

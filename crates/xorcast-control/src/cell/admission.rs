@@ -1,4 +1,5 @@
 //! The path of a new request: reserve capacity, commit, activate, and answer with a signed acceptance.
+//! If the original does not fit at any of these steps, the low rendition takes the same path when the app allows it.
 //!
 //! The local catalog can lag, so it only supplies a first guess of the clip's version. The commit decides the version,
 //! and also whether the clip is unknown or the match is closed. Every request of a phone that stays in the cell gets
@@ -10,7 +11,7 @@ use xorcast_planner::{Activation, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Acceptance, Accepted, CoordinatorMessage, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    RefusalReason, RequestId, Timestamp,
+    RefusalReason, Rendition, RequestId, Timestamp,
 };
 
 use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
@@ -27,6 +28,7 @@ const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
 
 pub(super) struct PendingRequest {
     clip_id: String,
+    allows_low_rendition: bool,
     intact_pieces: Option<Box<IntactPieces>>,
     /// The time of the fan's request.
     requested_at: Timestamp,
@@ -46,8 +48,12 @@ struct Proposal {
 
 pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
     let manifest = &version.manifest.payload;
-    let (encoding_hash, source_piece_count) = (xorcast_coding::hash_encoding(manifest), manifest.source_piece_count);
-    RequestSpec { id, content: version.content, encoding_hash, source_piece_count, deadline, intact_pieces: None }
+    let spec = RequestSpec::new(id, version.content, xorcast_coding::hash_encoding(manifest), manifest, deadline);
+    RequestSpec { rendition: version.rendition, ..spec }
+}
+
+fn draw_refusal(context: &mut Context, reason: RefusalReason) -> Refusal {
+    Refusal { reason, retry_after: Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS)) }
 }
 
 impl PlannerTerm {
@@ -55,7 +61,7 @@ impl PlannerTerm {
         &mut self,
         context: &mut Context,
         id: RequestId,
-        clip_id: String,
+        (clip_id, allows_low_rendition): (String, bool),
         age: Duration,
         intact_pieces: Option<Box<IntactPieces>>,
     ) {
@@ -65,7 +71,7 @@ impl PlannerTerm {
                 return context.send_message(id.phone, CoordinatorMessage::Accepted(Box::new(accepted.clone())));
             }
             self.active_requests.remove(&id);
-            self.planner.close(id);
+            self.planner.close_request(id);
         }
         if self.pending_requests.contains_key(&id) {
             return;
@@ -87,7 +93,14 @@ impl PlannerTerm {
         }
         let requested_at = context.now - (age + context.shared.config.parameters.control_rtt() / 2);
         let acknowledge_at = context.now + PROGRESS_INTERVAL;
-        let request = PendingRequest { clip_id, intact_pieces, requested_at, acknowledge_at, proposal: None };
+        let request = PendingRequest {
+            clip_id,
+            allows_low_rendition,
+            intact_pieces,
+            requested_at,
+            acknowledge_at,
+            proposal: None,
+        };
         self.pending_requests.insert(id, request);
         if self.warm_up.is_none() {
             self.admit_local_version(context, id);
@@ -108,18 +121,20 @@ impl PlannerTerm {
     }
 
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
+        let low_rendition = version.as_ref().and_then(|version| self.find_low_rendition(context, id, version));
         let request = self.pending_requests.get_mut(&id).expect("the caller passes a pending request");
         let deadline = request.requested_at + context.shared.config.parameters.deadline();
         let spec = version.as_ref().map(|version| {
             let intact = request.intact_pieces.as_ref().filter(|intact| intact.content == version.content);
             RequestSpec {
+                low_piece_count: low_rendition.map(|low| low.manifest.payload.source_piece_count),
                 intact_pieces: intact.map(|intact| intact.pieces.clone()),
                 ..build_request_spec(id, version, deadline)
             }
         });
-        let booking = match spec.map_or(Ok(None), |spec| self.planner.admit(context.now, context.state, spec)) {
+        let booking = match spec.map_or(Ok(None), |spec| self.planner.admit_request(context.now, context.state, spec)) {
             Ok(booking) => booking,
-            Err(refusal) => return self.refuse_request(context, id, refusal),
+            Err(refusal) => return self.downgrade_or_refuse(context, id, version, refusal),
         };
         let content = version.as_ref().map(|version| version.content);
         let command = Command::Admit { request: id, clip_id: request.clip_id.clone(), content, deadline, booking };
@@ -141,19 +156,23 @@ impl PlannerTerm {
         match (response, version) {
             (Response::Admitted, Some(version)) => self.activate_request(context, id, version),
             (Response::VersionChanged(current), _) => {
-                self.planner.close(id);
+                self.planner.close_request(id);
                 self.admit_version(context, id, Some(current));
             }
-            (Response::Refused(reason), _) => self.refuse_with_jitter(context, id, reason),
+            (Response::Refused(reason), version) => {
+                let refusal = draw_refusal(context, reason);
+                self.downgrade_or_refuse(context, id, version, refusal);
+            }
             _ => self.refuse_with_jitter(context, id, RefusalReason::Unavailable),
         }
     }
 
     fn activate_request(&mut self, context: &mut Context, id: RequestId, version: ClipVersion) {
-        let Activation { seed_piece_count, admitted_deficit } = match self.planner.activate(context.now, id) {
-            Ok(activation) => activation,
-            Err(refusal) => return self.refuse_request(context, id, refusal),
-        };
+        let Activation { seed_piece_count, admitted_deficit } =
+            match self.planner.activate_request(context.now, context.state, id) {
+                Ok(activation) => activation,
+                Err(refusal) => return self.downgrade_or_refuse(context, id, Some(version), refusal),
+            };
         let request = self.pending_requests.remove(&id).expect("the caller passes a pending request");
         let config = &context.shared.config;
         let acceptance = config.signing_key.sign(Acceptance {
@@ -200,15 +219,41 @@ impl PlannerTerm {
         expired_ids.into_iter().for_each(|id| self.refuse_with_jitter(context, id, RefusalReason::Unavailable));
     }
 
+    /// Returns the low rendition that the pending request `id` may take instead of `version`.
+    fn find_low_rendition<'a>(
+        &self,
+        context: &Context<'a>,
+        id: RequestId,
+        version: &ClipVersion,
+    ) -> Option<&'a ClipVersion> {
+        let is_allowed = self.pending_requests[&id].allows_low_rendition && version.rendition == Rendition::Original;
+        context.state.get_low_rendition(version.content).filter(|_| is_allowed)
+    }
+
+    fn downgrade_or_refuse(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        version: Option<ClipVersion>,
+        refusal: Refusal,
+    ) {
+        match version.and_then(|version| self.find_low_rendition(context, id, &version)) {
+            Some(low) if refusal.reason == RefusalReason::Overloaded => {
+                self.admit_version(context, id, Some(low.clone()))
+            }
+            _ => self.refuse_request(context, id, refusal),
+        }
+    }
+
     fn refuse_with_jitter(&mut self, context: &mut Context, id: RequestId, reason: RefusalReason) {
-        let retry_after = Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS));
-        self.refuse_request(context, id, Refusal { reason, retry_after });
+        let refusal = draw_refusal(context, reason);
+        self.refuse_request(context, id, refusal);
     }
 
     fn refuse_request(&mut self, context: &mut Context, id: RequestId, Refusal { reason, retry_after }: Refusal) {
         let proposal = self.pending_requests.remove(&id).and_then(|request| request.proposal);
         if proposal.is_some_and(|proposal| proposal.version.is_some()) {
-            self.planner.close(id);
+            self.planner.close_request(id);
             self.closed_requests.push(id);
         }
         context.shared.counters.refused_count += 1;

@@ -109,6 +109,9 @@ impl CellController {
                     self.remove_phone(phone);
                 }
             }
+            CellInput::PhoneMoved { is_departure } => {
+                self.term.iter_mut().for_each(|term| term.planner.record_move(now, is_departure));
+            }
             CellInput::Committed { serial, response } => {
                 if let Some(term) = &mut self.term {
                     term.handle_commit(

@@ -23,7 +23,7 @@ use crate::{Command, VenueState};
 
 /// Closed requests are committed, and abandoned ones are dropped, at this interval.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
-/// The cell's load in the origin pool is compared with its true load at this interval.
+/// The cell's load in the origin ledger is compared with its true load at this interval.
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Older closes are dropped during a long outage of the log.
 const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
@@ -160,8 +160,14 @@ impl PlannerTerm {
             }
             // The phone sent this to an earlier planner, and repeats it when it receives the `Announce`.
             _ if !self.phones.contains_key(&phone) => {}
-            PhoneMessage::Request { serial, clip_id, age, intact_pieces, .. } => {
-                self.handle_request(context, RequestId { phone, serial }, clip_id, age, intact_pieces);
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces } => {
+                self.handle_request(
+                    context,
+                    RequestId { phone, serial },
+                    (clip_id, allows_low_rendition),
+                    age,
+                    intact_pieces,
+                );
             }
             PhoneMessage::Resume { acceptance, progress, was_suspended } => {
                 self.handle_resume(context, phone, *acceptance, &progress, was_suspended);
@@ -220,7 +226,7 @@ impl PlannerTerm {
         } else if self.pending_requests.remove(&id).is_none() {
             return;
         }
-        self.planner.close(id);
+        self.planner.close_request(id);
         self.closed_requests.push(id);
     }
 
@@ -255,8 +261,7 @@ impl PlannerTerm {
             return;
         }
         self.next_load_report_at = context.now + LOAD_REPORT_INTERVAL;
-        let (load, parameters) = (self.planner.measure_load(context.now), &context.shared.config.parameters);
-        if context.state.get_origin_pool().is_report_due(&load, parameters) {
+        if let Some(load) = self.planner.measure_load(context.now, context.state) {
             let serial = context.allocate_proposal_serial();
             context.propose_command(serial, Command::RecordLoad(load));
         }
@@ -277,7 +282,7 @@ impl PlannerTerm {
             now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
         };
         for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
-            self.planner.close(id);
+            self.planner.close_request(id);
             self.closed_requests.push(id);
         }
         if !self.closed_requests.is_empty() {

@@ -59,7 +59,7 @@ impl PlannerTerm {
             }
             // Two planners can both have admitted the request. The acceptance that the phone took prevails.
             self.pending_requests.remove(&id);
-            self.planner.close(id);
+            self.planner.close_request(id);
             let manifest = version.manifest.clone();
             let seed_piece_count = manifest.payload.source_piece_count;
             let accepted = Accepted {
@@ -75,7 +75,7 @@ impl PlannerTerm {
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let spec = build_request_spec(id, version, acceptance.payload.deadline);
-        let deadline = self.planner.resume(context.now, context.state, spec, progress, was_suspended);
+        let deadline = self.planner.resume_request(context.now, context.state, spec, progress, was_suspended);
         if has_new_allowance || deadline != acceptance.payload.deadline {
             let resumptions = self.resumption_counts.entry(id).or_default();
             resumptions.count += 1;

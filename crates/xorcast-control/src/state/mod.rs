@@ -22,7 +22,7 @@ use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
 pub use version1::Version1State;
 use write_revisions::WriteRevisions;
-use xorcast_admission::{OriginBooking, OriginPool};
+use xorcast_admission::{Booking, OriginLedger};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
@@ -35,7 +35,7 @@ const CHANGED_PHONES_CAPACITY: usize = 4096;
 struct OpenRequest {
     content: ContentId,
     deadline: Timestamp,
-    booking: Option<OriginBooking>,
+    booking: Option<Booking>,
 }
 
 /// The replicated state. A clone takes milliseconds, so a driver clones it and serializes the clone without a lock.
@@ -51,7 +51,7 @@ pub struct VenueState {
     allocation: CommittedAllocation,
     phones: PhoneTable,
     open_requests: BTreeMap<RequestId, OpenRequest>,
-    origin_pool: OriginPool,
+    origin_ledger: OriginLedger,
     /// Counts the recorded placement reports.
     placement_revision: u64,
     /// The phones of the latest reports, newest first.
@@ -72,7 +72,7 @@ impl Default for VenueState {
             allocation: CommittedAllocation::default(),
             phones: PhoneTable::default(),
             open_requests: BTreeMap::new(),
-            origin_pool: OriginPool::default(),
+            origin_ledger: OriginLedger::default(),
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
@@ -126,7 +126,7 @@ impl VenueState {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
-            Command::RecordLoad(load) => self.origin_pool.record_load(load),
+            Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
             Command::SkipIdentifiers { now } => {
                 // The leader commits fewer than one allocation a second.
@@ -152,7 +152,7 @@ impl VenueState {
         clip_id: &str,
         content: Option<ContentId>,
         deadline: Timestamp,
-        booking: Option<OriginBooking>,
+        booking: Option<Booking>,
     ) -> Response {
         match self.get_current_version(clip_id) {
             None => Response::Refused(RefusalReason::UnknownClip),
@@ -166,7 +166,7 @@ impl VenueState {
                 let request = OpenRequest { content, deadline, booking };
                 // A repeated proposal books nothing further.
                 let is_repeated = self.open_requests.get(&id) == Some(&request);
-                if !is_repeated && booking.is_some_and(|booking| !self.origin_pool.try_book(booking)) {
+                if !is_repeated && booking.is_some_and(|booking| !self.origin_ledger.try_book(booking)) {
                     return Response::Refused(RefusalReason::Overloaded);
                 }
                 self.open_requests.insert(id, request);
@@ -191,10 +191,6 @@ impl VenueState {
     /// Returns the revision of the latest [`Command::ApiWrite`].
     pub fn get_write_revision(&self) -> u64 {
         self.write_revisions.latest
-    }
-
-    pub(crate) fn get_origin_pool(&self) -> &OriginPool {
-        &self.origin_pool
     }
 
     pub(crate) fn get_catalog_revision(&self) -> u64 {
@@ -224,6 +220,10 @@ impl VenueState {
 }
 
 impl PlacementView for VenueState {
+    fn get_origin_ledger(&self) -> &OriginLedger {
+        &self.origin_ledger
+    }
+
     fn get_layout(&self, content: ContentId) -> Option<Layout> {
         self.allocation.get_clip(content).map(|clip| clip.layout)
     }

@@ -3,7 +3,7 @@
 //! Once a format is released, a change to it needs a new `FORMAT_VERSION` in `xorcast-coordinator`. To recreate the fixture:
 //! `cargo test -p xorcast-control -- --ignored write_fixture`.
 
-use xorcast_admission::{CellLoad, HandoverEnvelope, OriginBooking, OriginNeed};
+use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
 use xorcast_control::{Command, Forecast, Phase, Response, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
@@ -39,17 +39,18 @@ fn list_commands() -> Vec<Command> {
     let (phone, content, deadline) = (PhoneId(7), ContentId(0), Timestamp(20_000_000));
     let request = RequestId { phone, serial: RequestSerial(3) };
     let holdings = vec![Holding { content, prefix_length: 300, retracted: vec![5] }];
-    let need = OriginNeed {
-        pool_time_s: 2.0,
-        sharer_loss_share: 0.25,
-        overflow_share: 0.375,
-        bus_request_count: 1.0,
-        unicast_share: 0.5,
-        unicast_square_sum: 0.125,
+    let load = CellLoad {
+        cell: CellId(3),
+        measured_at: Timestamp(1),
+        expires_at: deadline,
+        scenarios: [1, 2, 3, 4, 5].map(|rate| ScenarioLoad { summed_rate: rate, peak_rate: 10 * rate }),
+        moving_rate: 6,
+        largest_request_rate: 7,
+        occupied_bus_rate: 8,
+        sharer_count: 9,
+        has_failed: true,
     };
-    let load = CellLoad { cell: CellId(3), measured_at: Timestamp(1), need, expires_at: deadline, supply_share: 0.75 };
-    let handover = HandoverEnvelope { cell_count: 4, moving_share: 0.1 };
-    let booking = OriginBooking { load, handover, pool_time_limit_s: Some(17.0), share_limit: Some(1.0) };
+    let booking = Booking { load, limits: [Some(1), None, Some(300), None, None] };
     vec![
         Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
         Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),

@@ -4,9 +4,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use xorcast_admission::OriginLedger;
 use xorcast_placement::{ClipForecast, allocate, list_pieces};
 use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
-use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{
+    FRAME_LIFETIME, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL,
+};
 use xorcast_proto::*;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -17,6 +20,7 @@ pub struct Placement {
     pub forecast: Vec<f64>,
     /// Indexed by clip, then by phone.
     pub holdings: Vec<Vec<Holding>>,
+    ledger: OriginLedger,
 }
 
 impl Placement {
@@ -33,6 +37,10 @@ impl Placement {
 impl PlacementView for Placement {
     fn get_layout(&self, content: ContentId) -> Option<Layout> {
         self.layouts[content.0 as usize]
+    }
+
+    fn get_origin_ledger(&self) -> &OriginLedger {
+        &self.ledger
     }
 
     fn get_forecast_share(&self, content: ContentId) -> f64 {
@@ -66,6 +74,9 @@ pub struct Download {
     pub xor_count: u32,
     pub plain_count: u32,
     pub origin_count: u32,
+    /// The earliest start of playback without a stall, after the request.
+    pub startup_s: f64,
+    map: PieceMap,
     pieces: PieceSet,
     progress: Progress,
     is_piece_set_requested: bool,
@@ -77,11 +88,22 @@ impl Download {
         self.finished_at.is_some_and(|time| time <= self.spec.deadline)
     }
 
-    fn insert_piece(&mut self, piece: PieceIndex) -> bool {
-        let is_useful = self.progress.segments[0].deficit > 0 && !self.pieces.contains(piece);
+    fn insert_piece(&mut self, now: Timestamp, piece: PieceIndex) -> bool {
+        let segment = &mut self.progress.segments[self.map.locate_piece(piece).0];
+        let is_useful = segment.deficit > 0 && !self.pieces.contains(piece);
         self.pieces.insert(piece);
-        self.progress.segments[0].deficit -= u32::from(is_useful);
+        segment.deficit -= u32::from(is_useful);
+        if is_useful && segment.deficit == 0 {
+            self.report_at = now;
+        }
         is_useful
+    }
+
+    /// Returns the seconds from the request to `now`, less the playback time of the first incomplete segment.
+    fn measure_lag_s(&self, now: Timestamp, deadline: Duration) -> f64 {
+        let mut segments = self.spec.segments.iter().zip(&self.progress.segments);
+        let needed_at = segments.find(|(_, progress)| progress.deficit > 0).map(|(segment, _)| segment.start_time);
+        needed_at.map_or(f64::NEG_INFINITY, |time| now.seconds_since(self.spec.deadline - deadline + time))
     }
 }
 
@@ -108,6 +130,8 @@ pub struct MockCell {
     pub planner_time: Duration,
     pub now: Timestamp,
     pub random: fastrand::Rng,
+    /// `None` delivers each clip as one segment.
+    pub playback: Option<Playback>,
     source_piece_count: u32,
     held: HashMap<(PhoneId, ContentId), PieceSet>,
     events: BTreeMap<(Timestamp, u64), Event>,
@@ -144,6 +168,7 @@ impl MockCell {
         let mut placement = Placement {
             layouts: vec![None; clip_count as usize],
             forecast,
+            ledger: OriginLedger::default(),
             holdings: vec![vec![Holding::default(); phone_count]; clip_count as usize],
         };
         for role in 0..phone_count {
@@ -163,7 +188,9 @@ impl MockCell {
             ordered_count: 0,
             renewed_at: START,
         };
+        let size_bytes = u64::from(source_piece_count) * parameters.geometry.piece_bytes();
         let mut cell = Self {
+            playback: Some(Playback::at_constant_rate(parameters.geometry, size_bytes, Duration::from_secs(60))),
             planner: Planner::with_tuning(
                 &parameters,
                 tuning,
@@ -218,40 +245,44 @@ impl MockCell {
         self.request_count += 1;
         let id = RequestId { phone, serial: RequestSerial(self.request_count) };
         let deadline = self.now + self.parameters.deadline();
+        let whole = Segment { source_piece_count: self.source_piece_count, start_time: Duration::ZERO };
         let spec = RequestSpec {
             id,
             content,
             encoding_hash: [0; 32],
-            source_piece_count: self.source_piece_count,
+            rendition: Rendition::Original,
+            segments: self.playback.clone().map_or_else(|| [whole].into_iter().collect(), |playback| playback.segments),
+            has_playback: self.playback.is_some(),
+            low_piece_count: None,
             deadline,
             intact_pieces: None,
         };
         let started_at = Instant::now();
-        let result = self
-            .planner
-            .admit(self.now, &self.placement, spec.clone())
-            .and_then(|_| self.planner.activate(self.now, id));
+        let result = self.planner.admit_request(self.now, &self.placement, spec.clone()).and_then(|booking| {
+            assert!(booking.is_none_or(|booking| self.placement.ledger.try_book(booking)));
+            self.planner.activate_request(self.now, &self.placement, id)
+        });
         self.planner_time += started_at.elapsed();
         if result.is_ok() {
             let held = self.placement.list_held(phone, content);
-            let deficit = self.source_piece_count.saturating_sub(held.len() as u32);
-            self.open.push(Download {
+            let counts: Vec<_> = spec.segments.iter().map(|segment| segment.source_piece_count).collect();
+            let segments =
+                counts.iter().map(|&deficit| SegmentProgress { deficit, open_fetch_piece_count: 0 }).collect();
+            let mut download = Download {
                 spec,
+                startup_s: 0.0,
+                map: PieceMap::new(&counts),
                 finished_at: None,
                 xor_count: 0,
                 plain_count: 0,
                 origin_count: 0,
-                pieces: held.into_iter().collect(),
-                progress: Progress {
-                    serial: id.serial,
-                    segments: [xorcast_proto::SegmentProgress { deficit, open_fetch_piece_count: 0 }]
-                        .into_iter()
-                        .collect(),
-                    ..Progress::default()
-                },
+                pieces: PieceSet::default(),
+                progress: Progress { serial: id.serial, segments, ..Progress::default() },
                 is_piece_set_requested: false,
                 report_at: self.now + PROGRESS_INTERVAL,
-            });
+            };
+            held.into_iter().for_each(|piece| _ = download.insert_piece(self.now, piece));
+            self.open.push(download);
         }
         result.is_ok()
     }
@@ -259,7 +290,7 @@ impl MockCell {
     /// Returns a download that was taken out of `open`, as a phone does after a suspension.
     pub fn resume_download(&mut self, download: Download) {
         let progress = Progress { pieces: Some(download.pieces.clone()), ..download.progress.clone() };
-        self.planner.resume(self.now, &self.placement, download.spec.clone(), &progress, false);
+        self.planner.resume_request(self.now, &self.placement, download.spec.clone(), &progress, false);
         self.open.push(download);
     }
 
@@ -312,6 +343,11 @@ impl MockCell {
                 self.planner.handle_message(self.now, PhoneId(index), &PhoneMessage::RenewLease, &mut outputs);
             }
         }
+        if (self.now - START).as_millis().is_multiple_of(500)
+            && let Some(load) = self.planner.measure_load(self.now, &self.placement)
+        {
+            self.placement.ledger.record_load(load);
+        }
         self.serve_grants();
         self.report_progress();
         if self.planner.next_timeout().is_some_and(|time| time <= self.now) {
@@ -331,27 +367,25 @@ impl MockCell {
                 self.open.push(download);
                 continue;
             }
-            if download.progress.segments[0].deficit == 0 && !is_lying {
+            if download.progress.sum_deficits() == 0 && !is_lying {
                 download.finished_at = Some(self.now);
-                self.planner.close(id);
+                self.planner.close_request(id);
                 if self.offers_seeds {
                     self.offer_seed(id.phone, download.spec.content);
                 }
                 self.finished.push(download);
                 continue;
             }
+            let lag_s = download.measure_lag_s(self.now + STEP, self.parameters.deadline());
+            download.startup_s = download.startup_s.max(lag_s);
             if self.now >= download.report_at {
-                download.report_at = self.now + PROGRESS_INTERVAL;
+                let is_urgent = download.spec.has_playback && lag_s > -1.0;
+                download.report_at = self.now + if is_urgent { URGENT_PROGRESS_INTERVAL } else { PROGRESS_INTERVAL };
                 let mut progress = download.progress.clone();
                 progress.pieces = download.is_piece_set_requested.then(|| download.pieces.clone());
                 if is_lying {
-                    progress = Progress {
-                        segments: [xorcast_proto::SegmentProgress { deficit: u32::MAX, open_fetch_piece_count: 0 }]
-                            .into_iter()
-                            .collect(),
-                        pieces: Some(PieceSet::default()),
-                        ..progress
-                    };
+                    progress.segments.iter_mut().for_each(|segment| segment.deficit = u32::MAX);
+                    progress.pieces = Some(PieceSet::default());
                 }
                 self.send_message(self.now, id.phone, PhoneMessage::Progress(progress));
             }
@@ -423,8 +457,9 @@ impl MockCell {
         self.get_held(grant.phone, grant.content).insert(piece);
         for download in &mut self.open {
             if (download.spec.id.phone, download.spec.content) == (grant.phone, grant.content) {
-                download.origin_count += u32::from(download.insert_piece(piece));
-                let open_count = &mut download.progress.segments[0].open_fetch_piece_count;
+                download.origin_count += u32::from(download.insert_piece(self.now, piece));
+                let open_count =
+                    &mut download.progress.segments[download.map.locate_piece(piece).0].open_fetch_piece_count;
                 *open_count += 1;
                 if following_count == 0 {
                     *open_count = open_count.saturating_sub(grant.piece_count);
@@ -453,6 +488,7 @@ impl MockCell {
         let arrival_s = (self.now + self.parameters.control_rtt() / 2).seconds_since(START);
         let expiry_s = arrival_s + FRAME_LIFETIME.as_secs_f64();
         let (mut outcome, mut end_s) = (OrderOutcome::Sent, arrival_s);
+        self.bus_free_at_s = self.bus_free_at_s.max(arrival_s) + self.parameters.bus_turnaround_us * 1e-6;
         for transmission in order.transmissions {
             self.check_transmission(sender, &transmission);
             let mut header = Vec::new();
@@ -511,7 +547,7 @@ impl MockCell {
             let round_frame_count =
                 progress.latest_round.filter(|latest| latest.0 == round).map_or(0, |latest| latest.1);
             progress.latest_round = Some((round, round_frame_count + 1));
-            if term.is_some_and(|term| download.insert_piece(term.piece)) {
+            if term.is_some_and(|term| download.insert_piece(self.now, term.piece)) {
                 *if transmission.terms.len() > 1 { &mut download.xor_count } else { &mut download.plain_count } += 1;
             }
         }

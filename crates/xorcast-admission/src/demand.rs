@@ -1,0 +1,52 @@
+//! The planner's measurements of one segment of one request.
+
+/// What one segment of one request still needs. Functions take slices in the order of `time_left_s`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Demand {
+    /// Equal for the segments of one request.
+    pub request: usize,
+    pub segment: usize,
+    /// A small index that is equal for the demands that one plain transmission serves together.
+    pub flow: usize,
+    /// Time until the last piece must have arrived.
+    pub time_left_s: f64,
+    /// Time until a player needs the segment; at most `time_left_s`. Only the planner's preferences depend on it.
+    pub due_in_s: f64,
+    pub piece_count: f64,
+    /// Pieces that `piece_count` omits because they have been ordered, and that an outage would lose.
+    pub in_flight_count: f64,
+    /// The part of `piece_count` that the bus can carry.
+    pub bus_piece_count: f64,
+    /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier demands of the flow can deliver.
+    /// It binds when the phones lack different pieces.
+    pub shareable_count: f64,
+    /// The part of `bus_piece_count` that XORs with earlier demands deliver, even after the tolerated sharer loss.
+    pub riding_count: f64,
+    /// Share of transmissions that reach the receiver.
+    pub delivery_ratio: f64,
+    /// Pieces that the cell's sharers cannot supply now.
+    pub shortfall: f64,
+    /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
+    pub shortfall_after_loss: f64,
+    /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
+    pub fetches_per_piece: f64,
+    /// Whether a copy that another phone fetches for the flow can reach this receiver.
+    pub is_reachable: bool,
+    /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.
+    pub receiver_count: f64,
+    /// Expected requests for the clip that are open in any one other cell.
+    pub foreign_request_count: f64,
+}
+
+impl Demand {
+    /// Returns a demand for nothing that has the same deadline.
+    pub fn without_work(&self) -> Self {
+        let Self { request, segment, flow, time_left_s, .. } = *self;
+        Self { request, segment, flow, time_left_s, delivery_ratio: 1.0, ..Self::default() }
+    }
+
+    /// Returns the plain transmissions that deliver the pieces that ride on no XOR, after loss.
+    pub fn count_transmissions(&self) -> f64 {
+        (self.bus_piece_count - self.riding_count).max(0.0) / self.delivery_ratio
+    }
+}

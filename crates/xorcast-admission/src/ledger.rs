@@ -1,0 +1,87 @@
+//! The venue's ledger of origin work, which the replicated state owns. It only adds and compares integers.
+//!
+//! A booking commits together with its admission, so no takeover can spend capacity twice. A load is the cell's total,
+//! not one request's addition, so work that no admission has booked also counts. Rates are in bytes per second.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, Timestamp};
+
+use crate::Scenario;
+
+/// The lowest origin rate that meets all of one cell's deadlines in one scenario.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScenarioLoad {
+    /// The part that every cell needs at the same time.
+    pub summed_rate: u64,
+    /// The further part that only the cells that the fault hits need.
+    pub peak_rate: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellLoad {
+    pub cell: CellId,
+    pub measured_at: Timestamp,
+    /// From then on, only `sharer_count` counts.
+    pub expires_at: Timestamp,
+    /// In the order of [`Scenario::ALL`].
+    pub scenarios: [ScenarioLoad; Scenario::ALL.len()],
+    /// What the cell's expected movers need from another cell's bus, and what its largest request would.
+    pub moving_rate: u64,
+    pub largest_request_rate: u64,
+    /// The part of a bus's configured goodput that is not free for movers.
+    pub occupied_bus_rate: u64,
+    pub sharer_count: u32,
+    /// The cell is in an outage, and so counts against `tolerated_cell_outages`.
+    pub has_failed: bool,
+}
+
+/// One admission's claim on the origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Booking {
+    /// Includes the request.
+    pub load: CellLoad,
+    /// For each scenario to which the request adds work, the limit on the sum of the cells' `summed_rate`.
+    pub limits: [Option<u64>; Scenario::ALL.len()],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginLedger {
+    loads: BTreeMap<CellId, CellLoad>,
+}
+
+impl OriginLedger {
+    /// Enters `booking` if it is within its limits, and returns whether it is.
+    pub fn try_book(&mut self, booking: Booking) -> bool {
+        let is_allowed = self.is_within_limits(&booking);
+        if is_allowed {
+            self.record_load(booking.load);
+        }
+        is_allowed
+    }
+
+    /// Replaces the cell's load, unless a later one has been recorded.
+    pub fn record_load(&mut self, load: CellLoad) {
+        let recorded = self.loads.entry(load.cell).or_default();
+        if recorded.measured_at <= load.measured_at {
+            *recorded = load;
+        }
+    }
+
+    pub(crate) fn is_within_limits(&self, Booking { load, limits }: &Booking) -> bool {
+        let others = self.loads.values().filter(|other| other.cell != load.cell && load.measured_at < other.expires_at);
+        limits.iter().enumerate().all(|(index, limit)| {
+            let rates = others.clone().chain([load]).map(|load| load.scenarios[index].summed_rate);
+            limit.is_none_or(|limit| rates.fold(0, u64::saturating_add) <= limit)
+        })
+    }
+
+    /// A cell that has never reported counts as idle and empty.
+    pub(crate) fn get_load(&self, cell: CellId, now: Timestamp) -> CellLoad {
+        match self.loads.get(&cell) {
+            Some(load) if now < load.expires_at => *load,
+            load => CellLoad { cell, sharer_count: load.map_or(0, |load| load.sharer_count), ..CellLoad::default() },
+        }
+    }
+}

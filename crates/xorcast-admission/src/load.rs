@@ -1,0 +1,101 @@
+//! Reduces a cell's schedules in all scenarios to its entry in the ledger.
+
+use std::time::Duration;
+
+use xorcast_proto::{CellId, Timestamp};
+
+use crate::schedule::find_largest_request;
+use crate::time_budget::{OUTAGE_DETECTION_S, get_origin_time_s};
+use crate::{CellLoad, Conditions, Demand, Envelope, Scenario, ScenarioLoad, Work, compute_schedule};
+
+/// The load of overdue requests counts for this long, unless it is reported again.
+const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct CellState {
+    pub cell: CellId,
+    pub now: Timestamp,
+    pub conditions: Conditions,
+    /// Measured share of frames that reach a typical receiver.
+    pub delivery_ratio: f64,
+    pub sharer_count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Assessment {
+    pub load: CellLoad,
+    /// The origin's pieces in each scenario.
+    pub(crate) origin_counts: [f64; Scenario::ALL.len()],
+    pub(crate) moving_count: f64,
+}
+
+impl Envelope {
+    /// Returns the highest share of the bus that plain multicast takes by the deadline of `first_position` or a later one.
+    pub fn measure_bus_occupancy(&self, conditions: Conditions, demands: &[Demand], first_position: usize) -> f64 {
+        let mut total_count = 0.0;
+        let measure_prefix = |work: Work| {
+            total_count += work.transmission_count;
+            if total_count > 0.0 { total_count / (total_count + work.bus_slack).max(0.0) } else { 0.0 }
+        };
+        let schedule = compute_schedule(self, conditions, Scenario::Nominal, demands);
+        schedule.into_iter().map(measure_prefix).skip(first_position).fold(0.0, f64::max)
+    }
+
+    pub fn assess_demands(&self, state: CellState, demands: &[Demand]) -> Assessment {
+        let schedules = Scenario::ALL.map(|scenario| compute_schedule(self, state.conditions, scenario, demands));
+        let [nominal, _, _, moves, _] = &schedules;
+        let to_bytes = |piece_rate: f64| (piece_rate * self.piece_bytes) as u64;
+        // The lowest constant rate that finishes every prefix of the schedule in time.
+        let measure_rate = |schedule: &[Work], delay_s: f64, count_pieces: fn(&Work) -> f64| {
+            let mut total_count = 0.0;
+            let measure_prefix = |(work, demand): (&Work, &Demand)| {
+                total_count += count_pieces(work);
+                total_count / get_origin_time_s(demand.time_left_s - delay_s)
+            };
+            schedule.iter().zip(demands).map(measure_prefix).fold(0.0, f64::max)
+        };
+        let measure_largest = |count_pieces: fn(&Demand) -> f64| {
+            let rate = find_largest_request(demands, count_pieces).map_or(0.0, |(_, rate)| rate);
+            // `moving_rate` already has the request's expected part.
+            if self.moving_share > 0.0 { to_bytes((1.0 - self.moving_share) * rate) } else { 0 }
+        };
+
+        let nominal_rate = to_bytes(measure_rate(nominal, 0.0, |work| work.origin_count));
+        let scenarios = Scenario::ALL.map(|scenario| {
+            let delay_s = if scenario == Scenario::CellOutage { OUTAGE_DETECTION_S } else { 0.0 };
+            let rate = to_bytes(measure_rate(&schedules[scenario as usize], delay_s, |work| work.origin_count));
+            let (summed_rate, peak_rate) = match scenario {
+                Scenario::Nominal | Scenario::SharerLoss => (rate, 0),
+                Scenario::CellOutage | Scenario::LossyReceiver => (nominal_rate, rate.saturating_sub(nominal_rate)),
+                Scenario::Moves => (rate, measure_largest(count_relayed_pieces)),
+            };
+            ScenarioLoad { summed_rate, peak_rate }
+        });
+        let goodput = if state.sharer_count > 0 { state.conditions.bus_rate * state.delivery_ratio } else { 0.0 };
+        let used_rate = measure_rate(nominal, 0.0, |work| work.transmission_count) * state.delivery_ratio;
+        let free_rate = (state.conditions.bus_rate * state.delivery_ratio - used_rate).max(0.0);
+        let time_left = Duration::try_from_secs_f64(demands.last().map_or(0.0, |demand| demand.time_left_s));
+        let load = CellLoad {
+            cell: state.cell,
+            measured_at: state.now,
+            expires_at: state.now + time_left.unwrap_or_default().max(MIN_LOAD_LIFETIME),
+            scenarios,
+            moving_rate: to_bytes(measure_rate(moves, 0.0, |work| work.moving_count)),
+            largest_request_rate: measure_largest(|demand| demand.bus_piece_count),
+            occupied_bus_rate: to_bytes(self.bus_goodput - free_rate),
+            sharer_count: state.sharer_count as u32,
+            has_failed: nominal_rate > 0 && 2.0 * goodput < self.bus_goodput,
+        };
+        Assessment {
+            load,
+            moving_count: moves.iter().map(|work| work.moving_count).sum(),
+            origin_counts: schedules.each_ref().map(|schedule| schedule.iter().map(|work| work.origin_count).sum()),
+        }
+    }
+}
+
+/// Returns the pieces that `demand` gets from the origin through a relay, and would fetch itself in another cell.
+fn count_relayed_pieces(demand: &Demand) -> f64 {
+    demand.shortfall.min(demand.shortfall + demand.bus_piece_count - demand.piece_count).max(0.0)
+        / (1.0 + demand.foreign_request_count)
+}

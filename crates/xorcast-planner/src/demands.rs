@@ -1,0 +1,127 @@
+//! Measures what each segment of each request still needs, as input to the admission model.
+
+use rustc_hash::FxHashMap;
+use xorcast_admission::Demand;
+use xorcast_proto::{MAX_SEGMENTS, Timestamp};
+
+use crate::bits;
+use crate::bus_clock::BusClock;
+use crate::cell::Cell;
+use crate::clip::Clip;
+use crate::flow::Flow;
+use crate::request::Request;
+use crate::weights::estimate_receiver_count;
+
+/// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
+const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
+/// Nor is it counted on below this delivery ratio, at which a relayed piece would cost the origin more than a copy each.
+const MIN_DELIVERY_RATIO: f64 = 0.2;
+/// A supply is short unless it exceeds the expected need by this factor.
+const SUPPLY_MARGIN: f64 = 1.02;
+
+impl Cell {
+    /// Returns the demands of the incomplete segments in deadline order, for a schedule that is planned at `now`.
+    pub fn list_demands(&mut self, clock: &BusClock, now: Timestamp) -> Vec<Demand> {
+        let start = clock.get_start_time(now);
+        let is_bus_usable = !bits::is_empty(self.phones.sharers()) && !clock.is_down();
+        let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(MIN_DELIVERY_RATIO);
+        let mut demands = Vec::with_capacity(2 * self.queue.len());
+        for position in 0..self.queue.len() {
+            let slot = self.queue[position];
+            for segment in 0..self.requests[slot].segments.len() {
+                let request = &self.requests[slot];
+                let (clip, state) = (&self.clips[request.clip], &request.segments[segment]);
+                if state.reported_deficit == 0 {
+                    continue;
+                }
+                let piece_count = request.estimate_remaining(segment);
+                let time_left_s = request.delivery_deadline.seconds_since(start);
+                // An overdue segment keeps its own airtime, so that a large one does not delay the small ones.
+                let airtime_s = piece_count / clock.get_transmission_rate();
+                let get_due_in_s = |time| (request.playback_start + time).seconds_since(start).max(airtime_s.min(1.0));
+                let direct = Demand {
+                    request: slot,
+                    segment,
+                    flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
+                    time_left_s,
+                    due_in_s: state.start_time.map_or(time_left_s, get_due_in_s).min(time_left_s),
+                    piece_count,
+                    in_flight_count: f64::from(state.reported_deficit) - piece_count,
+                    bus_piece_count: 0.0,
+                    shareable_count: f64::INFINITY,
+                    riding_count: 0.0,
+                    delivery_ratio: request.delivery_ratio,
+                    shortfall: piece_count,
+                    shortfall_after_loss: piece_count,
+                    fetches_per_piece: 1.0,
+                    is_reachable: false,
+                    receiver_count: estimate_receiver_count(self, clip),
+                    foreign_request_count: f64::from(self.is_multicast())
+                        * clip.request_share
+                        * self.queue.len() as f64,
+                };
+                if !is_bus_usable || !self.is_on_bus(request) || request.delivery_ratio < min_delivery_ratio {
+                    demands.push(direct);
+                    continue;
+                }
+                let supply = bits::count_common_within(&request.unsent, &clip.available, clip.segments.mask(segment));
+                demands.push(self.apply_supply(direct, request, clip, supply.into()));
+                self.requests[slot].segments[segment].is_supply_short =
+                    f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
+            }
+        }
+        self.limit_sharing(&mut demands);
+        demands
+    }
+
+    /// Returns what remains of the `direct` demand on the origin when the sharers hold `supply` pieces that it lacks.
+    fn apply_supply(&self, direct: Demand, request: &Request, clip: &Clip, supply: f64) -> Demand {
+        // A piece of which most symbols have arrived is not repeated, so its lost symbols need another piece.
+        let unrepeated_share = (1.0 - 2.0 / f64::from(self.parameters.geometry.stripe_count)).max(0.0);
+        let piece_yield = 1.0 - (1.0 - request.delivery_ratio).min(0.5) * unrepeated_share;
+        let shortfall = (request.segments[direct.segment].count_distinct_remaining() - supply * piece_yield).max(0.0);
+        let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
+        let (bus_piece_count, fetches_per_piece) = match clip.requesters.len() {
+            // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
+            1 => ((direct.piece_count - shortfall).max(0.0), 1.0),
+            _ if clip.has_many_requesters() => {
+                (direct.piece_count, request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip()))
+            }
+            _ => (direct.piece_count, piece_yield.recip()),
+        };
+        let shortfall_after_loss = (direct.piece_count - supply * piece_yield * clip.surviving_share).max(0.0);
+        let is_last = direct.segment + 1 == request.segments.len();
+        let riding_count = f64::from(is_last) * request.riding_share * bus_piece_count;
+        Demand {
+            bus_piece_count,
+            riding_count,
+            shortfall,
+            shortfall_after_loss,
+            fetches_per_piece,
+            is_reachable: true,
+            ..direct
+        }
+    }
+
+    /// Sets each `shareable_count` from the pieces that the earlier demands of the flow lack too.
+    fn limit_sharing(&self, demands: &mut [Demand]) {
+        let mut flows: FxHashMap<usize, Flow> = FxHashMap::default();
+        for demand in demands.iter_mut().filter(|demand| demand.bus_piece_count > 0.0 && self.is_multicast()) {
+            let request = &self.requests[demand.request];
+            let clip = &self.clips[request.clip];
+            if clip.requesters.len() > 1 {
+                let flow = flows.entry(demand.flow).or_insert_with(|| Flow::new(clip, demand.segment));
+                flow.append_request(request, demand, 1.0 - self.delivery_ratio);
+            }
+        }
+    }
+}
+
+/// Returns those of `demands` that a player needs before their deadlines, with that time as their deadline.
+pub fn list_playback_demands(demands: &[Demand]) -> Vec<Demand> {
+    let early = demands.iter().filter(|demand| demand.due_in_s < demand.time_left_s);
+    let mut early: Vec<_> =
+        early.map(|demand| Demand { time_left_s: demand.due_in_s, riding_count: 0.0, ..*demand }).collect();
+    early.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
+    early
+}
