@@ -16,11 +16,19 @@ pub struct ClipVersion {
     pub size_bytes: u64,
     /// The published BLAKE3 hash.
     pub clip_hash: Vec<u8>,
+    /// Such as `video/mp4`.
+    #[uniffi(default = "")]
+    pub media_type: String,
 }
 
 impl From<xorcast_phone::ClipVersion> for ClipVersion {
     fn from(clip: xorcast_phone::ClipVersion) -> Self {
-        Self { version: clip.version, size_bytes: clip.size_bytes, clip_hash: clip.clip_hash.into() }
+        Self {
+            version: clip.version,
+            size_bytes: clip.size_bytes,
+            clip_hash: clip.clip_hash.into(),
+            media_type: clip.media_type.to_string(),
+        }
     }
 }
 

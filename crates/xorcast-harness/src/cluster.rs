@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rustix::process::Signal;
 use xorcast_net::{CONFIG_FILE, ClusterSetup, Scope, ServerRole, Topology, build_https_client};
-use xorcast_proto::{ReplicaIndex, VenueParameters};
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex, VenueParameters};
 use xorcast_radio::RadioControlClient;
 use xorcast_workload::PartitionDirection;
 
@@ -235,6 +235,12 @@ impl LocalCluster {
     /// Starts a phone, or restarts it on its earlier data. Its radio is in its ticket's cell unless it has been moved.
     pub async fn start_phone(&self, options: PhoneOptions) -> Result<PhoneProcess> {
         self.phone_launcher.start_phone(options).await
+    }
+
+    /// Returns the options of a phone in cell 0 that runs in this process, as in an app.
+    pub fn build_app_options(&self, id: PhoneId, quota_bytes: u64) -> xorcast_phone::PhoneOptions {
+        let (token, directory) = (self.setup.issue_token(Scope::Phone(id)), self.phone_launcher.get_data_directory(id));
+        xorcast_phone::PhoneOptions::new(self.setup.config.clone(), token, directory, CellId(0), quota_bytes)
     }
 
     /// Sends SIGKILL and waits for the exit. Like every fault, it has no effect on a node of another host.

@@ -95,6 +95,10 @@ impl PieceCache {
                 self.read_piece(Term { content, piece }, &mut output);
             }
         }
+        let piece_count: usize = self.list_holdings().iter().map(|holding| holding.retracted.len()).sum();
+        if piece_count > 0 {
+            tracing::error!(directory = %self.directory.display(), piece_count, "the cache has damaged pieces");
+        }
     }
 
     /// Fails with [`io::ErrorKind::StorageFull`] if the file system has less than `required_bytes` available.

@@ -66,7 +66,7 @@ impl Gateway {
     /// Returns the URL at which the request's version is served for as long as the request exists.
     pub(crate) fn register_stream(&self, version: ClipVersion, request: &Arc<RequestHandle>) -> String {
         self.registry.requests.insert_value(version, request);
-        self.format_version_url(version)
+        format!("{}.{}", self.format_version_url(version), version.media_type.get_extension())
     }
 
     fn format_version_url(&self, version: ClipVersion) -> String {

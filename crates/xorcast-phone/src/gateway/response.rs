@@ -72,7 +72,7 @@ pub(super) fn build_clip_response(
     content: Content,
 ) -> Result<Response, HttpError> {
     let (size_bytes, entity_tag) = (version.size_bytes, format!("\"{}\"", format_hash(&version.clip_hash)));
-    let mut builder = start_response(StatusCode::OK, "application/octet-stream").header(header::ETAG, &entity_tag);
+    let mut builder = start_response(StatusCode::OK, version.media_type.as_str()).header(header::ETAG, &entity_tag);
     // RFC 9110, section 13.2.2. A clip has no modification date, so the conditions on dates do not apply.
     let current_tag: ETag = entity_tag.parse().expect("a quoted hash is an entity tag");
     if request.headers.typed_get::<IfMatch>().is_some_and(|condition| !condition.precondition_passes(&current_tag)) {

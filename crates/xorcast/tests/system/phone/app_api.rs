@@ -2,15 +2,13 @@
 
 use anyhow::Result;
 use xorcast_harness::LocalCluster;
-use xorcast_net::{Scope, build_loopback_client};
+use xorcast_net::build_loopback_client;
 use xorcast_phone::{CellId, FillError, Phone, PhoneOptions, RadioBackEnd, RequestError, Status};
 
 use super::*;
 
 fn build_options(cluster: &LocalCluster, quota_bytes: u64) -> PhoneOptions {
-    let (token, directory) =
-        (cluster.setup.issue_token(Scope::Phone(PHONE)), cluster.phone_launcher.get_data_directory(PHONE));
-    PhoneOptions::new(cluster.setup.config.clone(), token, directory, CellId(0), quota_bytes)
+    cluster.build_app_options(PHONE, quota_bytes)
 }
 
 async fn wait_for_status(phone: &Phone, predicate: impl FnMut(&Status) -> bool) -> Result<Status> {

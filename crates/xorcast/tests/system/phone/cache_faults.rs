@@ -121,3 +121,21 @@ async fn write_failure_is_reported_and_only_stored_pieces_are_recorded() -> Resu
     assert_record_is_on_disk(&cluster).await?;
     assert_fill_completes(&cluster).await
 }
+
+#[tokio::test]
+async fn files_that_are_truncated_under_a_running_phone_are_logged_and_repaired() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(CLIP_COUNT).await?;
+    let mut phone = cluster.start_phone(PhoneOptions::new(PHONE, QUOTA_BYTES)).await?;
+    phone.wait_for_fill().await?;
+    for entry in std::fs::read_dir(cluster.phone_launcher.get_data_directory(PHONE))? {
+        std::fs::File::options().write(true).open(entry?.path())?.set_len(7)?;
+    }
+    let event = phone.request_clip("0").await?;
+    let expected_hash = xorcast_coding::hash_bytes(&generate_clip("0", 0).content);
+    assert!(matches!(event, ClientEvent::Received(clip) if clip.hash == expected_hash), "{event:?}");
+    wait_until("the retraction", TIMEOUT, || async { Ok(count_recorded_bytes(&cluster).await? == 0) }).await?;
+    assert!(std::fs::read_to_string(cluster.get_directory().join("phones.log"))?.contains("damaged pieces"));
+    phone.kill().await;
+    assert_fill_completes(&cluster).await
+}

@@ -2,6 +2,8 @@
 
 mod app_api;
 mod cache_faults;
+mod network_change;
+mod streams;
 
 use std::time::Duration;
 
