@@ -4,6 +4,7 @@
 //! on such a cluster and writes the result files.
 
 mod cluster;
+mod fan_page;
 mod node;
 mod operator;
 mod partition;
@@ -13,6 +14,7 @@ mod run;
 mod usage;
 
 pub use cluster::{ClusterOptions, LocalCluster, get_default_work_directory};
+pub use fan_page::FanPage;
 pub use node::NodeId;
 pub use operator::{ClipContent, Operator, wait_until};
 pub use phone::{PhoneLauncher, PhoneOptions, PhoneProcess};

@@ -9,6 +9,7 @@ mod phone_pool;
 mod phone_replay;
 mod preflight;
 mod records;
+mod repetition;
 mod statistics;
 
 use std::path::PathBuf;

@@ -1,5 +1,7 @@
 //! `xorcast demo`
 
+mod feed;
+
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -7,6 +9,7 @@ use xorcast_harness::{Run, RunOptions};
 use xorcast_proto::Scheme;
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
 
+use self::feed::Videos;
 use crate::harness_command::{HarnessArguments, run_with_progress};
 use crate::replay_command::require_pass;
 
@@ -15,6 +18,10 @@ pub struct Arguments {
     /// Keep the venue running after halftime, even after a failure, until Ctrl-C, and print a curl command to try.
     #[arg(long)]
     keep_running: bool,
+    /// Publish this directory's videos, print the URL of a page that plays them, and keep the cell loaded until Ctrl-C.
+    /// An image that is named like a video is its poster.
+    #[arg(long, value_name = "DIRECTORY")]
+    clips: Option<PathBuf>,
     /// Placement and delivery scheme: origin, unicast, multicast, grouped, random or coded.
     #[arg(long, default_value_t)]
     scheme: Scheme,
@@ -28,8 +35,12 @@ pub struct Arguments {
     harness: HarnessArguments,
 }
 
-pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments) -> anyhow::Result<()> {
-    let generator_options = GeneratorOptions { seed, ..GeneratorOptions::from_preset(Preset::Demo) };
+pub fn run(Arguments { keep_running, clips, scheme, seed, output, harness }: Arguments) -> anyhow::Result<()> {
+    let videos = clips.as_deref().map(Videos::select).transpose()?;
+    let mut generator_options = GeneratorOptions { seed, ..GeneratorOptions::from_preset(Preset::Demo) };
+    if let Some(videos) = &videos {
+        generator_options = videos.fit_venue(generator_options);
+    }
     let workload = generate_workload(&generator_options)?;
     if let Some(directory) = &output {
         workload.save(&directory.join("workload"))?;
@@ -39,23 +50,39 @@ pub fn run(Arguments { keep_running, scheme, seed, output, harness }: Arguments)
     let clip_id = workload.clips[0].id.clone();
     let options = RunOptions { scheme, trace_frames: true, ..harness.build_options(output)? };
     run_with_progress(options.progress.subscribe(), async {
-        let mut run = Run::start(workload, options).await?;
+        let mut run = Run::start(workload.clone(), options).await?;
         let dashboard = xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), 0).await?;
         println!("Dashboard: {}\n", dashboard.get_url());
+        let feed = match videos {
+            Some(videos) => Some(videos.start_feed(&run.cluster, &workload).await?),
+            None => None,
+        };
+        let print_page_url = || feed.iter().for_each(|feed| println!("Fan page: {}\n", feed.page.url));
+        print_page_url();
         let result = run.execute_and_show(|report| println!("\n{report}")).await;
         let result = result.and_then(|report| require_pass(&report.context("a run on one host returns a report")?));
-        if keep_running {
+        if keep_running || feed.is_some() {
             let shutdown = xorcast_net::wait_for_shutdown_signal();
             if let Err(error) = &result {
                 eprintln!("error: {error:#}");
             }
             println!("\nThe venue keeps running until Ctrl-C.");
+            print_page_url();
             if let Some(gateway_url) = run.find_gateway_url() {
                 println!(
                     "Request a clip through one phone:\n\n  curl --fail --output clip.bin {gateway_url}/clips/{clip_id}"
                 );
             }
-            shutdown.await;
+            let repeat_requests = async {
+                if feed.is_some() {
+                    run.repeat_requests().await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = shutdown => {}
+                () = repeat_requests => {}
+            }
         }
         result
     })
