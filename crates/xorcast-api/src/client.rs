@@ -144,6 +144,16 @@ impl ApiClient {
         self.send_json(Method::PATCH, "/v1/forecast", &forecast).await
     }
 
+    /// Lists the viewers of each clip in the current match, or with `is_previous` in the last one that has ended.
+    pub async fn list_demand(&self, is_previous: bool) -> Result<Vec<crate::ClipDemand>, ApiError> {
+        self.get_json(&format!("/v1/demand?previous={is_previous}")).await
+    }
+
+    /// Returns the totals of the current match, indexed by cell.
+    pub async fn list_request_counts(&self) -> Result<Vec<xorcast_proto::RequestCounts>, ApiError> {
+        self.get_json("/v1/request-counts").await
+    }
+
     pub async fn get_placement_progress(&self) -> Result<PlacementProgress, ApiError> {
         self.get_json("/v1/placement").await
     }

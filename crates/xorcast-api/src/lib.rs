@@ -5,6 +5,7 @@ mod catalog;
 mod client;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
+mod demand;
 mod origins;
 mod readiness;
 mod types;
@@ -14,6 +15,7 @@ pub use catalog::*;
 pub use client::{ApiClient, ApiError};
 #[cfg(feature = "client")]
 pub use dashboard_proxy::{DASHBOARD_PATH, DashboardProxy};
+pub use demand::*;
 pub use origins::*;
 pub use readiness::*;
 pub use types::*;

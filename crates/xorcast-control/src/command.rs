@@ -10,10 +10,10 @@ use xorcast_admission::{Booking, CellLoad};
 use xorcast_api::{ClipUpdate, Forecast, Phase, Publication};
 use xorcast_proto::{
     CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
-    RefusalReason, Rendition, RequestId, Role, Signed, Timestamp, format_unknown_clips,
+    RefusalReason, Rendition, ReplicaIndex, RequestId, Role, Signed, Timestamp, format_unknown_clips,
 };
 
-use crate::AllocationUpdate;
+use crate::{AllocationUpdate, AnonymousReport};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -74,6 +74,12 @@ pub enum Command {
     },
     /// Indexed by origin.
     SetOriginHealth(Vec<crate::OriginHealth>),
+    /// Adds the reports that `replica` has received to the statistics and the demand.
+    RecordRequests {
+        replica: ReplicaIndex,
+        now: Timestamp,
+        reports: Vec<AnonymousReport>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

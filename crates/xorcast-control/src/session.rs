@@ -1,7 +1,8 @@
 //! One phone's connection to one replica: validates each message, and routes it to the machine that handles it.
 
 use xorcast_proto::{
-    CellId, FillReport, Holding, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES, PhoneId, PhoneMessage, VenueParameters,
+    CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_REQUEST_REPORTS, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES,
+    PhoneId, PhoneMessage, VenueParameters,
 };
 
 use crate::{CellInput, MAX_CLIP_COUNT, Output, ReplicaInput, SessionId};
@@ -42,24 +43,25 @@ impl Session {
     pub fn handle_message(&mut self, message: PhoneMessage, outputs: &mut Vec<Output>) -> Result<(), SessionError> {
         self.validate_message(&message)?;
         let (phone, session) = (self.phone, self.id);
-        let cell =
-            match &message {
-                PhoneMessage::Enrol { .. } | PhoneMessage::ReportPlacement { .. } => {
-                    outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
-                    return Ok(());
-                }
-                PhoneMessage::Status(status) if self.cell != Some(status.cell) => {
-                    let moves = self.cell.into_iter().flat_map(|cell| [(cell, true), (status.cell, false)]);
-                    outputs.extend(moves.map(|(cell, is_departure)| Output::Cell {
+        let cell = match &message {
+            PhoneMessage::Enrol { .. } | PhoneMessage::ReportPlacement { .. } | PhoneMessage::ReportRequests { .. } => {
+                outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
+                return Ok(());
+            }
+            PhoneMessage::Status(status) if self.cell != Some(status.cell) => {
+                let moves = self.cell.into_iter().flat_map(|cell| [(cell, true), (status.cell, false)]);
+                outputs.extend(
+                    moves.map(|(cell, is_departure)| Output::Cell {
                         cell,
                         input: CellInput::PhoneMoved { is_departure },
-                    }));
-                    self.leave_cell(outputs);
-                    self.cell = Some(status.cell);
-                    self.cell
-                }
-                _ => self.cell,
-            };
+                    }),
+                );
+                self.leave_cell(outputs);
+                self.cell = Some(status.cell);
+                self.cell
+            }
+            _ => self.cell,
+        };
         outputs.extend(cell.map(|cell| Output::Cell { cell, input: CellInput::Message { phone, session, message } }));
         Ok(())
     }
@@ -103,6 +105,13 @@ impl Session {
             }
             PhoneMessage::ReportSenders { senders, .. } => {
                 check_limit("the sender count", senders.len(), MAX_REPORTED_SENDERS)
+            }
+            PhoneMessage::ReportRequests { reports, .. } => {
+                check_limit("the report count", reports.len(), MAX_REQUEST_REPORTS)?;
+                reports.iter().try_for_each(|report| {
+                    check_limit("the length of clip_id", report.clip_id.len(), MAX_CLIP_ID_BYTES)?;
+                    self.validate_cell(report.cell)
+                })
             }
             _ => Ok(()),
         }

@@ -122,7 +122,7 @@ impl Coordinator {
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),
-            monitor: crate::api::dashboard::Monitor::new(config.venue.cell_count),
+            monitor: crate::api::dashboard::Monitor::default(),
             peers,
             config,
             secrets,

@@ -5,32 +5,26 @@ use std::f64::consts::TAU;
 use maud::{Markup, html};
 
 use crate::CellView;
-use crate::format::{format_count, format_points, format_share};
+use crate::format::{format_points, format_share};
 use crate::plot::{AMBER, BACKGROUND, GREEN, HEIGHT, RED, WIDTH, render_legend, render_svg};
 
-const CENTER: (f64, f64) = (WIDTH / 2.0, HEIGHT / 2.0 + 13.0);
-const INNER_RADII: (f64, f64) = (112.0, 48.0);
-const OUTER_RADII: (f64, f64) = (240.0, 120.0);
+const CENTER: (f64, f64) = (WIDTH / 2.0, HEIGHT / 2.0 + 14.0);
+const INNER_RADII: (f64, f64) = (80.0, 40.0);
+const OUTER_RADII: (f64, f64) = (196.0, 104.0);
 const IDLE_COLOR: &str = "#66738a";
 const LIME: &str = "#b5dc63";
 const ORANGE: &str = "#fb8f52";
 /// Sections have room for their number up to this many cells.
-const MAX_LABELED_CELL_COUNT: usize = 120;
+const MAX_LABELED_CELL_COUNT: usize = 60;
 
 pub fn render_bowl(title: &str, cells: &[CellView]) -> Markup {
     let tier_count = (cells.len() as f64 / 20.0).sqrt().ceil().max(1.0) as usize;
     let tier_length = cells.len().div_ceil(tier_count).max(1);
-    let legend = [
-        ("≥ 90%", GREEN),
-        ("≥ 75%", LIME),
-        ("≥ 50%", AMBER),
-        ("less", ORANGE),
-        ("late", RED),
-        ("no requests", IDLE_COLOR),
-    ];
+    let legend =
+        [("≥ 90%", GREEN), ("≥ 75%", LIME), ("≥ 50%", AMBER), ("less", ORANGE), ("fault", RED), ("idle", IDLE_COLOR)];
     let content = html! {
         (render_legend(legend))
-        g transform={ "translate(" (CENTER.0) " " (CENTER.1) ")" } fill="none" stroke="#4f8f73" {
+        g transform={ "translate(" (CENTER.0) " " (CENTER.1) ") scale(0.8)" } fill="none" stroke="#4f8f73" {
             rect x="-62" y="-33" width="124" height="66" fill="#17402f" {}
             path d="M0-33v66M-62-17h18v34h-18M62-17h-18v34h18" {}
             circle r="10" {}
@@ -52,21 +46,15 @@ fn render_section(number: usize, cell: &CellView, turns: [f64; 2], depths: [f64;
     let trace_arc = |depth| (0..=step_count).map(move |step| locate_point(get_turn(step), depth));
     let (x, y) = locate_point(turns[0].midpoint(turns[1]), depths[0].midpoint(depths[1]));
     let counts = &cell.counts;
-    let served_share = format_share(counts.served_count, counts.count_ended());
+    let served_share = format_share(counts.served_count, counts.count_settled());
     html! {
-        g.cell {
-            title {
-                "Cell " (number) ": " (served_share) " served\n"
-                (format_count(counts.served_count)) " served, " (format_count(counts.refused_count)) " refused, "
-                (format_count(counts.late_count)) " late\n"
-                (format_count(cell.crowd.sharer_count)) " of " (format_count(cell.crowd.phone_count)) " phones share"
-                @if let Some(detail) = &cell.detail { "\n" (detail) }
-            }
+        a.cell id={ "section-" (number) } href={ "#cell-" (number) } tabindex="-1" {
+            title { "Cell " (number) ": " (served_share) " served" }
             polygon points=(format_points(trace_arc(depths[0]).chain(trace_arc(depths[1]).rev())))
                 fill=(choose_color(cell)) stroke=[(cell_count > 1).then_some(BACKGROUND)] stroke-width="2.5" {}
             @if cell_count <= MAX_LABELED_CELL_COUNT {
-                text x=(x.round()) y=(y.round()) dy="4" text-anchor="middle" fill="#0c1018" font-weight="bold" {
-                    @if cell_count <= 8 { "Cell " (number) ": " (served_share) } @else { (number) }
+                text x=(x.round()) y=(y.round()) dy="5" text-anchor="middle" fill="#0c1018" font-weight="bold" {
+                    @if cell_count <= 8 { (number) ": " (served_share) } @else { (number) }
                 }
             }
         }
@@ -86,8 +74,8 @@ fn locate_point(turn: f64, depth: f64) -> (f64, f64) {
 }
 
 fn choose_color(cell: &CellView) -> &'static str {
-    match (100 * cell.counts.served_count).checked_div(cell.counts.count_ended()) {
-        _ if cell.counts.late_count > 0 => RED,
+    match (100 * cell.counts.served_count).checked_div(cell.counts.count_settled()) {
+        _ if cell.counts.late_count > 0 || cell.fault.is_some() => RED,
         None => IDLE_COLOR,
         Some(90..) => GREEN,
         Some(75..) => LIME,

@@ -1,5 +1,7 @@
 //! Numbers as text.
 
+use std::time::Duration;
+
 /// Groups the digits by three: `12,345`.
 pub fn format_count(count: u64) -> String {
     match count {
@@ -11,6 +13,11 @@ pub fn format_count(count: u64) -> String {
 /// Formats `part / total` as a percentage, or as a dash if `total` is 0.
 pub fn format_share(part: u64, total: u64) -> String {
     if total == 0 { "–".to_owned() } else { format!("{:.1}%", 100.0 * part as f64 / total as f64) }
+}
+
+/// Formats a limit of a histogram's bucket, or a dash for `None`.
+pub(crate) fn format_duration(duration: Option<Duration>) -> String {
+    duration.map_or("–".to_owned(), |duration| format!("{} s", duration.as_secs_f64() as f32))
 }
 
 /// Formats an axis value without floating-point noise.

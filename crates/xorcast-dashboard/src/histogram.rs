@@ -1,16 +1,22 @@
 //! The histogram of waits, with the deadline.
 
 use maud::{Markup, html};
+use xorcast_proto::DurationHistogram;
 
 use crate::format::{format_count, format_value};
-use crate::plot::{Axis, BLUE, BOTTOM, Plot, RED, TOP};
+use crate::plot::{Axis, BLUE, BOTTOM, Plot, RED, TOP, WIDTH};
 
-/// Element `i` of `counts` counts the waits from `i` to `i + 1` seconds.
-pub fn render_wait_histogram(title: &str, counts: &[u64], deadline_s: f64) -> Markup {
-    let bucket_count = counts.iter().rposition(|&count| count > 0).map_or(0, |index| index + 1);
+pub fn render_wait_histogram(title: &str, waits: &DurationHistogram, deadline_s: f64) -> Markup {
+    // Element `i` counts the waits from `i` to `i + 1` seconds.
+    let mut counts = Vec::new();
+    for (limit, count) in waits.list_buckets() {
+        let index = (limit.as_secs_f64().ceil() as usize).saturating_sub(1);
+        counts.resize(index + 1, 0);
+        counts[index] += count;
+    }
     let plot = Plot {
         title,
-        x_axis: Axis::linear(0.0, (1.1 * deadline_s).max(bucket_count as f64)),
+        x_axis: Axis::linear(0.0, (1.1 * deadline_s).max(counts.len() as f64)),
         y_axis: Axis::from_zero(counts.iter().fold(5, |max, &count| count.max(max)) as f64),
         x_label: "seconds from the request to the verified clip",
         y_label: "requests",
@@ -27,6 +33,6 @@ pub fn render_wait_histogram(title: &str, counts: &[u64], deadline_s: f64) -> Ma
         }
         line x1=(deadline_x) x2=(deadline_x) y1=(TOP - 6.0) y2=(BOTTOM) stroke=(RED) stroke-width="1.5"
             stroke-dasharray="6 4" {}
-        text x=(deadline_x) y=(TOP - 12.0) text-anchor="middle" fill=(RED) { (format_value(deadline_s)) " s deadline" }
+        text x=(deadline_x) y=(TOP - 12.0) text-anchor=(if deadline_x > WIDTH / 2.0 { "end" } else { "start" }) fill=(RED) { (format_value(deadline_s)) " s deadline" }
     })
 }

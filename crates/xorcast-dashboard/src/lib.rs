@@ -1,18 +1,20 @@
 //! SVG charts, and the page that the live dashboard and the HTML report share.
 //!
-//! A page is one document without scripts or external assets. All text passes through `maud`, which escapes it.
+//! A page is one document without external assets; only a live one has a script. All text passes through `maud`, which escapes it.
 
 mod bowl;
+mod document;
 mod format;
 mod histogram;
 mod history;
 mod line_chart;
 mod page;
 mod plot;
+mod tables;
 mod view;
 
+pub use document::{get_content_security_policy, render_message_page};
 pub use format::{format_count, format_share};
 pub use history::*;
 pub use line_chart::*;
-pub use page::{CONTENT_SECURITY_POLICY, render_message_page};
 pub use view::*;

@@ -1,67 +1,98 @@
-//! The page: headline figures, six charts and the tables.
+//! The page: alerts, headline figures, the tables of cells and clips, charts, and further tables.
 
-use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
+use maud::{Markup, Render, html};
+use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
-use crate::format::{format_count, format_share, format_value};
+use crate::document::render_document;
+use crate::format::{format_count, format_duration, format_share, format_value};
 use crate::histogram::render_wait_histogram;
 use crate::plot::{AMBER, BLUE, GRAY, GREEN, RED, VIOLET};
-use crate::{Health, Indicator, Interval, LineChart, RequestCounts, Row, SOURCE_NAMES, Series, VenueView, sum_crowds};
+use crate::tables::{render_cell_table, render_clip_table, render_rows};
+use crate::{Figure, Interval, LineChart, RequestCounts, Series, VenueView};
 
-/// Allows a page nothing but its inline style and its empty icon.
-pub const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";
-const REFRESH_INTERVAL_S: u32 = 2;
 const MEGABITS_PER_BYTE: f64 = 8e-6;
+/// A live page averages the origin's load over this many of the latest intervals.
+const ORIGIN_INTERVAL_COUNT: usize = 3;
+
+/// A source's name, its color, and its part of the bytes.
+type Source = (&'static str, &'static str, fn(SourceBytes) -> u64);
+const SOURCES: [Source; 4] = [
+    ("cache", BLUE, |bytes| bytes.cache),
+    ("XOR", GREEN, |bytes| bytes.xor),
+    ("plain", VIOLET, |bytes| bytes.plain),
+    ("origin", AMBER, |bytes| bytes.origin),
+];
 
 impl VenueView {
     /// Returns a complete HTML document.
     pub fn render_page(&self) -> String {
-        let mut totals = RequestCounts::default();
-        self.cells.iter().for_each(|cell| totals.add_counts(&cell.counts));
-        let (bowl_title, wait_title) = ("Served share by cell", "Waits");
+        let totals = RequestCounts::sum_counts(self.cells.iter().map(|cell| &cell.counts));
+        let (bowl_title, wait_title) = ("Served share by cell", "Time to the whole clip");
         let [sources, origin, decisions, sharers] = self.create_time_charts();
-        let panels = [
+        let charts = [
             (bowl_title, render_bowl(bowl_title, &self.cells)),
-            (&sources.title, sources.render()),
             (&origin.title, origin.render()),
-            (wait_title, render_wait_histogram(wait_title, &totals.wait_histogram, self.deadline_s)),
             (&decisions.title, decisions.render()),
+            (&sources.title, sources.render()),
+            (wait_title, render_wait_histogram(wait_title, &totals.waits, self.deadline_s)),
             (&sharers.title, sharers.render()),
         ];
-        let tables = self.tables.iter().map(|(title, rows)| (*title, html! { table { @for row in rows { (row) } } }));
+        let tables = self.tables.iter().map(|(title, rows)| (*title, render_rows(rows)));
         let content = html! {
-            (self.render_figures(&totals))
+            @if let Some(readiness) = &self.readiness {
+                (render_figures(&readiness.figures))
+                section {
+                    h2 { "Forecast requests that each cell can serve without the origin, worst first" }
+                    div #readiness.scroll { (render_rows(&readiness.cells)) }
+                }
+            }
+            (render_figures(&self.list_figures(&totals)))
+            div.lists {
+                section { h2 { "Cells, worst first" } (render_cell_table(&self.cells)) }
+                section { h2 { "Clips, worst first" } (render_clip_table(&self.clips)) }
+            }
             div.panels {
-                @for (title, panel) in panels.into_iter().chain(tables) {
+                @for (title, panel) in charts.into_iter().chain(tables) {
                     section { h2 { (title) } (panel) }
                 }
             }
         };
-        render_document(&self.title, &self.badges, self.is_live, &content)
+        render_document(&self.title, &self.badges, self.is_live, &self.alerts, &content)
     }
 
-    fn render_figures(&self, totals: &RequestCounts) -> Markup {
-        let (ended_count, crowd) = (totals.count_ended(), sum_crowds(&self.cells));
-        let byte_count = totals.source_bytes.into_iter().fold(0, u64::saturating_add);
-        let [_, xor_share, _, origin_share] = totals.source_bytes.map(|bytes| format_share(bytes, byte_count));
-        let describe_part = |name, part, total, unit| {
-            (name, format_share(part, total), format!("{} of {} {unit}", format_count(part), format_count(total)))
+    fn list_figures(&self, totals: &RequestCounts) -> [Figure; 8] {
+        let settled_count = totals.count_settled();
+        let byte_count =
+            SOURCES.map(|(.., select)| select(totals.source_bytes)).into_iter().fold(0, u64::saturating_add);
+        let describe_startup = |name, quantile| {
+            Figure::new(name, format_duration(totals.startups.get_quantile(quantile)), "until playback can begin")
         };
-        let figures = [
-            describe_part("Served", totals.served_count, ended_count, "requests"),
-            describe_part("Refused", totals.refused_count, ended_count, "requests"),
-            ("Late", format_count(totals.late_count), format!("of {} accepted", format_count(totals.accepted_count))),
-            ("By XOR", xor_share, "of delivered bytes".to_owned()),
-            ("From the origin", origin_share, "of delivered bytes".to_owned()),
-            describe_part("Sharing", crowd.sharer_count, crowd.phone_count, "phones"),
-        ];
-        html! {
-            dl {
-                @for (name, value, note) in figures {
-                    div.alert[name == "Late" && totals.late_count > 0] { dt { (name) } dd { (value) small { (note) } } }
-                }
-            }
-        }
+        let accepted_note = format!("of {} accepted", format_count(totals.accepted_count));
+        let origin_note = format!("of bytes; origin {}", format_share(totals.source_bytes.origin, byte_count));
+        [
+            Figure::with_share("Played", totals.count_played(), settled_count, "requests"),
+            Figure::with_share("Served", totals.served_count, settled_count, "in the original"),
+            describe_startup("Startup p50", 0.5),
+            describe_startup("Startup p99", 0.99),
+            Figure {
+                is_failed: totals.late_count > 0,
+                ..Figure::new("Late", format_count(totals.late_count), accepted_note)
+            },
+            Figure::with_share("Refused", totals.refused_count, settled_count, "requests"),
+            self.describe_origin_load(),
+            Figure::new("By XOR", format_share(totals.source_bytes.xor, byte_count), origin_note),
+        ]
+    }
+
+    /// Returns the current load in a live page, and the mean load in a report.
+    fn describe_origin_load(&self) -> Figure {
+        let intervals = self.intervals.iter().rev().take(if self.is_live { ORIGIN_INTERVAL_COUNT } else { usize::MAX });
+        let rates: Vec<_> = intervals.filter_map(|interval| interval.origin_bytes_per_second).collect();
+        let share = rates.iter().sum::<f64>() / rates.len() as f64 * MEGABITS_PER_BYTE / self.origin_cap_mbit_s;
+        let value = if share.is_finite() { format!("{:.0}%", 100.0 * share) } else { "–".to_owned() };
+        let name = if self.is_live { "Origin load" } else { "Mean origin load" };
+        Figure::new(name, value, format!("of the {} Mbit/s cap", format_value(self.origin_cap_mbit_s)))
     }
 
     fn create_time_charts(&self) -> [LineChart; 4] {
@@ -81,8 +112,8 @@ impl VenueView {
             is_stacked,
             ..LineChart::default()
         };
-        let sources = [BLUE, GREEN, VIOLET, AMBER].into_iter().enumerate().map(|(index, color)| {
-            create_rate(SOURCE_NAMES[index], color, &|counts| counts.source_bytes[index] as f64 * MEGABITS_PER_BYTE)
+        let sources = SOURCES.map(|(name, color, select)| {
+            create_rate(name, color, &|counts| select(counts.source_bytes) as f64 * MEGABITS_PER_BYTE)
         });
         let get_egress = |interval: &Interval| interval.origin_bytes_per_second.unwrap_or(f64::NAN) * MEGABITS_PER_BYTE;
         let mut origin = create_chart("Origin load", "Mbit/s", true, vec![create_series("egress", AMBER, &get_egress)]);
@@ -93,11 +124,11 @@ impl VenueView {
             create_rate("refused", RED, &|counts| counts.refused_count as f64),
         ];
         let phones = vec![
-            create_series("sharing", GREEN, &|interval| interval.crowd.sharer_count as f64),
-            create_series("present", GRAY, &|interval| interval.crowd.phone_count as f64),
+            create_series("sharing", GREEN, &|interval| interval.phones.sharer_count as f64),
+            create_series("present", GRAY, &|interval| interval.phones.phone_count as f64),
         ];
         [
-            create_chart("Bytes by source", "Mbit/s, at completion", true, sources.collect()),
+            create_chart("Bytes by source", "Mbit/s, at completion", true, sources.into()),
             origin,
             create_chart("Admissions and refusals", "requests per second", true, decisions),
             create_chart("Sharers", "phones", false, phones),
@@ -112,54 +143,12 @@ impl VenueView {
     }
 }
 
-impl Render for Row {
-    fn render(&self) -> Markup {
-        let class = match self.indicator {
-            Indicator::Health(Health::Good) => Some("good"),
-            Indicator::Health(Health::Degraded) => Some("degraded"),
-            Indicator::Health(Health::Failed) => Some("failed"),
-            _ => None,
-        };
-        html! {
-            tr class=[class] {
-                th scope="row" { (self.label) }
-                td {
-                    (self.value)
-                    @if let Indicator::Progress { part, total } = self.indicator {
-                        progress value=(part) max=(total.max(1)) aria-label=(self.label) {}
-                    }
-                }
+fn render_figures(figures: &[Figure]) -> Markup {
+    html! {
+        dl {
+            @for Figure { name, value, note, is_failed } in figures {
+                div.failed[*is_failed] { dt { (name) } dd { (value) small { (note) } } }
             }
         }
     }
-}
-
-/// Returns a page that shows `message` in place of the live dashboard, and keeps reloading.
-pub fn render_message_page(message: &str) -> String {
-    render_document("No live data", &[], true, &html! { section.alert role="alert" { (message) } })
-}
-
-fn render_document(title: &str, badges: &[String], is_live: bool, content: &Markup) -> String {
-    let document = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="Content-Security-Policy" content=(CONTENT_SECURITY_POLICY);
-                @if is_live { meta http-equiv="refresh" content=(REFRESH_INTERVAL_S); }
-                link rel="icon" href="data:,";
-                title { (title) " – xorcast" }
-                style { (PreEscaped(include_str!("page.css"))) }
-            }
-            body {
-                header {
-                    h1 { b { "xorcast" } " " (title) }
-                    @for badge in badges { span { (badge) } }
-                }
-                main { (content) }
-            }
-        }
-    };
-    document.into_string()
 }

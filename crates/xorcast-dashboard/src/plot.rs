@@ -4,11 +4,13 @@ use maud::{Markup, html};
 
 use crate::format::format_value;
 
-pub const WIDTH: f64 = 520.0;
-pub const HEIGHT: f64 = 270.0;
-pub const LEFT: f64 = 62.0;
+/// On a screen 360 px wide a unit is 0.8 px, so the text is over 11 px high.
+pub const WIDTH: f64 = 400.0;
+pub const HEIGHT: f64 = 240.0;
+const FONT_SIZE: f64 = 14.0;
+pub const LEFT: f64 = 72.0;
 pub const RIGHT: f64 = WIDTH - 18.0;
-pub const TOP: f64 = 36.0;
+pub const TOP: f64 = 46.0;
 pub const BOTTOM: f64 = HEIGHT - 42.0;
 
 pub const BACKGROUND: &str = "#151b26";
@@ -33,7 +35,7 @@ impl Axis {
     /// Returns an axis from `start` to `end`, with round ticks in between.
     pub fn linear(start: f64, end: f64) -> Self {
         let (start, end) = if start < end { (start, end) } else { (end.max(1.0) - 1.0, end.max(0.0) + 1.0) };
-        Self::with_step(start, end, choose_step((end - start) / 7.0))
+        Self::with_step(start, end, choose_step((end - start) / 6.0))
     }
 
     /// Returns an axis from 0 to the first tick above `max_value`.
@@ -95,7 +97,7 @@ impl Plot<'_> {
                     text x=(self.map_x(tick)) y=(BOTTOM + 17.0) { (format_value(tick)) }
                 }
                 text x=((LEFT + RIGHT) / 2.0) y=(HEIGHT - 6.0) { (self.x_label) }
-                text transform="rotate(-90)" x=(-(TOP + BOTTOM) / 2.0) y="12" { (self.y_label) }
+                text transform="rotate(-90)" x=(-(TOP + BOTTOM) / 2.0) y="13" { (self.y_label) }
             }
             (content)
         };
@@ -105,22 +107,24 @@ impl Plot<'_> {
 
 pub fn render_svg(title: &str, content: &Markup) -> Markup {
     html! {
-        svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(title)
-            font-family="Helvetica, Arial, sans-serif" font-size="12" fill=(TEXT) {
+        svg xmlns="http://www.w3.org/2000/svg" viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="group" aria-label=(title)
+            font-family="Helvetica, Arial, sans-serif" font-size=(FONT_SIZE) fill=(TEXT) {
             rect width=(WIDTH) height=(HEIGHT) fill=(BACKGROUND) {}
             (content)
         }
     }
 }
 
-/// Renders one row of names and colors above the plot.
+/// Renders names and colors above the plot, which leaves room for two rows.
 pub fn render_legend<'a>(entries: impl IntoIterator<Item = (&'a str, &'a str)>) -> Markup {
-    html! {
-        text x=(LEFT) y="16" {
-            @for (index, (name, color)) in entries.into_iter().enumerate() {
-                tspan fill=(color) dx=(if index == 0 { 0 } else { 14 }) font-size="15" { "■ " }
-                (name)
-            }
+    let (mut next_x, mut y) = (0.0, 14);
+    let render_entry = |(name, color): (&str, &str)| {
+        let width = (FONT_SIZE * (2.0 + 0.5 * name.chars().count() as f64)).round();
+        if next_x + width > WIDTH {
+            (next_x, y) = (0.0, y + 18);
         }
-    }
+        next_x += width;
+        html! { text x=(next_x - width) y=(y) { tspan fill=(color) { "■ " } (name) } }
+    };
+    html! { @for entry in entries.into_iter().map(render_entry) { (entry) } }
 }

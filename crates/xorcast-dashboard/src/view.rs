@@ -1,49 +1,32 @@
-//! What a page shows. The coordinator fills it from live counters, and a finished run from its records.
+//! What a page shows. The coordinator fills it from the replicated totals, and a finished run from its records.
 
 use serde::{Deserialize, Serialize};
+pub use xorcast_proto::RequestCounts;
 
-/// Names of the elements of [`RequestCounts::source_bytes`].
-pub const SOURCE_NAMES: [&str; 4] = ["cache", "XOR", "plain", "origin"];
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestCounts {
-    pub accepted_count: u64,
-    pub refused_count: u64,
-    /// Completed by the deadline.
-    pub served_count: u64,
-    /// Accepted, and neither abandoned nor served.
-    pub late_count: u64,
-    /// Useful bytes of the completed requests, in the order of [`SOURCE_NAMES`].
-    pub source_bytes: [u64; 4],
-    /// Element `i` counts the completions after `i` to `i + 1` seconds.
-    pub wait_histogram: Vec<u64>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Severity {
+    /// Something has failed, and needs an operator.
+    Critical,
+    /// It explains the figures, and may need no action.
+    Warning,
 }
 
-impl RequestCounts {
-    pub(crate) fn count_ended(&self) -> u64 {
-        self.served_count + self.late_count + self.refused_count
-    }
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Alert {
+    pub severity: Severity,
+    pub summary: String,
+    /// What the reader should do.
+    pub remedy: String,
+}
 
-    pub fn add_counts(&mut self, other: &Self) {
-        self.combine_counts(other, u64::saturating_add);
-    }
-
-    pub(crate) fn combine_counts(&mut self, other: &Self, operator: fn(u64, u64) -> u64) {
-        self.wait_histogram.resize(self.wait_histogram.len().max(other.wait_histogram.len()), 0);
-        let totals = [
-            (&mut self.accepted_count, &other.accepted_count),
-            (&mut self.refused_count, &other.refused_count),
-            (&mut self.served_count, &other.served_count),
-            (&mut self.late_count, &other.late_count),
-        ];
-        let sources = self.source_bytes.iter_mut().zip(&other.source_bytes);
-        let waits = self.wait_histogram.iter_mut().zip(&other.wait_histogram);
-        sources.chain(waits).chain(totals).for_each(|(count, &operand)| *count = operator(*count, operand));
+impl Alert {
+    pub fn new(severity: Severity, summary: impl Into<String>, remedy: impl Into<String>) -> Self {
+        Self { severity, summary: summary.into(), remedy: remedy.into() }
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Crowd {
+pub struct PhoneCounts {
     pub phone_count: u64,
     pub sharer_count: u64,
 }
@@ -51,17 +34,27 @@ pub struct Crowd {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CellView {
     pub counts: RequestCounts,
-    pub crowd: Crowd,
-    /// A further line for the cell's tooltip.
-    pub detail: Option<String>,
+    pub phones: PhoneCounts,
+    /// A current fault, in a few words. It sorts the cell first.
+    pub fault: Option<&'static str>,
+    /// Further rows for the cell's details.
+    pub details: Vec<Row>,
 }
 
-/// Returns the crowd of all `cells` together.
-pub fn sum_crowds(cells: &[CellView]) -> Crowd {
-    Crowd {
-        phone_count: cells.iter().map(|cell| cell.crowd.phone_count).sum(),
-        sharer_count: cells.iter().map(|cell| cell.crowd.sharer_count).sum(),
+/// Returns the counts of all `cells` together.
+pub fn sum_phones(cells: &[CellView]) -> PhoneCounts {
+    PhoneCounts {
+        phone_count: cells.iter().map(|cell| cell.phones.phone_count).sum(),
+        sharer_count: cells.iter().map(|cell| cell.phones.sharer_count).sum(),
     }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ClipView {
+    pub clip_id: String,
+    pub counts: RequestCounts,
+    /// Further rows for the clip's details.
+    pub details: Vec<Row>,
 }
 
 /// What happened in the whole venue during one interval of the time series.
@@ -69,10 +62,11 @@ pub fn sum_crowds(cells: &[CellView]) -> Crowd {
 pub struct Interval {
     pub end_s: f64,
     pub duration_s: f64,
+    /// Only the decisions and the bytes are drawn.
     pub counts: RequestCounts,
     /// Egress under the cap; `None` if it is unknown.
     pub origin_bytes_per_second: Option<f64>,
-    pub crowd: Crowd,
+    pub phones: PhoneCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,18 +94,54 @@ impl Row {
     pub fn new(label: impl Into<String>, value: impl Into<String>, indicator: Indicator) -> Self {
         Self { label: label.into(), value: value.into(), indicator }
     }
+
+    pub fn with_text(label: impl Into<String>, value: impl Into<String>) -> Self {
+        Self::new(label, value, Indicator::None)
+    }
+}
+
+/// One large number at the top of the page.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Figure {
+    pub name: &'static str,
+    pub value: String,
+    pub note: String,
+    pub is_failed: bool,
+}
+
+impl Figure {
+    pub fn new(name: &'static str, value: impl Into<String>, note: impl Into<String>) -> Self {
+        Self { name, value: value.into(), note: note.into(), is_failed: false }
+    }
+
+    pub fn with_share(name: &'static str, part: u64, total: u64, unit: &str) -> Self {
+        let note = format!("{} of {} {unit}", crate::format_count(part), crate::format_count(total));
+        Self::new(name, crate::format_share(part, total), note)
+    }
+}
+
+/// What the page leads with before kickoff.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ReadinessView {
+    pub figures: Vec<Figure>,
+    /// Worst first.
+    pub cells: Vec<Row>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct VenueView {
     pub title: String,
     pub badges: Vec<String>,
-    /// The page reloads itself, and its time axis ends at the present.
+    /// The page updates itself, and its time axis ends at the present.
     pub is_live: bool,
+    pub alerts: Vec<Alert>,
+    pub readiness: Option<ReadinessView>,
     pub deadline_s: f64,
     pub origin_cap_mbit_s: f64,
     /// Indexed by cell.
     pub cells: Vec<CellView>,
+    /// The clips that have a request.
+    pub clips: Vec<ClipView>,
     pub intervals: Vec<Interval>,
     /// Titles and rows of the tables below the charts.
     pub tables: Vec<(&'static str, Vec<Row>)>,

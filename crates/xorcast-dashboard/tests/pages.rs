@@ -24,12 +24,15 @@ fn chart_of_degenerate_data_has_only_finite_coordinates() {
 #[test]
 fn page_escapes_text_and_draws_every_cell() {
     let text = "<script>\"&";
+    let rows = vec![Row::new(text, text, Indicator::Progress { part: 0, total: 0 })];
     for cell_count in [0, 1, 2, 21, 40, 1000] {
         let view = VenueView {
             title: text.into(),
             badges: vec![text.into()],
-            cells: vec![CellView { detail: Some(text.into()), ..CellView::default() }; cell_count],
-            tables: vec![("Table", vec![Row::new(text, text, Indicator::Progress { part: 0, total: 0 })])],
+            alerts: vec![Alert::new(Severity::Critical, text, format!("{text}`{text}`"))],
+            cells: vec![CellView { details: rows.clone(), ..CellView::default() }; cell_count],
+            clips: vec![ClipView { clip_id: text.into(), ..ClipView::default() }],
+            tables: vec![("Table", rows.clone())],
             ..VenueView::default()
         };
         let page = view.render_page();
@@ -39,22 +42,35 @@ fn page_escapes_text_and_draws_every_cell() {
 }
 
 #[test]
-fn totals_survive_missed_samples_and_restarts() {
-    let mut history = History::new(1);
-    // Each sample is a process start time and a counter.
-    let samples = [Some((1, 10)), Some((1, 15)), None, Some((1, 45)), Some((2, 3)), Some((2, 4))];
-    for (second, sample) in (0..).zip(samples) {
-        let replica = sample.map(|(process_start_us, served_count)| {
-            let counts = RequestCounts { served_count, ..RequestCounts::default() };
-            ReplicaSample { process_start_us, cells: vec![CellSample { counts, planner: None }] }
+fn cells_and_clips_are_listed_worst_first() {
+    let counts = [[9, 0, 0, 0], [0, 0, 0, 0], [5, 4, 0, 0], [90, 0, 10, 0], [1, 0, 2, 0], [99, 0, 0, 1], [9, 0, 0, 0]]
+        .map(|[served_count, low_count, refused_count, late_count]| RequestCounts {
+            accepted_count: served_count + low_count + late_count,
+            served_count,
+            low_count,
+            refused_count,
+            late_count,
+            ..RequestCounts::default()
         });
-        history.add_samples(second.into(), &[replica.as_ref()], &[sample.map(|(_, count)| count)]);
+    let mut view = VenueView::default();
+    for (index, counts) in counts.into_iter().enumerate() {
+        view.clips.push(ClipView { clip_id: format!("Clip {index}"), counts: counts.clone(), details: Vec::new() });
+        view.cells.push(CellView { counts, fault: (index == 6).then_some("no radio"), ..CellView::default() });
     }
-    assert_eq!(history.get_cells()[0].counts.served_count, 49);
-    let rates: Vec<_> = history
-        .list_intervals()
-        .iter()
-        .map(|interval| (interval.counts.served_count, interval.origin_bytes_per_second))
-        .collect();
-    assert_eq!(rates, [(5, Some(5.0)), (0, None), (0, Some(15.0)), (0, None), (1, Some(1.0))]);
+    let page = view.render_page();
+    let list_order = |prefix| page.split(prefix).skip(1).map(|row: &str| &row[..1]).collect::<String>();
+    assert_eq!([list_order("<bdi>Cell "), list_order("<bdi>Clip ")], ["6543201", "5342061"]);
+}
+
+#[test]
+fn rates_survive_missed_samples_and_counter_resets() {
+    let mut history = History::default();
+    let samples = [(10, Some(10)), (15, Some(15)), (15, None), (45, Some(45)), (3, Some(3)), (4, Some(4))];
+    for (second, (accepted_count, origin_bytes)) in (0..).zip(samples) {
+        let totals = RequestCounts { accepted_count, ..RequestCounts::default() };
+        history.add_sample(second.into(), totals, PhoneCounts::default(), &[origin_bytes]);
+    }
+    let get_rates = |interval: &Interval| (interval.counts.accepted_count, interval.origin_bytes_per_second);
+    let rates: Vec<_> = history.list_intervals().iter().map(get_rates).collect();
+    assert_eq!(rates, [(5, Some(5.0)), (0, None), (30, Some(15.0)), (0, None), (1, Some(1.0))]);
 }

@@ -44,9 +44,24 @@ pub struct Completion {
     pub source_bytes: SourceBytes,
 }
 
+impl RefusalReason {
+    /// Returns the reason's name in metrics and tables.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::UnknownClip => "unknown_clip",
+            Self::Overloaded => "overloaded",
+            Self::TooManyRequests => "too_many_requests",
+            Self::Unavailable => "unavailable",
+            Self::Closed => "closed",
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestCounts {
     pub accepted_count: u64,
+    pub refused_count: u64,
+    /// The refusals whose reason is known.
     pub refusal_counts: BTreeMap<RefusalReason, u64>,
     /// Completed by the deadline in the original rendition.
     pub served_count: u64,
@@ -64,10 +79,6 @@ pub struct RequestCounts {
 }
 
 impl RequestCounts {
-    pub fn count_refused(&self) -> u64 {
-        self.refusal_counts.values().sum()
-    }
-
     /// Counts the requests that completed by the deadline in either rendition.
     pub fn count_played(&self) -> u64 {
         self.served_count + self.low_count
@@ -75,12 +86,15 @@ impl RequestCounts {
 
     /// Returns the denominator of the served and the played share.
     pub fn count_settled(&self) -> u64 {
-        self.count_played() + self.late_count + self.count_refused()
+        self.count_played() + self.late_count + self.refused_count
     }
 
     pub fn record_stage(&mut self, stage: RequestStage) {
         match stage {
-            RequestStage::Refused(reason) => *self.refusal_counts.entry(reason).or_default() += 1,
+            RequestStage::Refused(reason) => {
+                self.refused_count += 1;
+                *self.refusal_counts.entry(reason).or_default() += 1;
+            }
             RequestStage::Accepted(_) => self.accepted_count += 1,
             RequestStage::Late => self.late_count += 1,
             RequestStage::Cancelled => self.cancelled_count += 1,
@@ -97,8 +111,15 @@ impl RequestCounts {
         }
     }
 
+    pub fn sum_counts<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut totals = Self::default();
+        parts.into_iter().for_each(|part| totals.add_counts(part));
+        totals
+    }
+
     pub fn add_counts(&mut self, other: &Self) {
         self.accepted_count += other.accepted_count;
+        self.refused_count += other.refused_count;
         add_map(&mut self.refusal_counts, &other.refusal_counts);
         self.served_count += other.served_count;
         self.low_count += other.low_count;

@@ -1,8 +1,10 @@
 //! report.html: the dashboard's page, filled from the records of a finished run.
 
 use std::path::Path;
+use std::time::Duration;
 
-use xorcast_dashboard::{CellView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_crowds};
+use xorcast_dashboard::{CellView, ClipView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_phones};
+use xorcast_proto::{Completion, RequestStage};
 
 use crate::check::{RequestSummary, summarize_requests};
 use crate::process_state::ProcessState;
@@ -14,7 +16,7 @@ const FILE_NAME: &str = "report.html";
 /// A longer run has intervals of several seconds.
 const MAX_INTERVAL_COUNT: f64 = 300.0;
 /// Longer waits fall in the histogram's last bucket.
-const MAX_WAIT_S: usize = 300;
+const MAX_WAIT_S: f64 = 300.0;
 
 pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory: &Path) -> Result<(), WorkloadError> {
     let requests = read_records(directory)?;
@@ -27,9 +29,12 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
             if report.has_passed() { "no violation found" } else { "A CHECK FAILED" }.to_owned(),
         ],
         is_live: false,
+        alerts: Vec::new(),
+        readiness: None,
         deadline_s: workload.scenario.deadline_s,
         origin_cap_mbit_s: workload.scenario.origin_mbit_s,
         cells: vec![CellView::default(); workload.scenario.cell_count as usize],
+        clips: workload.clips.iter().map(|clip| ClipView { clip_id: clip.id.clone(), ..ClipView::default() }).collect(),
         intervals: create_intervals(&summaries),
         tables: vec![
             ("Promises", report.verdicts.iter().map(describe_verdict).collect()),
@@ -38,7 +43,8 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
         ],
     };
     summaries.iter().for_each(|summary| add_request(&mut view, summary));
-    add_crowds(&mut view, workload);
+    view.clips.retain(|clip| clip.counts != RequestCounts::default());
+    add_phone_counts(&mut view, workload);
     visit_records(directory, |record: OriginRecord| {
         if let Some(interval) = find_interval(&mut view.intervals, record.second as f64) {
             *interval.origin_bytes_per_second.get_or_insert_default() += record.sent_bytes as f64 / interval.duration_s;
@@ -68,34 +74,38 @@ fn find_interval(intervals: &mut [Interval], time_s: f64) -> Option<&mut Interva
     intervals.get_mut(index).filter(|interval| interval.end_s - interval.duration_s <= time_s)
 }
 
+/// Counts a request as its phone would report it, unless the workload abandons it.
 fn add_request(view: &mut VenueView, summary: &RequestSummary) {
     let record = summary.record;
-    let (is_refused, bytes) = (record.outcome == Outcome::Refused, record.get_source_bytes());
-    let decision = RequestCounts {
-        accepted_count: (!is_refused && record.decided_at_s.is_some()).into(),
-        refused_count: (is_refused && !summary.is_abandoned).into(),
-        ..RequestCounts::default()
-    };
-    let mut result = RequestCounts {
-        served_count: (summary.is_served() && !summary.is_abandoned).into(),
-        late_count: (!(is_refused || summary.is_played() || summary.is_abandoned)).into(),
-        source_bytes: [bytes.cache, bytes.xor, bytes.plain, bytes.origin],
-        ..RequestCounts::default()
-    };
-    if let Some(finished_at_s) = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed) {
-        result.wait_histogram.resize(((finished_at_s - summary.start_s) as usize).min(MAX_WAIT_S), 0);
-        result.wait_histogram.push(1);
-    }
+    let convert_time = |time_s: f64| Duration::from_secs_f64(time_s.clamp(0.0, MAX_WAIT_S));
+    let is_refused = record.outcome == Outcome::Refused;
+    let acceptance = record.decided_at_s.filter(|_| !is_refused).map(|_| RequestStage::Accepted(record.rendition));
+    let lateness = (!(is_refused || summary.is_played() || summary.is_abandoned)).then_some(RequestStage::Late);
+    let completion = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed).map(|finished_at_s| {
+        RequestStage::Completed(Completion {
+            rendition: record.rendition,
+            wait: convert_time(finished_at_s - summary.start_s),
+            startup: summary.startup_s.filter(|_| !summary.is_abandoned).map(convert_time),
+            source_bytes: record.get_source_bytes(),
+        })
+    });
+    // The records do not have the reason of a refusal.
+    let mut decision =
+        RequestCounts { refused_count: (is_refused && !summary.is_abandoned).into(), ..RequestCounts::default() };
+    acceptance.into_iter().for_each(|stage| decision.record_stage(stage));
+    let mut result = RequestCounts::default();
+    lateness.into_iter().chain(completion).for_each(|stage| result.record_stage(stage));
     for (counts, time_s) in [(decision, record.decided_at_s), (result, record.finished_at_s)] {
         view.cells[summary.cell.0 as usize].counts.add_counts(&counts);
+        view.clips[summary.clip].counts.add_counts(&counts);
         if let Some(interval) = time_s.and_then(|time_s| find_interval(&mut view.intervals, time_s)) {
             interval.counts.add_counts(&counts);
         }
     }
 }
 
-/// Replays the phones' events. The cells keep the crowds of the last interval.
-fn add_crowds(view: &mut VenueView, workload: &Workload) {
+/// Replays the phones' events. The cells keep the counts of the last interval.
+fn add_phone_counts(view: &mut VenueView, workload: &Workload) {
     let mut phones = workload.phones.clone();
     let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
     let mut events = workload.events.iter().peekable();
@@ -111,15 +121,15 @@ fn add_crowds(view: &mut VenueView, workload: &Workload) {
                 process_states[phone].apply_event(event.kind);
             }
         }
-        view.cells.iter_mut().for_each(|cell| cell.crowd = Default::default());
+        view.cells.iter_mut().for_each(|cell| cell.phones = Default::default());
         for (phone, state) in phones.iter().zip(&process_states) {
             if let Some(cell) = phone.cell.filter(|_| state.is_running()) {
-                let crowd = &mut view.cells[cell.0 as usize].crowd;
-                crowd.phone_count += 1;
-                crowd.sharer_count += u64::from(phone.is_sharing);
+                let counts = &mut view.cells[cell.0 as usize].phones;
+                counts.phone_count += 1;
+                counts.sharer_count += u64::from(phone.is_sharing);
             }
         }
-        interval.crowd = sum_crowds(&view.cells);
+        interval.phones = sum_phones(&view.cells);
     }
 }
 

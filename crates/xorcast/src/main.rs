@@ -15,6 +15,7 @@ mod commands {
     pub mod clip;
     pub mod coordinator;
     pub mod dashboard;
+    pub mod demand;
     pub mod demo;
     pub mod init;
     pub mod merge;
@@ -97,6 +98,8 @@ define_subcommands! {
     Status => status,
     /// Show the placement's progress, and which clips each cell could rebuild.
     Readiness => readiness,
+    /// List how many phones requested each clip, and export the counts as the next forecast.
+    Demand => demand,
     /// Serve the live dashboard to a browser on this machine.
     Dashboard => dashboard,
     /// Move the match to a phase.

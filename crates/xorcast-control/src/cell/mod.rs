@@ -5,6 +5,7 @@ mod broadcast;
 mod fill;
 mod ownership;
 mod planner_term;
+mod radio_monitor;
 mod resumption;
 mod statistics;
 mod warm_up;
@@ -15,6 +16,8 @@ use std::time::Duration;
 use broadcast::{Broadcast, FIRST_BATCH_SIZE};
 use ownership::{Decision, Ownership};
 use planner_term::PlannerTerm;
+use radio_monitor::RadioMonitor;
+pub use radio_monitor::RadioState;
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use statistics::*;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Timestamp};
@@ -36,6 +39,7 @@ pub struct CellController {
     sharers: FxHashSet<PhoneId>,
     broadcast: Option<Broadcast>,
     ownership: Ownership,
+    radio_monitor: RadioMonitor,
     term: Option<PlannerTerm>,
     /// What the failure detector was last told.
     summary: Option<PlannerSummary>,
@@ -49,7 +53,7 @@ pub struct CellController {
 struct Shared {
     config: Arc<ControlConfig>,
     cell: CellId,
-    counters: RequestCounters,
+    counters: CellCounters,
     last_proposal_serial: u64,
     random: fastrand::Rng,
 }
@@ -83,10 +87,11 @@ impl CellController {
         Self {
             ownership: Ownership::new(&config, cell, now),
             // Serials start at the time, so that no response matches a proposal from before a restart.
-            shared: Shared { config, cell, counters: RequestCounters::default(), last_proposal_serial: now.0, random },
+            shared: Shared { config, cell, counters: CellCounters::default(), last_proposal_serial: now.0, random },
             sessions: FxHashMap::default(),
             sharers: FxHashSet::default(),
             broadcast: None,
+            radio_monitor: RadioMonitor::default(),
             term: None,
             summary: None,
             next_tick_at: now,
@@ -137,11 +142,13 @@ impl CellController {
             self.update_ownership(now, state, outputs);
         }
         if let Some(term) = &mut self.term {
+            let first_index = outputs.len();
             let context = &mut Context { now, state, outputs, shared: &mut self.shared };
             if is_tick {
                 term.handle_tick(context);
             }
             term.handle_timeout(context);
+            self.radio_monitor.record_outputs(now, &outputs[first_index..]);
         }
     }
 
@@ -161,10 +168,20 @@ impl CellController {
     }
 
     pub fn get_statistics(&self) -> CellStatistics {
-        let planner = self.term.as_ref().map(|term| (term.epoch, term.planner.get_statistics()));
+        let radio = self.radio_monitor.get_state(self.last_call_at, self.sessions.len());
+        let mut planner = self.term.as_ref().map(|term| (term.epoch, term.planner.get_statistics()));
+        if let Some((_, statistics)) = planner.as_mut().filter(|_| radio != RadioState::Working) {
+            statistics.bus_mbit_s = 0.0;
+        }
         let mut planner_totals = self.retired_totals;
         planner.iter().for_each(|(_, statistics)| planner_totals.add_planner(statistics));
-        CellStatistics { cell: self.shared.cell, planner, counters: self.shared.counters.clone(), planner_totals }
+        CellStatistics {
+            cell: self.shared.cell,
+            planner,
+            radio,
+            counters: self.shared.counters.clone(),
+            planner_totals,
+        }
     }
 
     fn begin_call(&mut self, now: Timestamp, state: &VenueState, outputs: &mut Vec<Output>) {
@@ -206,6 +223,7 @@ impl CellController {
     fn remove_phone(&mut self, phone: PhoneId) {
         self.sessions.remove(&phone);
         self.sharers.remove(&phone);
+        self.radio_monitor.remove_phone(phone);
         if let Some(term) = &mut self.term {
             term.remove_phone(phone);
         }
@@ -219,6 +237,7 @@ impl CellController {
         message: PhoneMessage,
         outputs: &mut Vec<Output>,
     ) {
+        self.radio_monitor.record_message(phone, &message);
         match message {
             PhoneMessage::Status(ref status) => {
                 self.ownership.record_status(phone);
@@ -266,6 +285,7 @@ impl CellController {
 
     fn end_term(&mut self) {
         self.broadcast = None;
+        self.radio_monitor.clear_orders();
         if let Some(term) = self.term.take() {
             self.retired_totals.add_planner(&term.planner.get_statistics());
         }

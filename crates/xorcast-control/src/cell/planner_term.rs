@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 use xorcast_planner::{Planner, PlannerOutput};
 use xorcast_proto::timing::{PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    Accepted, CellId, CloseOutcome, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId,
-    RequestSerial, Timestamp, VenueParameters,
+    Accepted, CellId, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId, RequestSerial,
+    Timestamp, VenueParameters,
 };
 
 use super::Context;
@@ -172,7 +172,7 @@ impl PlannerTerm {
             PhoneMessage::Resume { acceptance, progress, was_suspended } => {
                 self.handle_resume(context, phone, *acceptance, &progress, was_suspended);
             }
-            PhoneMessage::Close { serial, outcome } => self.handle_close(context, RequestId { phone, serial }, outcome),
+            PhoneMessage::Close { serial, .. } => self.handle_close(RequestId { phone, serial }),
             PhoneMessage::Progress(ref progress) => {
                 match self.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {
                     Some(request) => {
@@ -210,20 +210,8 @@ impl PlannerTerm {
         context.send_message(phone, CoordinatorMessage::Announce { cell: context.shared.cell, epoch: self.epoch });
     }
 
-    fn handle_close(&mut self, context: &mut Context, id: RequestId, outcome: CloseOutcome) {
-        if let Some(request) = self.active_requests.remove(&id) {
-            let (parameters, counters) = (&context.shared.config.parameters, &mut context.shared.counters);
-            let deadline = request.accepted.acceptance.payload.deadline;
-            let closed_at = context.now - parameters.control_rtt() / 2;
-            let wait = closed_at - (deadline - parameters.deadline());
-            let clip_bytes = request.accepted.manifest.payload.size_bytes;
-            match outcome {
-                CloseOutcome::Completed(bytes) => {
-                    counters.record_completion(wait, closed_at > deadline, bytes, clip_bytes)
-                }
-                CloseOutcome::Cancelled => counters.cancelled_count += 1,
-            }
-        } else if self.pending_requests.remove(&id).is_none() {
+    fn handle_close(&mut self, id: RequestId) {
+        if self.active_requests.remove(&id).is_none() && self.pending_requests.remove(&id).is_none() {
             return;
         }
         self.planner.close_request(id);

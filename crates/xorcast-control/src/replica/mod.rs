@@ -7,6 +7,7 @@ mod detector;
 mod leader;
 mod origin_monitor;
 mod proposals;
+mod reports;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use detector::FailureDetector;
 use leader::LeaderDuties;
 use origin_monitor::OriginMonitor;
 use proposals::ProposalQueue;
+use reports::ReportBatcher;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 
 use crate::{Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
@@ -26,6 +28,7 @@ pub struct Replica {
     assignments: AssignmentService,
     leader_duties: LeaderDuties,
     origin_monitor: OriginMonitor,
+    reports: ReportBatcher,
 }
 
 impl Replica {
@@ -38,6 +41,7 @@ impl Replica {
             assignments: AssignmentService::default(),
             leader_duties: LeaderDuties::default(),
             origin_monitor: OriginMonitor::new(now),
+            reports: ReportBatcher::default(),
         }
     }
 
@@ -83,6 +87,7 @@ impl Replica {
         self.detector.send_heartbeats(now, outputs);
         self.proposals.repeat_proposals(now, outputs);
         self.assignments.handle_tick(now, &self.config, state, outputs);
+        self.reports.handle_tick(now, &self.config, state, &mut self.proposals, outputs);
         if self.detector.is_leader {
             let is_relayed = |origin_index| self.detector.is_origin_reporting_to_peer(now, origin_index);
             if let Some(command) = self.origin_monitor.create_update(now, state, is_relayed) {
@@ -127,6 +132,10 @@ impl Replica {
             PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
                 Command::RecordPlacement { phone, sequence, is_full, holdings }
             }
+            // A replica that is catching up does not know the catalog.
+            PhoneMessage::ReportRequests { sequence, reports } if self.detector.is_available => {
+                return self.reports.add_reports(phone, sequence, reports);
+            }
             _ => return,
         };
         self.proposals.enqueue_command(now, phone, command, outputs);
@@ -140,6 +149,7 @@ impl Replica {
         response: Response,
         outputs: &mut Vec<Output>,
     ) {
+        self.reports.handle_commit(serial, outputs);
         match self.proposals.complete_proposal(now, serial, outputs) {
             Some((phone, Command::Enrol { ticket_cell, quota_bytes, .. })) => {
                 match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {

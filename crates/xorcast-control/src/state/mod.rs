@@ -5,10 +5,12 @@
 
 mod allocation;
 mod catalog;
+mod demand;
 mod origins;
 mod phones;
 mod queries;
 mod readiness;
+mod totals;
 mod version1;
 mod write_revisions;
 
@@ -20,6 +22,8 @@ use catalog::Catalog;
 pub use origins::OriginHealth;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
+pub use totals::AnonymousReport;
+use totals::RequestTotals;
 pub use version1::Version1State;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{Booking, OriginLedger};
@@ -57,6 +61,7 @@ pub struct VenueState {
     /// The phones of the latest reports, newest first.
     changed_phones: VecDeque<PhoneId>,
     write_revisions: WriteRevisions,
+    totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
 }
 
@@ -76,6 +81,7 @@ impl Default for VenueState {
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
+            totals: RequestTotals::default(),
             origin_health: Vec::new(),
         }
     }
@@ -93,6 +99,7 @@ impl VenueState {
                     self.first_live_content = self.catalog.next_content;
                 }
                 if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
+                    self.totals.end_match();
                     self.purge_versions();
                 }
                 if phase == Phase::Live {
@@ -102,7 +109,10 @@ impl VenueState {
             Command::SetPeering(is_enabled) => self.is_peering_enabled = is_enabled,
             Command::Publish(ref publications) => {
                 self.limit_retired_versions();
-                return self.catalog.publish_clips(publications).map(Response::Published);
+                let first_content = self.catalog.next_content;
+                let versions = self.catalog.publish_clips(publications)?;
+                self.record_new_clips(first_content, &versions);
+                return Ok(Response::Published(versions));
             }
             Command::UpdateClips(ref updates) => {
                 self.limit_retired_versions();
@@ -136,6 +146,7 @@ impl VenueState {
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
             }
+            Command::RecordRequests { replica, now, ref reports } => self.totals.record_reports(replica, now, reports),
             Command::ApiWrite { base_revision, ref command } => {
                 self.write_revisions.check_conflicts(command, base_revision)?;
                 let result = self.try_apply(command);
@@ -229,9 +240,8 @@ impl PlacementView for VenueState {
     }
 
     fn get_forecast_share(&self, content: ContentId) -> f64 {
-        let entry =
-            self.catalog.versions.get(&content).filter(|entry| !entry.is_retired && entry.forecast_weight > 0.0);
-        entry.map_or(0.0, |entry| entry.forecast_weight / self.catalog.weight_sum)
+        let entry = self.catalog.versions.get(&content).filter(|entry| !entry.is_retired);
+        entry.map_or(0.0, |entry| self.estimate_demand_share(&entry.clip_id))
     }
 
     fn has_origin(&self, content: ContentId) -> bool {

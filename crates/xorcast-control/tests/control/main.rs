@@ -2,6 +2,7 @@
 
 mod catalog;
 mod cluster;
+mod demand;
 mod origins;
 mod ownership;
 mod placement;

@@ -80,14 +80,13 @@ fn closed_and_orphaned_requests_leave_the_replicated_state() {
     let mut cluster = Cluster::start();
     let serial = request_clip(&mut cluster, 0, "clip-20").unwrap().payload.request.serial;
     request_clip(&mut cluster, 1, "clip-20").unwrap();
-    let bytes = SourceBytes { xor: u64::MAX, ..SourceBytes::default() };
+    let bytes = SourceBytes::default();
     cluster.send_to_planner(0, PhoneMessage::Close { serial, outcome: CloseOutcome::Completed(bytes) });
     for is_log_available in [false, true] {
         cluster.is_log_available = is_log_available;
         cluster.advance_ms(1200);
     }
     assert_eq!(cluster.state.count_open_requests(), 1);
-    assert_eq!(cluster.nodes[0].cells[0].get_statistics().counters.source_bytes.xor, 3_000_000);
     cluster.is_log_available = false;
     cluster.nodes[0].is_paused = true;
     cluster.nodes[1].sessions.clear();

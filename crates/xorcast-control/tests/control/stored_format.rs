@@ -4,7 +4,7 @@
 //! `cargo test -p xorcast-control -- --ignored write_fixture`.
 
 use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
-use xorcast_control::{Command, Forecast, Phase, Response, VenueState};
+use xorcast_control::{AnonymousReport, Command, Forecast, Phase, Response, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
 
@@ -32,6 +32,26 @@ fn write_fixture() {
     commands.insert(1, state.compute_allocation(&VenueParameters::reference(50)));
     commands[1..].iter().for_each(|command| drop(state.apply(command)));
     std::fs::write(FIXTURE_PATH, encode_message(&(commands, state))).unwrap();
+}
+
+fn list_reports() -> Vec<AnonymousReport> {
+    let (rendition, wait) = (Rendition::Low, std::time::Duration::from_millis(1234));
+    let source_bytes = SourceBytes { cache: 1, origin: 2, xor: 3, plain: 4 };
+    let stages = [
+        RequestStage::Refused(RefusalReason::Overloaded),
+        RequestStage::Accepted(rendition),
+        RequestStage::Late,
+        RequestStage::Cancelled,
+        RequestStage::Completed(Completion { rendition, wait, startup: Some(wait / 2), source_bytes }),
+    ];
+    let create_report = |(report_tag, stage)| AnonymousReport {
+        report_tag,
+        viewer_tag: 8,
+        clip_id: Some("a".into()),
+        cell: CellId(2),
+        stage,
+    };
+    (0..).zip(stages).map(create_report).collect()
 }
 
 /// Returns one command of each kind except `SetAllocation`, whose content changes with the optimizer.
@@ -64,6 +84,7 @@ fn list_commands() -> Vec<Command> {
         Command::ExpireRequests { deadline_before: deadline },
         Command::TakeDown { clip_ids: vec!["b".into()] },
         Command::ApiWrite { base_revision: 0, command: Box::new(Command::SetPeering(false)) },
+        Command::RecordRequests { replica: ReplicaIndex(1), now: deadline, reports: list_reports() },
         Command::RevokeToken { token_id: 9 },
         Command::SkipIdentifiers { now: deadline },
         Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),

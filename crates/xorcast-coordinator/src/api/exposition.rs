@@ -13,14 +13,17 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
 use xorcast_api::{Phase, Status};
-use xorcast_control::{CellStatistics, RequestCounters, WAIT_BUCKET_COUNT};
+use xorcast_control::{CellCounters, CellStatistics};
 use xorcast_planner::PlannerStatistics;
-use xorcast_proto::MAX_TERMS;
+use xorcast_proto::{DurationHistogram, MAX_TERMS, RefusalReason, RequestCounts, SourceBytes};
 
 use super::ContextState;
 use super::status::build_status;
 use crate::context::Context;
 use crate::metrics::Metrics;
+
+const STARTUP_LIMITS_S: [f64; 16] =
+    [0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.6, 0.75, 1.0, 1.5, 2.0, 3.0, 5.0, 10.0, 20.0];
 
 pub async fn get_metrics(State(context): ContextState) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("xorcast");
@@ -42,7 +45,13 @@ impl Collector for ReplicaCollector {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let cells: Vec<_> = self.0.cells.iter().map(|cell| cell.statistics.lock().clone()).collect();
         let mut writer = MetricWriter(encoder);
-        writer.write_status(&build_status(&self.0))?;
+        let status = build_status(&self.0);
+        writer.write_status(&status)?;
+        // While the replica replays its log, the totals are lower than before, which would read as a counter reset.
+        if status.is_ready {
+            let counts = self.0.venue.read_state().get_replica_totals(status.replica);
+            writer.write_request_totals(&counts, &cells)?;
+        }
         writer.write_driver_metrics(&self.0.metrics)?;
         writer.write_cell_totals(&cells)?;
         writer.write_cell_gauges(&cells)
@@ -95,30 +104,16 @@ impl MetricWriter<'_> {
 
     fn write_cell_totals(&mut self, cells: &[CellStatistics]) -> fmt::Result {
         let sum_cells = |get_count: &dyn Fn(&CellStatistics) -> u64| cells.iter().map(get_count).sum::<u64>();
-        let sum_requests =
-            |get_count: fn(&RequestCounters) -> u64| ConstCounter::new(sum_cells(&|cell| get_count(&cell.counters)));
-        let events = [
-            ("accepted", sum_requests(|counters| counters.accepted_count)),
-            ("refused_overloaded", sum_requests(|counters| counters.overloaded_count)),
-            ("refused_other", sum_requests(|counters| counters.refused_count - counters.overloaded_count)),
-            ("resumed", sum_requests(|counters| counters.resumed_count)),
-            ("completed_on_time", sum_requests(|counters| counters.completed_count - counters.late_count)),
-            ("completed_late", sum_requests(|counters| counters.late_count)),
-            ("cancelled", sum_requests(|counters| counters.cancelled_count)),
+        let sum_counters =
+            |get_count: fn(&CellCounters) -> u64| ConstCounter::new(sum_cells(&|cell| get_count(&cell.counters)));
+        let decisions = [
+            ("accepted", sum_counters(|counters| counters.accepted_count)),
+            ("refused_overloaded", sum_counters(|counters| counters.overloaded_count)),
+            ("refused_other", sum_counters(|counters| counters.refused_count - counters.overloaded_count)),
         ];
-        self.write_family("requests", "Events of requests", "event", events)?;
-        let sources = [
-            ("cache", sum_requests(|counters| counters.source_bytes.cache)),
-            ("xor", sum_requests(|counters| counters.source_bytes.xor)),
-            ("plain", sum_requests(|counters| counters.source_bytes.plain)),
-            ("origin", sum_requests(|counters| counters.source_bytes.origin)),
-        ];
-        self.write_family("delivered_bytes", "Bytes of completed requests", "source", sources)?;
-        self.write_metric(
-            "takeovers",
-            "Cells that the replica began to plan",
-            &sum_requests(|counters| counters.takeover_count),
-        )?;
+        self.write_family("planner_decisions", "Admission decisions of the planners", "decision", decisions)?;
+        let takeovers = sum_counters(|counters| counters.takeover_count);
+        self.write_metric("takeovers", "Cells that the replica began to plan", &takeovers)?;
         let transmissions = (0..MAX_TERMS).map(|index| {
             (index + 1, ConstCounter::new(sum_cells(&|cell| cell.planner_totals.transmission_counts[index])))
         });
@@ -127,20 +122,57 @@ impl MetricWriter<'_> {
             ("rescue", ConstCounter::new(sum_cells(&|cell| cell.planner_totals.rescue_piece_count))),
             ("spare", ConstCounter::new(sum_cells(&|cell| cell.planner_totals.spare_piece_count))),
         ];
-        self.write_family("granted_pieces", "Pieces in origin grants", "priority", priorities)?;
+        self.write_family("granted_pieces", "Pieces in origin grants", "priority", priorities)
+    }
 
-        let get_bound = |index| if index + 1 < WAIT_BUCKET_COUNT { (index + 1) as f64 } else { f64::INFINITY };
-        let buckets: [_; WAIT_BUCKET_COUNT] =
-            std::array::from_fn(|index| (get_bound(index), sum_cells(&|cell| cell.counters.wait_histogram[index])));
-        let wait_sum_s = cells.iter().map(|cell| cell.counters.wait_sum_s).sum();
-        self.0
-            .encode_descriptor("request_wait_seconds", "Time from request to completion", None, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(
-                wait_sum_s,
-                sum_cells(&|cell| cell.counters.completed_count),
-                &buckets,
-                None,
+    fn write_request_totals(&mut self, counts: &RequestCounts, cells: &[CellStatistics]) -> fmt::Result {
+        let overloaded_count = counts.refusal_counts.get(&RefusalReason::Overloaded).copied().unwrap_or(0);
+        let mut write_counters = |name, help, label_name, counts: &[(&str, u64)]| {
+            self.write_family(
+                name,
+                help,
+                label_name,
+                counts.iter().map(|&(label, count)| (label, ConstCounter::new(count))),
             )
+        };
+        let events = [
+            ("accepted", counts.accepted_count),
+            ("refused_overloaded", overloaded_count),
+            ("refused_other", counts.refused_count - overloaded_count),
+            ("resumed", cells.iter().map(|cell| cell.counters.resumed_count).sum()),
+            ("completed_on_time", counts.count_played()),
+            ("completed_late", counts.late_count),
+            ("cancelled", counts.cancelled_count),
+        ];
+        write_counters("requests", "Events of requests", "event", &events)?;
+        let refusals: Vec<_> = counts.refusal_counts.iter().map(|(reason, &count)| (reason.as_str(), count)).collect();
+        write_counters("refusals", "Refused requests", "reason", &refusals)?;
+        let renditions = [("original", counts.served_count), ("low", counts.low_count)];
+        write_counters("played_requests", "Requests that completed by the deadline", "rendition", &renditions)?;
+        let SourceBytes { cache, origin, xor, plain } = counts.source_bytes;
+        let sources = [("cache", cache), ("xor", xor), ("plain", plain), ("origin", origin)];
+        write_counters("delivered_bytes", "Bytes of completed requests", "source", &sources)?;
+        let wait_limits_s = (1..=30).map(f64::from);
+        self.write_histogram("request_wait_seconds", "Time from request to completion", &counts.waits, wait_limits_s)?;
+        self.write_histogram("startup_seconds", "Time until playback can begin", &counts.startups, STARTUP_LIMITS_S)
+    }
+
+    /// No element of `limits_s` has more than two significant digits.
+    fn write_histogram(
+        &mut self,
+        name: &str,
+        help: &str,
+        histogram: &DurationHistogram,
+        limits_s: impl IntoIterator<Item = f64>,
+    ) -> fmt::Result {
+        let mut buckets: Vec<_> = limits_s.into_iter().chain([f64::MAX]).map(|limit_s| (limit_s, 0)).collect();
+        for (duration, count) in histogram.list_buckets() {
+            let index = buckets.partition_point(|&(limit_s, _)| limit_s < duration.as_millis() as f64 / 1000.0);
+            buckets[index].1 += count;
+        }
+        let (sum_s, count) = (histogram.get_sum().as_secs_f64(), histogram.count_durations());
+        let mut encoder = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        encoder.encode_histogram::<NoLabelSet>(sum_s, count, &buckets, None)
     }
 
     fn write_cell_gauges(&mut self, cells: &[CellStatistics]) -> fmt::Result {

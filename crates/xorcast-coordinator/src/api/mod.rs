@@ -8,6 +8,7 @@ mod error;
 mod exposition;
 mod operations;
 mod origins;
+mod requests;
 mod status;
 
 use std::convert::Infallible;
@@ -54,6 +55,8 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/readiness", get(status::get_cell_readiness), View, Linearizable),
         ("/v1/status", get(status::get_status), View, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
+        ("/v1/demand", get(requests::list_demand), View, Linearizable),
+        ("/v1/request-counts", get(requests::list_request_counts), View, Linearizable),
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
         ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),
         ("/v1/clips", patch(catalog::update_clips), Edit, Linearizable),

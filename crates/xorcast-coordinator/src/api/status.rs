@@ -34,6 +34,7 @@ pub fn build_status(context: &Context) -> Status {
         is_reachable: replica == own_index || view.reachable_peers.contains(&replica),
     };
     let connected_phone_count = context.phones.count_phones();
+    let planned_request_count = context.monitor.count_planned_requests();
     let state = context.venue.read_state();
     Status {
         replica: own_index,
@@ -48,7 +49,7 @@ pub fn build_status(context: &Context) -> Status {
         clip_count: state.count_clips(),
         enrolled_phone_count: state.count_enrolled_phones(),
         connected_phone_count,
-        open_request_count: state.count_open_requests(),
+        open_request_count: state.count_open_requests().max(planned_request_count),
         origins: state.list_origin_statuses(),
         lost_clip_count: state.list_lost_clips().len(),
         problems: super::origins::list_origin_problems(&state),

@@ -46,6 +46,7 @@ fn list_cached_pieces(assignment: &Assignment, content: ContentId) -> Vec<PieceI
 
 struct Download {
     phone_index: usize,
+    deadline: Timestamp,
     pieces: PieceSet,
     progress: Progress,
 }
@@ -125,7 +126,8 @@ impl CellModel {
                         .collect(),
                     ..Progress::default()
                 };
-                let mut download = Download { phone_index: index, pieces: PieceSet::default(), progress };
+                let deadline = accepted.acceptance.payload.deadline;
+                let mut download = Download { phone_index: index, deadline, pieces: PieceSet::default(), progress };
                 list_cached_pieces(&phone.assignment, content)
                     .into_iter()
                     .for_each(|piece| download.insert_piece(piece));
@@ -189,11 +191,16 @@ impl CellModel {
             phone.sender.send(&PhoneMessage::RenewLease);
         }
         for downloads in self.downloads.values_mut() {
-            downloads.retain_mut(|Download { phone_index, progress, .. }| {
+            downloads.retain_mut(|Download { phone_index, deadline, progress, .. }| {
                 let sender = &self.phones[*phone_index].sender;
                 if progress.segments[0].deficit == 0 {
                     let outcome = CloseOutcome::Completed(SourceBytes::default());
                     sender.send(&PhoneMessage::Close { serial: SERIAL, outcome });
+                    if xorcast_net::get_timestamp() > *deadline {
+                        let (clip_id, stage) = (String::new(), RequestStage::Late);
+                        let reports = vec![RequestReport { serial: SERIAL, clip_id, cell: CellId(0), stage }];
+                        sender.send(&PhoneMessage::ReportRequests { sequence: 1, reports });
+                    }
                 } else if (tick + *phone_index).is_multiple_of(progress_ticks) {
                     sender.send(&PhoneMessage::Progress(progress.clone()));
                     progress.pieces = None;

@@ -96,8 +96,8 @@ async fn measure_interval(cluster: &LocalCluster, description: &str, duration: D
         ("ms bound on p99 round delay", get_p99_bound_ms("round_delay_seconds")),
         ("% of rounds with reduced effort", 100.0 * get_rate("reduced") / get_rate("round_planning_seconds_count")),
         ("ms bound on p99 commit", get_p99_bound_ms("commit_seconds")),
-        ("accepted/s", get_rate("requests_total{event=\"accepted")),
-        ("refused/s", get_rate("requests_total{event=\"refused")),
+        ("accepted/s", get_rate("planner_decisions_total{decision=\"accepted")),
+        ("refused/s", get_rate("planner_decisions_total{decision=\"refused")),
         ("late/s", get_rate("requests_total{event=\"completed_late")),
         ("takeovers and elections", duration_s * (get_rate("takeovers") + get_rate("raft_term"))),
     ] {

@@ -1,68 +1,38 @@
 //! The dashboard of a cluster of real processes, in headless Chromium.
 
-use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Command;
-use xorcast_api::DASHBOARD_PATH;
-use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, wait_until};
+use tokio::process::{Child, Command};
+use xorcast_api::{DASHBOARD_PATH, Phase};
+use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, PhoneProcess, ProcessKind};
 use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client, build_loopback_client};
 use xorcast_proto::{PhoneId, VenueParameters};
 
+use crate::browser::Browser;
 use crate::{XORCAST, acquire_cluster_permit};
 
-const TIMEOUT: Duration = Duration::from_secs(90);
+const PHONE_WIDTH: u32 = 360;
+const MARKUP_ID: &str = "<b>save & \"rebound\"";
 
 async fn start_cluster() -> Result<LocalCluster> {
     let venue = VenueParameters { cell_count: 3, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
     LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await
 }
 
-/// Returns the document as Chromium has parsed it. Fails on any console message, such as a blocked resource.
-async fn load_in_browser(url: &str) -> Result<String> {
-    let profile_directory = tempfile::tempdir()?;
-    let mut command = Command::new("chromium");
-    command.args([
-        "--headless",
-        "--dump-dom",
-        "--enable-logging=stderr",
-        "--no-proxy-server",
-        "--disable-background-networking",
-    ]);
-    command.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    command.arg(format!("--user-data-dir={}", profile_directory.path().display()));
-    // Chromium's sandbox does not support the root user.
-    command.args((profile_directory.path().metadata()?.uid() == 0).then_some("--no-sandbox"));
-    let output = tokio::time::timeout(TIMEOUT, command.arg(url).kill_on_drop(true).output()).await?;
-    let output = output.context("cannot run chromium; .ci/run installs it")?;
-    let log = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success() && !log.contains(":CONSOLE"), "chromium reported: {log}");
-    Ok(String::from_utf8(output.stdout)?)
-}
-
-async fn wait_for_page(url: &str, expected_texts: &[&str]) -> Result<()> {
-    wait_until("the dashboard", TIMEOUT, async || {
-        let document = load_in_browser(url).await?;
-        let missing_text = expected_texts.iter().find(|text| !document.contains(*text));
-        ensure!(missing_text.is_none(), "the page lacks {missing_text:?}: {document}");
-        Ok(true)
-    })
-    .await
-}
-
-#[tokio::test]
-async fn browser_shows_a_served_request_and_survives_failed_replicas() -> Result<()> {
-    let _permit = acquire_cluster_permit().await;
-    let mut cluster = start_cluster().await?;
-    let clip = ClipContent { clip_id: "goal".to_owned(), content: vec![7; 200_000].into(), forecast_weight: 1.0 };
-    cluster.operator.publish_clips([clip]).await?;
+/// Starts a cluster with two clips and one filled phone, and opens its dashboard through `xorcast dashboard`.
+async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)> {
+    let cluster = start_cluster().await?;
+    let create_clip = |clip_id: &str| ClipContent {
+        clip_id: clip_id.to_owned(),
+        content: clip_id.bytes().cycle().take(200_000).collect::<Vec<_>>().into(),
+        forecast_weight: 1.0,
+    };
+    cluster.operator.publish_clips(["goal", MARKUP_ID].map(create_clip)).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 30_000_000)).await?;
     phone.wait_for_fill().await?;
-    cluster.operator.start_match().await?;
-    phone.request_clip("goal").await?;
 
     let mut command = Command::new(XORCAST);
     command.args(["dashboard", "--config"]).arg(cluster.get_config_path());
@@ -70,28 +40,83 @@ async fn browser_shows_a_served_request_and_survives_failed_replicas() -> Result
     let line = BufReader::new(proxy.stdout.take().unwrap()).lines().next_line().await?.context("no output")?;
     let url = line.split(' ').find(|word| word.starts_with("http://")).context("no URL")?;
     assert_eq!(build_loopback_client().get(format!("{url}0")).send().await?.status(), 404);
+    let browser = Browser::start(PHONE_WIDTH).await?;
+    browser.open_url(url).await?;
+    Ok((cluster, phone, proxy, browser))
+}
 
-    let served_texts = ["1 of 1 requests", "Cell 0: 100.0% served", "20 s deadline", "cap: 200 Mbit/s", "phase: live"];
-    wait_for_page(url, &[&served_texts[..], &["100.0% of 1<progress", "serves under the cap", "leader ·"]].concat())
+#[tokio::test]
+async fn tables_show_the_worst_first_and_their_details_survive_updates() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, mut phone, _proxy, browser) = open_dashboard().await?;
+    browser.wait_for_texts(&["No alerts", "Cells ready", "0 of 3", "1 of 1 enrolled", "Cell 0", "Played"]).await?;
+
+    cluster.operator.start_match().await?;
+    phone.request_clip("goal").await?;
+    cluster.operator.api.set_phase(Phase::Closed).await?;
+    phone.request_clip(MARKUP_ID).await?;
+    let figures = ["Played", "50.0%", "1 of 2 requests", "Startup p50", " s", "Origin load", "of the 200 Mbit/s cap"];
+    let tables =
+        ["Cells, worst first", "Cell 0", "closed", "Cell 1", "Clips, worst first", MARKUP_ID, "closed", "goal"];
+    browser
+        .wait_for_texts(&[&figures[..], &tables, &["20 s deadline", "leader ·", "serves under the cap"]].concat())
         .await?;
+    let text = browser.read_text().await?;
+    assert!(!text.contains("Cells ready") && !text.contains("Refused: "), "{text}");
 
-    // Cell 0's counters are on replica 0, so the others must have sampled them before it fails.
-    let last_replica_url = cluster.setup.config.coordinators[2].api_address.format_url(DASHBOARD_PATH);
-    let client = build_https_client(
-        &cluster.setup.config,
-        ServerRole::Coordinator,
-        Some(&issue_token(&cluster, Scope::Viewer)),
-    )?;
-    wait_until("a sample", TIMEOUT, async || {
-        Ok(client.get(&last_replica_url).send().await?.text().await?.contains(served_texts[0]))
-    })
-    .await?;
-    cluster.kill_node(NodeId::Coordinator(0)).await;
+    browser.press_keys("\u{e004}\u{e007}").await?;
+    let details = ["Cell 0", "Refused: the match is closed", "of 1 phones", "Cell 1"];
+    browser.wait_for_texts(&details).await?;
+    phone.request_clip("goal").await?;
+    browser.wait_for_texts(&[&["1 of 3 requests"], &details[..]].concat()).await?;
+    assert_eq!(browser.evaluate_expression("document.activeElement.innerText").await?, "Cell 0");
+
+    browser.tap_element("#clips summary").await?;
+    let details = [&details[..], &["goal", "Expected share", MARKUP_ID]].concat();
+    browser.wait_for_texts(&details).await?;
+    let url = browser.evaluate_expression("location.href").await?;
+    browser.open_url(url.as_str().unwrap()).await?;
+    browser.wait_for_texts(&details).await?;
+
+    let smallest_text = "Math.min(...[...document.querySelectorAll('svg text')]\
+        .map(text => parseFloat(getComputedStyle(text).fontSize) * Math.hypot(text.getScreenCTM().a, text.getScreenCTM().b)))";
+    assert!(browser.evaluate_expression(smallest_text).await?.as_f64().unwrap() >= 11.0);
+    assert_eq!(browser.evaluate_expression("document.documentElement.scrollWidth").await?, PHONE_WIDTH);
+    browser.check_console().await
+}
+
+#[tokio::test]
+async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (mut cluster, mut phone, mut proxy, browser) = open_dashboard().await?;
+    cluster.operator.start_match().await?;
+    phone.request_clip("goal").await?;
+    let totals = "1 of 1 requests";
+    browser.wait_for_texts(&["updated ", "phase: live", "No alerts", totals]).await?;
+
+    for node in [NodeId::Radio(0), NodeId::Origin(0), NodeId::Coordinator(0)] {
+        cluster.kill_node(node).await;
+    }
+    browser.wait_for_texts(&["No phone has a radio link in cell 0", "xorcast radio", totals, "no radio"]).await?;
+    browser.wait_for_texts(&["Replica 0 is down", "xorcast coordinator --index 0", totals]).await?;
+    browser.wait_for_texts(&["Origin 0 is down", "Start it", totals]).await?;
+    browser.check_console().await?;
+
     cluster.kill_node(NodeId::Coordinator(1)).await;
-    wait_for_page(url, &["Replica 0</th><td>unreachable", "served by replica 2", served_texts[0]]).await?;
+    browser.wait_for_texts(&["served by replica 2", "has no majority", "Replica 1 is down", totals]).await?;
+    assert!(!browser.read_text().await?.contains("out of date"));
 
     cluster.kill_node(NodeId::Coordinator(2)).await;
-    wait_for_page(url, &["no coordinator replica answered", "http-equiv=\"refresh\""]).await
+    browser.wait_for_texts(&["out of date: no coordinator replica answered", "Last update", totals]).await?;
+
+    for kind in [ProcessKind::Coordinator, ProcessKind::Origin, ProcessKind::Radio] {
+        cluster.recover_nodes(kind, false).await?;
+    }
+    browser.wait_for_texts(&["No alerts", totals]).await?;
+    assert!(!browser.read_text().await?.contains("out of date"));
+
+    proxy.kill().await?;
+    browser.wait_for_texts(&["out of date: the server does not answer", totals]).await
 }
 
 fn issue_token(cluster: &LocalCluster, scope: Scope) -> Token {

@@ -15,14 +15,14 @@ use xorcast_workload::{
 
 use crate::{XORCAST, acquire_cluster_permit};
 
-const SCALE: u64 = 50;
+pub const SCALE: u64 = 50;
 
 /// Three overloaded cells, so that each replica plans one.
 fn get_full_venue() -> GeneratorOptions {
     GeneratorOptions { cell_count: 3, demand: 2.5, burst_s: 45.0, ..GeneratorOptions::from_preset(Preset::Demo) }
 }
 
-fn get_compact_venue() -> GeneratorOptions {
+pub fn get_compact_venue() -> GeneratorOptions {
     GeneratorOptions {
         cell_size: 40,
         clip_count: 24,
@@ -37,7 +37,7 @@ fn get_compact_venue() -> GeneratorOptions {
     }
 }
 
-fn build_workload(venue: GeneratorOptions, faults: &str) -> Workload {
+pub fn build_workload(venue: GeneratorOptions, faults: &str) -> Workload {
     let faults = faults.split_whitespace().map(|fault| fault.parse::<Fault>().unwrap()).collect();
     generate_workload(&GeneratorOptions { faults, ..venue }).unwrap()
 }

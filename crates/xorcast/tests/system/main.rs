@@ -1,8 +1,10 @@
 //! Tests that run the `xorcast` executable.
 
+mod browser;
 mod dashboard;
 mod editor;
 mod faults;
+mod live_totals;
 mod match_week;
 mod phone;
 mod placement_durability;

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use reqwest::Client;
 use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
-use xorcast_api::Status;
-use xorcast_control::CellStatistics;
-use xorcast_dashboard::{CellSample, Crowd, History, PlannerSample, ReplicaSample, RequestCounts};
-use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client, get_timestamp};
-use xorcast_proto::{SourceBytes, Timestamp};
+use xorcast_api::{PlacementProgress, Readiness, Status};
+use xorcast_control::{CellStatistics, RadioState};
+use xorcast_dashboard::{History, PhoneCounts, RequestCounts};
+use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_proto::Epoch;
 
+use super::cache::QueryCache;
 use crate::api::status::build_status;
 use crate::context::Context;
 
@@ -26,7 +27,17 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaStatistics {
     pub status: Status,
-    sample: ReplicaSample,
+    /// Indexed by cell; present for those that the replica plans.
+    planners: Vec<Option<PlannerSample>>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PlannerSample {
+    pub epoch: Epoch,
+    pub phones: PhoneCounts,
+    pub open_request_count: u64,
+    pub bus_mbit_s: f64,
+    pub radio: RadioState,
 }
 
 #[derive(Clone, Copy)]
@@ -43,44 +54,46 @@ pub struct Observations {
     pub origins: Vec<Option<OriginStatistics>>,
 }
 
+impl Observations {
+    /// Returns the planner of `cell` with the highest epoch.
+    pub fn get_planner(&self, cell: usize) -> Option<&PlannerSample> {
+        let planners = self.replicas.iter().flatten().filter_map(|replica| replica.planners.get(cell)?.as_ref());
+        planners.max_by_key(|planner| planner.epoch)
+    }
+
+    fn sum_planners(&self, get_count: fn(&PlannerSample) -> u64) -> u64 {
+        let cell_count = self.replicas.iter().flatten().map(|replica| replica.planners.len()).max().unwrap_or(0);
+        (0..cell_count).filter_map(|cell| self.get_planner(cell)).map(get_count).sum()
+    }
+}
+
+#[derive(Default)]
 pub struct Monitor {
-    started_at: Timestamp,
     pub(super) observations: Mutex<Observations>,
-    pub(super) placement: super::PlacementCache,
+    pub(super) placement: QueryCache<PlacementProgress>,
+    pub(super) readiness: QueryCache<Readiness>,
 }
 
 impl Monitor {
-    pub fn new(cell_count: u32) -> Self {
-        let observations = Observations { history: History::new(cell_count as usize), ..Observations::default() };
-        Self { started_at: get_timestamp(), observations: Mutex::new(observations), placement: Default::default() }
+    /// Counts the requests in delivery at the last sample. The replicated state drops one soon after its deadline.
+    pub fn count_planned_requests(&self) -> usize {
+        self.observations.lock().sum_planners(|planner| planner.open_request_count) as usize
     }
 }
 
 pub fn collect_own_statistics(context: &Context) -> ReplicaStatistics {
-    let cells = context.cells.iter().map(|cell| convert_statistics(&cell.statistics.lock())).collect();
-    ReplicaStatistics {
-        status: build_status(context),
-        sample: ReplicaSample { process_start_us: context.monitor.started_at.0, cells },
-    }
+    let planners = context.cells.iter().map(|cell| describe_planner(&cell.statistics.lock())).collect();
+    ReplicaStatistics { status: build_status(context), planners }
 }
 
-fn convert_statistics(CellStatistics { planner, counters, .. }: &CellStatistics) -> CellSample {
-    let SourceBytes { cache, origin, xor, plain } = counters.source_bytes;
-    let counts = RequestCounts {
-        accepted_count: counters.accepted_count,
-        refused_count: counters.refused_count,
-        served_count: counters.completed_count - counters.late_count,
-        late_count: counters.late_count,
-        source_bytes: [cache, xor, plain, origin],
-        wait_histogram: counters.wait_histogram.to_vec(),
-    };
-    let planner = planner.as_ref().map(|(epoch, planner)| PlannerSample {
-        epoch_counter: epoch.counter,
-        crowd: Crowd { phone_count: planner.phone_count as u64, sharer_count: planner.sharer_count as u64 },
+fn describe_planner(statistics: &CellStatistics) -> Option<PlannerSample> {
+    statistics.planner.as_ref().map(|&(epoch, ref planner)| PlannerSample {
+        epoch,
+        phones: PhoneCounts { phone_count: planner.phone_count as u64, sharer_count: planner.sharer_count as u64 },
         open_request_count: planner.open_request_count as u64,
         bus_mbit_s: planner.bus_mbit_s,
-    });
-    CellSample { counts, planner }
+        radio: statistics.radio,
+    })
 }
 
 pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
@@ -98,11 +111,18 @@ pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
         let origins = config.origins.iter().map(|node| sample_origin(&origin_client, &node.http_address, &token));
         let (replicas, origins) = tokio::join!(join_all(replicas), join_all(origins));
 
-        let samples: Vec<_> = replicas.iter().map(|replica| Some(&replica.as_ref()?.sample)).collect();
         let origin_bytes: Vec<_> = origins.iter().map(|&origin| Some(origin?.capped_bytes)).collect();
+        let totals = RequestCounts::sum_counts(&context.venue.read_state().list_cell_totals(config.venue.cell_count));
         let mut observations = context.monitor.observations.lock();
-        observations.history.add_samples(time_s, &samples, &origin_bytes);
         (observations.replicas, observations.origins) = (replicas, origins);
+        let phones = PhoneCounts {
+            phone_count: observations.sum_planners(|planner| planner.phones.phone_count),
+            sharer_count: observations.sum_planners(|planner| planner.phones.sharer_count),
+        };
+        // Catching up with the log would show as a peak that did not happen.
+        if context.replica_view.borrow().is_ready {
+            observations.history.add_sample(time_s, totals, phones, &origin_bytes);
+        }
     }
 }
 

@@ -1,0 +1,100 @@
+//! Commits the phones' reports about their requests, in batches that name no phone.
+//!
+//! It keeps no report beyond one attempt: a phone repeats its reports until `RequestsRecorded` answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use xorcast_coding::hash_bytes;
+use xorcast_proto::wire::encode_message;
+use xorcast_proto::{
+    CoordinatorMessage, MAX_SOURCE_PIECES, PhoneId, RequestReport, RequestStage, SourceBytes, Timestamp,
+};
+
+use super::proposals::ProposalQueue;
+use crate::{AnonymousReport, Command, ControlConfig, Output, VenueState};
+
+const BATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// The next batch does not wait longer than this for the previous one's commit.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds a log entry. Further phones wait for the next batch.
+const MAX_PHONES_PER_BATCH: usize = 512;
+
+#[derive(Default)]
+pub(super) struct ReportBatcher {
+    /// Each phone's latest message, which repeats the unrecorded reports of its earlier ones.
+    waiting: BTreeMap<PhoneId, (u64, Vec<RequestReport>)>,
+    /// The serial of the last batch, and the phones' sequence numbers in it.
+    in_flight: Option<(u64, Vec<(PhoneId, u64)>)>,
+    proposed_at: Timestamp,
+}
+
+impl ReportBatcher {
+    pub(super) fn add_reports(&mut self, phone: PhoneId, sequence: u64, reports: Vec<RequestReport>) {
+        self.waiting.insert(phone, (sequence, reports));
+    }
+
+    pub(super) fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        config: &ControlConfig,
+        state: &VenueState,
+        proposals: &mut ProposalQueue,
+        outputs: &mut Vec<Output>,
+    ) {
+        let interval = if self.in_flight.is_some() { COMMIT_TIMEOUT } else { BATCH_INTERVAL };
+        if self.waiting.is_empty() || (self.proposed_at..self.proposed_at + interval).contains(&now) {
+            return;
+        }
+        let (mut reports, mut sequences) = (Vec::new(), Vec::new());
+        for (phone, (sequence, originals)) in std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH)
+        {
+            reports.extend(originals.into_iter().map(|report| anonymize_report(config, state, phone, report)));
+            sequences.push((phone, sequence));
+        }
+        let command = Command::RecordRequests { replica: config.replica, now, reports };
+        (self.in_flight, self.proposed_at) = (Some((proposals.propose_command(command, outputs), sequences)), now);
+    }
+
+    pub(super) fn handle_commit(&mut self, serial: u64, outputs: &mut Vec<Output>) {
+        if let Some((_, sequences)) = self.in_flight.take_if(|(batch_serial, _)| *batch_serial == serial) {
+            outputs.extend(sequences.into_iter().map(|(phone, sequence)| Output::Phone {
+                phone,
+                message: CoordinatorMessage::RequestsRecorded { sequence },
+            }));
+        }
+    }
+}
+
+fn anonymize_report(
+    config: &ControlConfig,
+    state: &VenueState,
+    phone: PhoneId,
+    report: RequestReport,
+) -> AnonymousReport {
+    let RequestReport { serial, clip_id, cell, mut stage } = report;
+    let version = state.get_current_version(&clip_id);
+    let compute_tag = |message: Vec<u8>| {
+        let hash = hash_bytes(&[b"xorcast report tag", &config.signing_key.to_seed()[..], &message].concat());
+        u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
+    };
+    let stage_index: u8 = match &mut stage {
+        RequestStage::Refused(_) | RequestStage::Accepted(_) => 0,
+        RequestStage::Late | RequestStage::Cancelled => 1,
+        RequestStage::Completed(completion) => {
+            // A phone can report any number.
+            let max_clip_bytes = u64::from(MAX_SOURCE_PIECES) * config.parameters.geometry.piece_bytes();
+            let limit = version.map_or(max_clip_bytes, |version| version.manifest.payload.size_bytes);
+            let SourceBytes { cache, origin, xor, plain } = &mut completion.source_bytes;
+            [cache, origin, xor, plain].into_iter().for_each(|byte_count| *byte_count = limit.min(*byte_count));
+            2
+        }
+    };
+    AnonymousReport {
+        report_tag: compute_tag(encode_message(&(0_u8, phone, serial, stage_index))),
+        viewer_tag: compute_tag(encode_message(&(1_u8, phone, state.get_match_number(), &clip_id))),
+        clip_id: version.map(|_| clip_id),
+        cell,
+        stage,
+    }
+}

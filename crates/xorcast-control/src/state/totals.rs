@@ -1,0 +1,100 @@
+//! The totals of the phones' reports. A report counts once, however often and through whichever replica it arrives.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, ReplicaIndex, RequestCounts, RequestStage, Timestamp};
+
+use super::VenueState;
+use super::demand::Demand;
+
+/// A duplicate is recognized until at least this many other reports have been recorded.
+const TAG_GENERATION_SIZE: usize = 1 << 16;
+
+/// A report with keyed hashes in place of the phone's ID. The key is in neither the log nor a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousReport {
+    /// Equal for the repetitions of one report.
+    pub report_tag: u64,
+    /// Equal for one phone's reports about one clip in one match.
+    pub viewer_tag: u64,
+    /// `None` for an ID that is not in the catalog.
+    pub clip_id: Option<String>,
+    pub cell: CellId,
+    pub stage: RequestStage,
+}
+
+/// The requests since the last match ended, which is when the phase returned to `placement`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct MatchTotals {
+    by_cell: BTreeMap<CellId, RequestCounts>,
+    by_clip: BTreeMap<String, RequestCounts>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RequestTotals {
+    match_number: u64,
+    current_match: MatchTotals,
+    /// Over all matches, by the replica that proposed the report.
+    by_replica: BTreeMap<ReplicaIndex, RequestCounts>,
+    /// The newer generation first.
+    report_tags: [FxHashSet<u64>; 2],
+    pub(super) demand: Demand,
+}
+
+impl RequestTotals {
+    pub(super) fn record_reports(&mut self, replica: ReplicaIndex, now: Timestamp, reports: &[AnonymousReport]) {
+        self.demand.decay_counts(now);
+        for &AnonymousReport { report_tag, viewer_tag, ref clip_id, cell, stage } in reports {
+            if !self.insert_tag(report_tag) {
+                continue;
+            }
+            self.by_replica.entry(replica).or_default().record_stage(stage);
+            self.current_match.by_cell.entry(cell).or_default().record_stage(stage);
+            if let Some(clip_id) = clip_id {
+                self.current_match.by_clip.entry(clip_id.clone()).or_default().record_stage(stage);
+                self.demand.record_stage(viewer_tag, clip_id, stage);
+            }
+        }
+    }
+
+    /// Returns whether `tag` is new.
+    fn insert_tag(&mut self, tag: u64) -> bool {
+        let [newer, older] = &mut self.report_tags;
+        let is_new = !older.contains(&tag) && newer.insert(tag);
+        if newer.len() == TAG_GENERATION_SIZE {
+            *older = std::mem::take(newer);
+        }
+        is_new
+    }
+
+    pub(super) fn end_match(&mut self) {
+        self.match_number += 1;
+        self.current_match = MatchTotals::default();
+        self.demand.end_match();
+    }
+}
+
+impl VenueState {
+    /// Returns the current match's totals, indexed by cell.
+    pub fn list_cell_totals(&self, cell_count: u32) -> Vec<RequestCounts> {
+        let by_cell = &self.totals.current_match.by_cell;
+        (0..cell_count).map(|cell| by_cell.get(&CellId(cell)).cloned().unwrap_or_default()).collect()
+    }
+
+    /// Returns the current match's totals of each clip that has a request.
+    pub fn get_clip_totals(&self) -> &BTreeMap<String, RequestCounts> {
+        &self.totals.current_match.by_clip
+    }
+
+    /// Returns the counts, over all matches, of the reports that `replica` has received.
+    pub fn get_replica_totals(&self, replica: ReplicaIndex) -> RequestCounts {
+        self.totals.by_replica.get(&replica).cloned().unwrap_or_default()
+    }
+
+    /// Counts the matches that have ended.
+    pub(crate) fn get_match_number(&self) -> u64 {
+        self.totals.match_number
+    }
+}

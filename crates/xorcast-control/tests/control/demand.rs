@@ -1,0 +1,136 @@
+//! The phones' reports: totals, viewer counts and the estimate of the demand.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use xorcast_api::ViewerCounts;
+use xorcast_control::{AnonymousReport, Command, Phase, VenueState};
+use xorcast_planner::PlacementView;
+use xorcast_proto::*;
+
+use crate::cluster::Cluster;
+use crate::venue::create_publication;
+
+const REFUSED: RequestStage = RequestStage::Refused(RefusalReason::Overloaded);
+const ORIGINAL: RequestStage = RequestStage::Accepted(Rendition::Original);
+const LOW: RequestStage = RequestStage::Accepted(Rendition::Low);
+
+fn send_report(cluster: &mut Cluster, (phone, serial): (usize, u64), replica: usize, stage: RequestStage) {
+    let cell = cluster.phones[phone].cell;
+    let reports = vec![RequestReport { serial: RequestSerial(serial), clip_id: "clip-3".to_owned(), cell, stage }];
+    cluster.send_message(phone, replica, PhoneMessage::ReportRequests { sequence: serial, reports });
+    cluster.advance_ms(1200);
+}
+
+fn get_viewers(state: &VenueState, is_previous: bool) -> [u64; 4] {
+    let ViewerCounts { requested_count, original_count, low_count, refused_count } =
+        state.list_demand(is_previous)[0].counts;
+    [requested_count, original_count, low_count, refused_count]
+}
+
+#[test]
+fn report_is_acknowledged_after_its_commit_and_counts_once_through_any_replica() {
+    let mut cluster = Cluster::start();
+    let is_recorded = |message: &_| *message == CoordinatorMessage::RequestsRecorded { sequence: 1 };
+    cluster.is_log_available = false;
+    send_report(&mut cluster, (0, 1), 0, ORIGINAL);
+    assert!(!cluster.has_received(is_recorded));
+    cluster.is_log_available = true;
+    (0..3).for_each(|replica| send_report(&mut cluster, (0, 1), replica, ORIGINAL));
+    send_report(&mut cluster, (0, 1), 1, RequestStage::Late);
+    assert!(cluster.has_received(is_recorded));
+    let expected = RequestCounts { accepted_count: 1, late_count: 1, ..RequestCounts::default() };
+    assert_eq!(cluster.state.list_cell_totals(2), [expected, RequestCounts::default()]);
+    let by_replica = [0, 1, 2].map(|replica| cluster.state.get_replica_totals(ReplicaIndex(replica)));
+    assert_eq!(by_replica.map(|counts| (counts.accepted_count, counts.late_count)), [(1, 0), (0, 1), (0, 0)]);
+}
+
+#[test]
+fn reported_bytes_and_times_are_bounded() {
+    let mut cluster = Cluster::start();
+    let (wait, source_bytes) = (Duration::MAX, SourceBytes { xor: u64::MAX, ..SourceBytes::default() });
+    let completion = Completion { rendition: Rendition::Low, wait, startup: Some(wait), source_bytes };
+    send_report(&mut cluster, (0, 1), 0, RequestStage::Completed(completion));
+    let counts = &cluster.state.list_cell_totals(1)[0];
+    assert_eq!((counts.low_count, counts.source_bytes.xor, counts.waits.get_sum().as_secs()), (1, 3_000_000, 1000));
+}
+
+#[test]
+fn phone_counts_once_per_clip_and_match_under_its_best_outcome() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    for (serial, stage) in (1..).zip([REFUSED, REFUSED, LOW, ORIGINAL, REFUSED]) {
+        cluster.move_phone(0, serial as u32);
+        send_report(&mut cluster, (0, serial), serial as usize % 3, stage);
+    }
+    send_report(&mut cluster, (1, 1), 0, REFUSED);
+    send_report(&mut cluster, (2, 1), 0, LOW);
+    assert_eq!(get_viewers(&cluster.state, false), [3, 1, 1, 1]);
+    assert_eq!(cluster.state.get_clip_totals()["clip-3"].refused_count, 4);
+
+    for phase in [Phase::Closed, Phase::Placement] {
+        cluster.state.apply(&Command::SetPhase(phase));
+        assert_eq!(get_viewers(&cluster.state, false), [3, 1, 1, 1]);
+    }
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    send_report(&mut cluster, (0, 6), 0, LOW);
+    assert_eq!([false, true].map(|is_previous| get_viewers(&cluster.state, is_previous)), [[1, 0, 1, 0], [3, 1, 1, 1]]);
+    assert_eq!(cluster.state.get_clip_totals()["clip-3"].count_settled(), 0);
+}
+
+/// Returns a live match with the clips `0` to `99`, of equal weight.
+fn start_match() -> VenueState {
+    let mut state = VenueState::default();
+    let clips = (0..100).map(|index| create_publication(&index.to_string(), index, Some(1.0)));
+    state.apply(&Command::Publish(clips.collect()));
+    state.apply(&Command::SetPhase(Phase::Live));
+    state
+}
+
+/// Adds a refused viewer for each of `tags`. Every tenth names `clip_id`, and the others one of the clips 10 to 99.
+fn add_viewers(state: &mut VenueState, time_s: u64, tags: Range<u64>, clip_id: &str) {
+    let create_report = |tag: u64| AnonymousReport {
+        report_tag: tag,
+        viewer_tag: tag,
+        clip_id: Some(if tag % 100 < 10 { clip_id.to_owned() } else { (tag % 100).to_string() }),
+        cell: CellId(0),
+        stage: REFUSED,
+    };
+    let (now, reports) = (Timestamp(time_s * 1_000_000), tags.map(create_report).collect());
+    state.apply(&Command::RecordRequests { replica: ReplicaIndex(0), now, reports });
+}
+
+#[track_caller]
+fn assert_share(state: &VenueState, clip_id: &str, expected: Range<f64>) {
+    let share = state.get_forecast_share(state.get_current_version(clip_id).unwrap().content);
+    assert!(expected.contains(&share), "clip {clip_id} has the share {share}; expected {expected:?}");
+}
+
+#[test]
+fn refusals_correct_the_forecast_and_recent_ones_weigh_more() {
+    let mut state = start_match();
+    assert_share(&state, "0", 0.0099..0.0101);
+    add_viewers(&mut state, 1000, 0..300, "0");
+    assert_share(&state, "0", 0.07..0.1);
+    assert_share(&state, "1", 0.002..0.005);
+    assert_share(&state, "50", 0.0099..0.0101);
+    add_viewers(&mut state, 1000, 300..3000, "0");
+    add_viewers(&mut state, 1300, 3000..3300, "1");
+    assert_share(&state, "0", 0.0..0.01);
+    assert_share(&state, "1", 0.07..0.1);
+    state.apply(&Command::SetPhase(Phase::Placement));
+    assert_share(&state, "1", 0.0099..0.0101);
+}
+
+#[test]
+fn clip_published_during_a_match_is_popular_until_requests_disprove_it() {
+    let mut state = start_match();
+    add_viewers(&mut state, 1000, 0..3000, "0");
+    let publications = [("goal", 100), ("advert", 101), ("1", 102)];
+    state.apply(&Command::Publish(publications.map(|(id, seed)| create_publication(id, seed, Some(0.0))).into()));
+    assert_share(&state, "advert", 0.049..0.051);
+    assert_share(&state, "1", 0.0..1e-9);
+    add_viewers(&mut state, 1000, 3000..3500, "goal");
+    assert_share(&state, "goal", 0.09..0.1);
+    assert_share(&state, "advert", 0.0..0.005);
+}

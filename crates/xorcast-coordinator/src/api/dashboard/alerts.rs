@@ -1,0 +1,159 @@
+//! What is wrong with the venue, each with its remedy.
+
+use xorcast_api::{Phase, Problem, Status};
+use xorcast_control::RadioState;
+use xorcast_dashboard::Severity::{Critical, Warning};
+use xorcast_dashboard::{Alert, CellView, format_count};
+
+use super::monitor::{Observations, PlannerSample};
+
+/// An alert names at most this many cells.
+const MAX_NAMED_CELL_COUNT: usize = 8;
+
+/// `status` is that of the replica that renders the page.
+pub fn list_alerts(status: &Status, observations: &Observations, cells: &[CellView]) -> Vec<Alert> {
+    let mut alerts = list_replica_alerts(status, observations);
+    let others = observations.replicas.iter().flatten().map(|sample| &sample.status);
+    for Problem { summary, remedy } in
+        others.filter(|other| other.replica != status.replica).chain([status]).flat_map(|status| &status.problems)
+    {
+        if alerts.iter().all(|alert| alert.summary != *summary) {
+            alerts.push(Alert::new(Critical, summary, format!("{remedy}.")));
+        }
+    }
+    alerts.extend(list_origin_alerts(status, observations));
+    alerts.extend(list_cell_alerts(status, observations, cells));
+    if !status.is_peering_enabled {
+        alerts.push(Alert::new(
+            Warning,
+            "Peering is off, so the origin alone serves all requests",
+            "Run `xorcast peering on` when phones may transmit again.",
+        ));
+    }
+    alerts
+}
+
+fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Alert> {
+    let mut alerts = Vec::new();
+    let statuses = observations.replicas.iter().map(|sample| Some(&sample.as_ref()?.status));
+    let count_reachable = |status: &Status| status.replicas.iter().filter(|replica| replica.is_reachable).count();
+    let is_serving = |status: &Status| status.is_ready && count_reachable(status) > status.replicas.len() / 2;
+    let (serving_count, replica_count) =
+        (statuses.clone().flatten().filter(|status| is_serving(status)).count(), observations.replicas.len());
+    // Without their API addresses, the heartbeats still show that the others run.
+    let has_majority = serving_count > replica_count / 2 || (is_serving(status) && status.leader.is_some());
+    if !has_majority {
+        alerts.push(Alert::new(
+            Critical,
+            "The coordinator has no majority: new requests are refused",
+            "Start or reconnect the replicas below. Accepted requests continue. The totals on this page stand still, \
+             and catch up when a majority returns.",
+        ));
+    }
+    for (index, other) in statuses.enumerate() {
+        let has_heartbeats = status.replicas.get(index).is_some_and(|replica| replica.is_reachable);
+        let (summary, remedy) = match other {
+            None if has_heartbeats => (
+                "does not answer on its API address",
+                format!("Open its `api_address` to replica {}; its cells are missing from this page.", status.replica),
+            ),
+            None => (
+                "is down or cut off",
+                format!("Check its machine, network and log, and start it: `xorcast coordinator --index {index}`."),
+            ),
+            Some(other) if !other.is_ready => (
+                "is not ready",
+                "It is catching up or shutting down. `xorcast status` shows what it waits for.".to_owned(),
+            ),
+            Some(_) if !has_heartbeats => (
+                "exchanges no heartbeats with this replica",
+                format!("Check the network between its `peer_address` and that of replica {}.", status.replica),
+            ),
+            Some(_) => continue,
+        };
+        alerts.push(Alert::new(Critical, format!("Replica {index} {summary}"), remedy));
+    }
+    alerts
+}
+
+/// The status names the origins that are down, but changes only with a majority.
+fn list_origin_alerts(status: &Status, observations: &Observations) -> impl Iterator<Item = Alert> {
+    let is_unreported = |&index: &usize| {
+        observations.origins[index].is_none() && status.origins.get(index).is_none_or(|origin| origin.is_alive)
+    };
+    (0..observations.origins.len()).filter(is_unreported).map(|index| {
+        let remedy = format!("Check that it runs, and that replica {} reaches its `http_address`.", status.replica);
+        Alert::new(Warning, format!("Origin {index} does not answer, so its load is missing from this page"), remedy)
+    })
+}
+
+/// Returns what is wrong with a cell now. Before a match, phones are not in the venue and need no radio.
+pub fn find_cell_fault(status: &Status, planner: Option<&PlannerSample>) -> Option<CellFault> {
+    let is_radio_needed = status.phase == Phase::Live && status.is_peering_enabled;
+    match planner.map(|planner| planner.radio) {
+        None => Some(CellFault::NoPlanner),
+        Some(RadioState::Disconnected) if is_radio_needed => Some(CellFault::NoRadio),
+        Some(RadioState::Silent) if is_radio_needed => Some(CellFault::SilentRadio),
+        Some(_) => None,
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum CellFault {
+    NoPlanner,
+    NoRadio,
+    SilentRadio,
+}
+
+impl CellFault {
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::NoPlanner => "no planner",
+            Self::NoRadio => "no radio",
+            Self::SilentRadio => "radio silent",
+        }
+    }
+}
+
+fn list_cell_alerts(status: &Status, observations: &Observations, cells: &[CellView]) -> Vec<Alert> {
+    let faults = [
+        (
+            CellFault::SilentRadio,
+            "The radio carries nothing",
+            "Restart the access points, or `xorcast radio`. If that takes long, `xorcast peering off` admits only what \
+             the origin can serve. The alert ends with the next confirmed transmission.",
+        ),
+        (
+            CellFault::NoRadio,
+            "No phone has a radio link",
+            "Start the access points, or `xorcast radio`. Until then, only the origin serves these phones.",
+        ),
+        (CellFault::NoPlanner, "No reachable replica plans", "A takeover needs under a second. Check the replicas."),
+    ];
+    let describe_fault = |(fault, summary, remedy)| {
+        let has_fault = |&cell: &usize| find_cell_fault(status, observations.get_planner(cell)) == Some(fault);
+        let names = format_cells((0..cells.len()).filter(has_fault))?;
+        Some(Alert::new(Critical, format!("{summary} in {names}"), remedy))
+    };
+    let mut alerts: Vec<_> = faults.into_iter().filter_map(describe_fault).collect();
+    if let Some(names) = format_cells((0..cells.len()).filter(|&cell| cells[cell].counts.late_count > 0)) {
+        let count = format_count(cells.iter().map(|cell| cell.counts.late_count).sum());
+        alerts.push(Alert::new(
+            Warning,
+            format!("Late requests in this match: {count}, in {names}"),
+            "A suspended app is a harmless cause. If the count rises, check those cells' radios and the origin's load.",
+        ));
+    }
+    alerts
+}
+
+/// Returns `None` for no cell.
+fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String> {
+    let numbers: Vec<_> = cells.map(|cell| cell.to_string()).collect();
+    match numbers.len() {
+        0 => None,
+        1 => Some(format!("cell {}", numbers[0])),
+        2..=MAX_NAMED_CELL_COUNT => Some(format!("cells {}", numbers.join(", "))),
+        cell_count => Some(format!("{cell_count} cells")),
+    }
+}

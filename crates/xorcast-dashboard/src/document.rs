@@ -1,0 +1,95 @@
+//! The HTML document around a page's content: its head, its alerts, and the script that updates a live page.
+
+use std::sync::LazyLock;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use sha2::{Digest, Sha256};
+
+use crate::{Alert, Severity};
+
+const SCRIPT: &str = include_str!("refresh.js");
+/// For a browser without scripts.
+const RELOAD_INTERVAL_S: u32 = 2;
+const NO_DATA_REMEDY: &str =
+    "Run `xorcast status`, and check that `xorcast dashboard` is running. The page keeps trying.";
+
+/// Allows a page only its inline style and script, its empty icon, and requests to its own server.
+pub fn get_content_security_policy() -> &'static str {
+    static POLICY: LazyLock<String> = LazyLock::new(|| {
+        let hash = BASE64_STANDARD.encode(Sha256::digest(SCRIPT));
+        format!(
+            "default-src 'none'; style-src 'unsafe-inline'; img-src data:; script-src 'sha256-{hash}'; connect-src 'self'"
+        )
+    });
+    &POLICY
+}
+
+/// Returns a page that shows `message` in place of the live dashboard, and keeps trying.
+pub fn render_message_page(message: &str) -> String {
+    let alerts = [Alert::new(Severity::Critical, message, NO_DATA_REMEDY)];
+    render_document("No live data", &[], true, &alerts, &html! {})
+}
+
+pub(crate) fn render_document(
+    title: &str,
+    badges: &[String],
+    is_live: bool,
+    alerts: &[Alert],
+    content: &Markup,
+) -> String {
+    let mut alerts: Vec<_> = alerts.iter().collect();
+    alerts.sort_by_key(|alert| alert.severity);
+    let document = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                meta http-equiv="Content-Security-Policy" content=(get_content_security_policy());
+                @if is_live { noscript { meta http-equiv="refresh" content=(RELOAD_INTERVAL_S); } }
+                link rel="icon" href="data:,";
+                title { (title) " – xorcast" }
+                style { (PreEscaped(include_str!("page.css"))) }
+            }
+            body {
+                @if is_live {
+                    p #stale.alert.critical role="alert" hidden {
+                        strong { "These figures are out of date: " span #stale-cause {} }
+                        (render_remedy(NO_DATA_REMEDY))
+                    }
+                }
+                main {
+                    header {
+                        h1 { b { "xorcast" } " " (title) }
+                        @if is_live { span #updated { "updates every " (RELOAD_INTERVAL_S) " s" } }
+                        @for badge in badges { span { (badge) } }
+                    }
+                    div #alerts {
+                        @for alert in &alerts { (render_alert(alert)) }
+                        @if is_live && alerts.is_empty() { p.alert.good { "No alerts" } }
+                    }
+                    (content)
+                }
+                @if is_live { script type="module" { (PreEscaped(SCRIPT)) } }
+            }
+        }
+    };
+    document.into_string()
+}
+
+fn render_alert(Alert { severity, summary, remedy }: &Alert) -> Markup {
+    let class = if *severity == Severity::Critical { "critical" } else { "warning" };
+    html! { p.alert.(class) { strong { (summary) } (render_remedy(remedy)) } }
+}
+
+/// Sets the text between backticks as code.
+fn render_remedy(remedy: &str) -> Markup {
+    html! {
+        small {
+            @for (index, text) in remedy.split('`').enumerate() {
+                @if index % 2 == 1 { code { (text) } } @else { (text) }
+            }
+        }
+    }
+}

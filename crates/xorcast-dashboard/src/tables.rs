@@ -1,0 +1,145 @@
+//! The tables of cells and of clips, worst first, and the two-column tables.
+
+use std::cmp::Reverse;
+
+use maud::{Markup, Render, html};
+
+use crate::format::{format_count, format_duration, format_share};
+use crate::{CellView, ClipView, Health, Indicator, RequestCounts, Row};
+
+const MAX_CLIP_ROW_COUNT: usize = 50;
+
+struct Entry<'a> {
+    /// Unique in the page, and the same at each update.
+    id: String,
+    name: String,
+    counts: &'a RequestCounts,
+    fault: Option<&'a str>,
+    details: Vec<Row>,
+}
+
+/// Cells with a fault come first, then those with late requests, then those with the lowest played and served share.
+pub(crate) fn render_cell_table(cells: &[CellView]) -> Markup {
+    let mut cells: Vec<_> = cells.iter().enumerate().collect();
+    cells.sort_by_key(|(_, CellView { counts, fault, .. })| {
+        let get_share = |count: u64| (count << 20).checked_div(counts.count_settled()).unwrap_or(u64::MAX);
+        (fault.is_none(), Reverse(counts.late_count), get_share(counts.count_played()), get_share(counts.served_count))
+    });
+    let entries = cells.into_iter().map(|(number, cell)| {
+        let [sharer_count, phone_count] = [cell.phones.sharer_count, cell.phones.phone_count].map(format_count);
+        let sharing = Row::with_text("Sharing", format!("{sharer_count} of {phone_count} phones"));
+        Entry {
+            id: format!("cell-{number}"),
+            name: format!("Cell {number}"),
+            counts: &cell.counts,
+            fault: cell.fault,
+            details: [&[sharing], &cell.details[..]].concat(),
+        }
+    });
+    render_entries("cells", "Cell", entries)
+}
+
+/// Clips differ widely in their request counts, so they are ordered by counts instead of shares.
+pub(crate) fn render_clip_table(clips: &[ClipView]) -> Markup {
+    let mut clips: Vec<_> = clips.iter().collect();
+    clips.sort_by_key(|ClipView { counts, .. }| {
+        Reverse((counts.late_count, counts.refused_count, counts.low_count, counts.accepted_count))
+    });
+    let entries = clips.iter().take(MAX_CLIP_ROW_COUNT).map(|clip| Entry {
+        id: format!("clip-{}", hex::encode(&clip.clip_id)),
+        name: clip.clip_id.clone(),
+        counts: &clip.counts,
+        fault: None,
+        details: clip.details.clone(),
+    });
+    html! {
+        (render_entries("clips", "Clip", entries))
+        @if clips.is_empty() { small { "No clip has been requested." } }
+        @if clips.len() > MAX_CLIP_ROW_COUNT {
+            small { "The worst " (MAX_CLIP_ROW_COUNT) " of " (format_count(clips.len() as u64)) " requested clips." }
+        }
+    }
+}
+
+fn render_entries<'a>(id: &str, kind: &str, entries: impl Iterator<Item = Entry<'a>>) -> Markup {
+    html! {
+        div.scroll id=(id) {
+            table.entries {
+                thead {
+                    tr {
+                        th { (kind) } th { "Played" } th.wide { "Served" } th { "Late" } th { "Refused" }
+                        th.wide { "Startup p99" }
+                    }
+                }
+                @for entry in entries { (entry) }
+            }
+        }
+    }
+}
+
+impl Render for Entry<'_> {
+    fn render(&self) -> Markup {
+        let counts = self.counts;
+        let main_reason = counts.refusal_counts.iter().max_by_key(|(_, count)| **count).map(|(reason, _)| reason);
+        let describe_count = |label: &str, count| Row::with_text(label, format_count(count));
+        let outcomes = [
+            describe_count("Accepted", counts.accepted_count),
+            describe_count("Played in the original", counts.served_count),
+            describe_count("Played in the low rendition", counts.low_count),
+        ];
+        let refusals =
+            counts.refusal_counts.iter().map(|(reason, &count)| describe_count(&format!("Refused: {reason}"), count));
+        let [median, tail] = [0.5, 0.99].map(|quantile| format_duration(counts.startups.get_quantile(quantile)));
+        let startup = Row::with_text("Startup p50, p99", format!("{median}, {tail}"));
+        let details: Vec<_> = outcomes.into_iter().chain(refusals).chain([startup]).collect();
+        html! {
+            tbody {
+                tr {
+                    th scope="row" {
+                        details id=(self.id) {
+                            summary id={ (self.id) "-summary" } {
+                                bdi { (self.name) }
+                                @if let Some(fault) = self.fault { " " b.failed { (fault) } }
+                            }
+                        }
+                    }
+                    td { (format_share(counts.count_played(), counts.count_settled())) }
+                    td.wide { (format_share(counts.served_count, counts.count_settled())) }
+                    td.failed[counts.late_count > 0] { (format_count(counts.late_count)) }
+                    td {
+                        (format_count(counts.refused_count))
+                        @if let Some(reason) = main_reason { small { (reason.as_str().replace('_', " ")) } }
+                    }
+                    td.wide { (tail) }
+                }
+                tr.details { td colspan="6" { (render_rows(details.iter().chain(&self.details))) } }
+            }
+        }
+    }
+}
+
+pub(crate) fn render_rows<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Markup {
+    html! { table.rows { @for row in rows { (row) } } }
+}
+
+impl Render for Row {
+    fn render(&self) -> Markup {
+        let class = match self.indicator {
+            Indicator::Health(Health::Good) => Some("good"),
+            Indicator::Health(Health::Degraded) => Some("degraded"),
+            Indicator::Health(Health::Failed) => Some("failed"),
+            _ => None,
+        };
+        html! {
+            tr class=[class] {
+                th scope="row" { (self.label) }
+                td {
+                    (self.value)
+                    @if let Indicator::Progress { part, total } = self.indicator {
+                        progress value=(part) max=(total.max(1)) aria-label=(self.label) {}
+                    }
+                }
+            }
+        }
+    }
+}
