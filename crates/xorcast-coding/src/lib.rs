@@ -6,12 +6,14 @@
 
 mod code;
 mod hash;
+mod listing;
 mod manifest;
 mod signature;
 mod synthetic;
 
 pub use code::*;
 pub use hash::*;
+pub use listing::Listing;
 pub use manifest::*;
 pub use signature::*;
 pub use synthetic::*;

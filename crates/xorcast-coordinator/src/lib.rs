@@ -12,6 +12,7 @@
 //! | `api` | the HTTP API |
 
 mod api;
+mod catalog_feed;
 mod cell_driver;
 mod context;
 mod coordinator;

@@ -16,6 +16,7 @@ use xorcast_control::{Session, SessionId};
 use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp};
 use xorcast_proto::{PhoneId, PhoneMessage};
 
+use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
 use crate::phone_table::Connection;
 
@@ -43,6 +44,9 @@ pub async fn serve_phones(
     context.wait_until_ready().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
     tokio::spawn(record_poll_times(context.clone()));
+    let catalog = Arc::new(CatalogFeed::new(&context.venue));
+    let (feed, feed_context) = (catalog.clone(), context.clone());
+    tokio::spawn(async move { feed.announce_changes(&feed_context.venue, &feed_context.phones).await });
     let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut session: SessionId = 0;
     loop {
@@ -50,11 +54,12 @@ pub async fn serve_phones(
         let (stream, _) = accept_connection(&listener).await;
         session += 1;
         let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());
+        let catalog = catalog.clone();
         handshake_runtime.spawn(async move {
             let authorize = |claims| Ok((context.check_revocation(&claims).and(claims.require_phone())?, claims));
             match acceptor.accept(stream, MAX_MESSAGE_BYTES, authorize).await {
                 Ok((identity, reader, writer)) => {
-                    phone_runtime.spawn(serve_connection(context, identity, session, reader, writer));
+                    phone_runtime.spawn(serve_connection(context, catalog, identity, session, reader, writer));
                 }
                 Err(error) => {
                     context.metrics.failed_handshake_count.inc();
@@ -68,6 +73,7 @@ pub async fn serve_phones(
 
 async fn serve_connection(
     context: Arc<Context>,
+    catalog: Arc<CatalogFeed>,
     (phone, claims): (PhoneId, Claims),
     session_id: SessionId,
     reader: MessageReader,
@@ -80,7 +86,8 @@ async fn serve_connection(
     let mut outputs = Vec::new();
     let mut session = Session::open(&context.config.venue, phone, session_id, &mut outputs);
     context.deliver_session_outputs(&mut outputs).await;
-    if let Err(error) = forward_messages(&context, &mut session, reader, &sender).await {
+    sender.send(&catalog.build_summary_message());
+    if let Err(error) = forward_messages(&context, &catalog, &mut session, reader, &sender).await {
         tracing::debug!(%phone, %error, "closing a phone's connection");
     }
     sender.close();
@@ -91,6 +98,7 @@ async fn serve_connection(
 
 async fn forward_messages(
     context: &Arc<Context>,
+    catalog: &CatalogFeed,
     session: &mut Session,
     mut reader: MessageReader,
     sender: &MessageSender,
@@ -108,6 +116,12 @@ async fn forward_messages(
             };
             context.metrics.received_traffic.record_message(&message);
             window_cost += get_message_cost(&message);
+            if let PhoneMessage::Catalog(request) = &message {
+                let response = catalog.answer_request(request);
+                context.metrics.sent_traffic.record_message(&response);
+                sender.send(&response);
+                continue;
+            }
             session.handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
@@ -120,6 +134,7 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
     match message {
         PhoneMessage::Enrol { .. } => 20,
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
+        PhoneMessage::Catalog(_) => 4,
         _ => 1,
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use xorcast_phone::{DownloadError, RefusalReason, RequestError, StartError};
+use xorcast_phone::{DownloadError, PosterError, RefusalReason, RequestError, StartError};
 
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum PhoneError {
@@ -13,7 +13,7 @@ pub enum PhoneError {
     /// The data directory is full, in use or inaccessible.
     #[error("{detail}")]
     Storage { detail: String },
-    /// The gateway or the radio cannot open its socket.
+    /// The gateway or the radio cannot open its socket, or a poster cannot be fetched.
     #[error("{detail}")]
     Network { detail: String },
     /// The request was never accepted. Without `retry_after`, a retry is useless.
@@ -34,6 +34,12 @@ pub enum PhoneError {
 impl From<io::Error> for PhoneError {
     fn from(error: io::Error) -> Self {
         Self::Storage { detail: error.to_string() }
+    }
+}
+
+impl From<PosterError> for PhoneError {
+    fn from(error: PosterError) -> Self {
+        Self::Network { detail: error.to_string() }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Every method can be called from any thread. The phone runs on a thread of this library.
 
+mod catalog;
 mod error;
 mod phone;
 mod request;

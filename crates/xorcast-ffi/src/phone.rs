@@ -5,6 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use xorcast_phone::{Battery, CellId, SharingLimits};
 
+use crate::catalog::Catalog;
 use crate::error::PhoneError;
 use crate::request::{Clip, ClipRequest, ClipStream};
 use crate::run_task;
@@ -48,6 +49,11 @@ impl Phone {
     /// Returns the gateway's base URL. It contains a secret that changes at each start.
     pub fn get_gateway_url(&self) -> Result<String, PhoneError> {
         self.call_phone(|phone| phone.get_gateway_url().to_owned())
+    }
+
+    /// Returns the phone's copy of the catalog.
+    pub fn get_catalog(&self) -> Result<Catalog, PhoneError> {
+        self.call_phone(|phone| Catalog(phone.get_catalog()))
     }
 
     /// Lets the pages of `origin`, such as the app's own web view, use the gateway with its secret.

@@ -17,6 +17,7 @@
 
 mod buffer;
 pub mod cache;
+mod catalog;
 pub mod console;
 mod driver;
 mod error;
@@ -30,6 +31,7 @@ mod stream;
 
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
+pub use catalog::{Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, Poster, PosterError};
 pub use driver::RadioBackEnd;
 pub use error::{FillError, InvalidOrigin, RequestError, StartError};
 pub use phone::{Phone, PhoneOptions, PlacementRecord, Status};
@@ -39,4 +41,4 @@ pub use stream::ClipStream;
 pub use xorcast_net::{ClusterConfig, Rejection, Token};
 pub use xorcast_phone_core::placement::FillProgress;
 pub use xorcast_phone_core::{Battery, ClipVersion, DownloadError};
-pub use xorcast_proto::{CellId, RefusalReason, Rendition, SourceBytes};
+pub use xorcast_proto::{CellId, MediaType, RefusalReason, Rendition, SourceBytes};

@@ -14,7 +14,9 @@ use xorcast_phone_core::placement::FillProgress;
 use xorcast_proto::{CellId, Holding, Role};
 
 use crate::driver::Driver;
-use crate::{Clip, ClipRequest, FillError, InvalidOrigin, RadioBackEnd, RequestError, SharingLimits, StartError};
+use crate::{
+    Catalog, Clip, ClipRequest, FillError, InvalidOrigin, RadioBackEnd, RequestError, SharingLimits, StartError,
+};
 
 /// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
 const DEFAULT_MIN_FREE_PIECES: u64 = 3 * xorcast_proto::TYPICAL_SOURCE_PIECES;
@@ -26,7 +28,7 @@ pub struct PhoneOptions {
     /// Holds the cache, the consent and the clips being played. One phone can use it at a time.
     pub data_directory: PathBuf,
     pub ticket_cell: CellId,
-    /// Limit on everything stored except requested clips.
+    /// Limit on everything stored except requested clips and the catalog's listing. Posters take precedence.
     pub quota_bytes: u64,
     /// The fill leaves this much of the file system free.
     pub min_free_bytes: u64,
@@ -133,6 +135,12 @@ impl Phone {
         self.driver.gateway.get_url()
     }
 
+    /// Returns the phone's copy of the catalog.
+    pub fn get_catalog(&self) -> Catalog {
+        self.driver.gateway.probe_listener();
+        self.driver.catalog.clone()
+    }
+
     /// Lets the pages of `origin`, such as the app's own web view, use the gateway with its secret until the phone stops.
     pub fn allow_web_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {
         self.driver.gateway.allow_origin(origin)
@@ -142,6 +150,7 @@ impl Phone {
     /// come over the radio if the phone has a link. Off at each start.
     pub fn set_fill_allowed(&self, is_allowed: bool) {
         self.driver.update_placement(|placement, _| placement.set_fill_allowed(is_allowed));
+        self.driver.catalog.set_fill_allowed(is_allowed);
     }
 
     /// Changes [`PhoneOptions::fill_fraction`], within 0 to 1.
@@ -151,7 +160,7 @@ impl Phone {
 
     /// A smaller quota takes effect when a coordinator majority has recorded the evictions.
     pub fn set_quota(&self, quota_bytes: u64) {
-        self.driver.update_placement(|placement, now| placement.set_quota(now, quota_bytes));
+        self.driver.update_quota(|quota| quota.total_bytes = quota_bytes);
     }
 
     /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.

@@ -11,9 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, AssignmentEntry, CellId, ContentId, Epoch, FillGrant, Grant, GrantSerial, Holding, Manifest, MediaType,
-    PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial, Role, RoundTag, Signed,
-    TYPICAL_SOURCE_PIECES, Terms,
+    Acceptance, AssignmentEntry, CatalogMessage, CatalogRequest, CellId, ContentId, Epoch, FillGrant, Grant,
+    GrantSerial, Holding, Manifest, MediaType, PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial,
+    Role, RoundTag, Signed, TYPICAL_SOURCE_PIECES, Terms,
 };
 
 /// A phone has at most this many open requests, within [`fits_phone_size_limit`]; further ones are refused.
@@ -77,6 +77,8 @@ pub enum PhoneMessage {
     ReportRequests { sequence: u64, reports: Vec<RequestReport> },
     /// Placement over the radio.
     Fill(crate::FillReport),
+    /// To any one replica, repeated at another until `Catalog` answers.
+    Catalog(CatalogRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +138,7 @@ pub enum CoordinatorMessage {
     },
     /// Placement over the radio.
     Fill(crate::FillCommand),
+    Catalog(Box<CatalogMessage>),
 }
 
 /// The cached pieces of one clip version that the phone has just read and verified.

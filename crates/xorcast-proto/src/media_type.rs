@@ -55,11 +55,11 @@ define_media_types! {
     Mp4 = "video/mp4", Video, ["mp4", "m4v"];
     QuickTime = "video/quicktime", Video, ["mov", "qt"];
     /// Fragments whose `moov` box is in another file.
-    Mp4Segment = "video/iso.segment", Video, ["m4s"];
+    Mp4Segment = "video/iso.segment", Video, ["m4s", "cmfv"];
     MpegTs = "video/mp2t", Video, ["ts", "mts", "m2ts"];
     WebM = "video/webm", Video, ["webm"];
     Matroska = "video/matroska", Video, ["mkv"];
-    Mp4Audio = "audio/mp4", Audio, ["m4a"];
+    Mp4Audio = "audio/mp4", Audio, ["m4a", "cmfa"];
     Aac = "audio/aac", Audio, ["aac"];
     Mp3 = "audio/mpeg", Audio, ["mp3"];
     HlsPlaylist = "application/vnd.apple.mpegurl", Playlist, ["m3u8", "m3u"];

@@ -6,6 +6,7 @@
 mod allocation;
 mod catalog;
 mod demand;
+mod listing;
 mod origins;
 mod phones;
 mod queries;
@@ -19,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allocation::CommittedAllocation;
 pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
+pub use listing::CatalogSnapshot;
 pub use origins::OriginHealth;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};

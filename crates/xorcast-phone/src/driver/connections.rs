@@ -72,6 +72,7 @@ impl super::Driver {
 
     fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<MessageSender>) {
         let is_connected = sender.is_some();
+        self.catalog.set_replica_sender(replica, sender.clone());
         let mut state = self.delivery.lock();
         state.replicas.remove(&replica);
         state.replicas.extend(sender.map(|sender| (replica, sender)));
@@ -88,6 +89,7 @@ impl super::Driver {
     async fn receive_replica_messages(&self, replica: ReplicaIndex, mut reader: MessageReader) -> ReceiveError {
         loop {
             match reader.receive().await {
+                Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(message) if Placement::is_placement_message(&message) => {
                     if let CoordinatorMessage::Assignment(assignment) = &message {
                         let ranges = &assignment.retired_contents;

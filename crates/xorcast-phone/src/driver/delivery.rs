@@ -210,4 +210,8 @@ impl ClipSource for Arc<Driver> {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
         Driver::request_clip(self, clip_id, allows_low_rendition)
     }
+
+    fn get_catalog(&self) -> Option<&crate::Catalog> {
+        Some(&self.catalog)
+    }
 }

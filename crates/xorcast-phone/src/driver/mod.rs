@@ -1,7 +1,7 @@
 //! Runs the delivery and placement state machines with real sockets, files and time.
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
-//! outputs, none of which waits for a peer. The lock order is placement, delivery, status, cache.
+//! outputs, none of which waits for a peer. The lock order is quota, placement, delivery, status, cache.
 //! An idle phone wakes only to renew its lease.
 
 mod connections;
@@ -9,6 +9,7 @@ mod delivery;
 mod fill;
 mod fill_chunks;
 mod placement;
+mod quota;
 mod radio;
 mod timer;
 
@@ -25,16 +26,18 @@ use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
 use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
+use self::quota::Quota;
 pub use self::radio::RadioBackEnd;
 use self::timer::Timer;
 use crate::files::run_blocking;
 use crate::gateway::Gateway;
 use crate::storage::DiskStorage;
-use crate::{PhoneOptions, StartError, Status};
+use crate::{Catalog, PhoneOptions, StartError, Status};
 
 pub(crate) struct Driver {
     pub storage: Arc<DiskStorage>,
     pub gateway: Arc<Gateway>,
+    pub catalog: Catalog,
     pub status: watch::Sender<Status>,
     /// The cell of the multicast radio.
     pub access_point_cell: watch::Sender<Option<CellId>>,
@@ -45,6 +48,7 @@ pub(crate) struct Driver {
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
+    quota: Mutex<Quota>,
     placement: Mutex<PlacementState>,
     placement_timer: Timer,
 }
@@ -81,6 +85,8 @@ impl Driver {
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
+            catalog: Catalog::open(&options, &storage, &gateway).await,
+            quota: Mutex::new(Quota { total_bytes: options.quota_bytes, poster_bytes: 0 }),
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),
             status: watch::Sender::default(),
@@ -92,6 +98,10 @@ impl Driver {
             gateway,
         });
         driver.apply_settings(|current| *current = settings);
+        let quota_driver = driver.clone();
+        let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
+        reserve_bytes(driver.catalog.count_reserved_bytes());
+        tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes));
 
         let connector = Connector::for_phone(cluster, ServerRole::Coordinator, token.clone())?;
         let shared_cluster = Arc::new(cluster.clone());

@@ -5,12 +5,14 @@
 //! | `/clips/{id}` | The current version. HTTP requests share its open download, or else cost one admission each. |
 //! | `/versions/{hash}` | A version that the phone holds or is downloading. The path may end in any file extension. |
 //! | `/streams/{id}` | The events of a new request, which pins its version until the client disconnects. |
+//! | `/catalog`, `/catalog/events`, `/posters/{id}` | The listing, its changes, and a clip's poster. |
 //!
 //! Headers go out at acceptance, and bytes as they are verified. No method changes consent. The base URL's path is a
 //! secret, which can instead be sent as a bearer token. A web page also needs an allowed origin.
 
 mod access;
 mod body;
+mod catalog;
 mod listener;
 mod registry;
 mod response;
@@ -34,13 +36,15 @@ use xorcast_coding::parse_hash;
 
 use self::access::{AllowedOrigins, Secret, add_cors_headers, build_preflight_response};
 use self::body::Content;
+pub(crate) use self::catalog::format_url;
 pub use self::listener::Listener;
 use self::registry::Registry;
 use self::response::{HttpError, Response, build_clip_response, build_events_response};
 use self::sessions::Sessions;
 pub use self::sessions::{IDLE_DOWNLOAD_TIMEOUT, MAX_IDLE_DOWNLOADS};
+use crate::catalog::is_extension_of;
 pub use crate::request::RequestPublisher;
-use crate::{ClipRequest, ClipVersion, InvalidOrigin};
+use crate::{Catalog, ClipRequest, ClipVersion, InvalidOrigin, RefusalReason, RequestError};
 
 /// At this limit, a new connection replaces the oldest one that has not presented the secret, or is closed.
 const MAX_CONNECTIONS: usize = 64;
@@ -51,9 +55,13 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 pub trait ClipSource: Send + Sync + 'static {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest;
 
+    fn get_catalog(&self) -> Option<&Catalog> {
+        None
+    }
+
     /// Returns whether `version` is known to have been replaced or taken down.
-    fn is_outdated(&self, _clip_id: &str, _version: &ClipVersion) -> bool {
-        false
+    fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
+        self.get_catalog().is_some_and(|catalog| catalog.is_outdated(clip_id, version))
     }
 }
 
@@ -171,9 +179,12 @@ impl Gateway {
         if request.method != Method::GET && request.method != Method::HEAD {
             return Err(HttpError::new(StatusCode::METHOD_NOT_ALLOWED, "the gateway supports only GET and HEAD"));
         }
-        if let Some(encoded_id) = path.strip_prefix("/clips/") {
-            let lease = sessions.acquire_lease(source, &decode_clip_id(encoded_id)?);
-            let (version, content) = Content::open_stream(&lease.request.clone(), Some(lease)).await?;
+        if let Some(catalog) = source.get_catalog()
+            && let Some(result) = catalog::route_request(catalog.clone(), path).await
+        {
+            result
+        } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
+            let (version, content) = open_named_clip(source, sessions, &decode_clip_id(encoded_name)?).await?;
             build_clip_response(request, version, content)
         } else if let Some(name) = path.strip_prefix("/versions/") {
             let not_found = || HttpError::new(StatusCode::NOT_FOUND, "the phone does not hold this clip version");
@@ -191,10 +202,29 @@ impl Gateway {
             };
             build_events_response(source.request_clip(&decode_clip_id(encoded_id)?, allows_low_rendition)).await
         } else {
-            let message = "unknown path; expected /clips/{id}, /versions/{hash} or /streams/{id}";
+            let message =
+                "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /catalog or /posters/{id}";
             Err(HttpError::new(StatusCode::NOT_FOUND, message))
         }
     }
+}
+
+/// `name` is a clip ID, or one with a file extension that suits the clip, as in an HLS playlist.
+async fn open_named_clip(
+    source: &impl ClipSource,
+    sessions: &Sessions,
+    name: &str,
+) -> Result<(ClipVersion, Content), HttpError> {
+    for clip_id in source.get_catalog().map_or_else(|| vec![name], |catalog| catalog.resolve_name(name)) {
+        let lease = sessions.acquire_lease(source, clip_id);
+        let extension = name.get(clip_id.len() + 1..);
+        match Content::open_stream(&lease.request.clone(), Some(lease)).await {
+            Err(RequestError::Refused { reason: RefusalReason::UnknownClip, .. }) => {}
+            Ok((version, _)) if extension.is_some_and(|extension| !is_extension_of(extension, version.media_type)) => {}
+            result => return Ok(result?),
+        }
+    }
+    Err(RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() }.into())
 }
 
 fn decode_clip_id(encoded_id: &str) -> Result<String, HttpError> {

@@ -56,6 +56,10 @@ impl Registry {
 }
 
 impl Gateway {
+    pub(crate) fn has_whole_clip(&self, hash: Hash) -> bool {
+        !self.registry.completed_clips.list_values(hash).is_empty()
+    }
+
     /// Serves the clip at its `url` for as long as its buffer exists.
     pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition) -> Clip {
         let CompletedClip { clip: version, buffer, source_bytes } = clip;

@@ -1,0 +1,90 @@
+//! The catalog as phones get it: a listing, and the posters that it names.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use xorcast_coding::Listing;
+use xorcast_proto::{
+    CatalogMessage, CatalogRequest, Hash, ListedClip, ListedFile, ListedPoster, ListingRevision, ListingSummary,
+};
+
+use super::VenueState;
+use super::catalog::VersionEntry;
+use crate::{ClipVersion, Phase};
+
+/// A response ends with the bucket that reaches this size, so that it does not delay the phone's orders.
+const MAX_RESPONSE_BYTES: usize = 64 << 10;
+
+/// Answers phones without reading the replicated state again.
+#[derive(Debug, Default)]
+pub struct CatalogSnapshot {
+    pub summary: ListingSummary,
+    listing: Listing,
+    posters: FxHashMap<Hash, Bytes>,
+}
+
+impl CatalogSnapshot {
+    pub fn answer_request(&self, request: &CatalogRequest) -> CatalogMessage {
+        match *request {
+            CatalogRequest::Buckets(ref digests) => {
+                let mut byte_count = 0;
+                let has_room = |(_, bucket): &(u8, Bytes)| {
+                    byte_count += bucket.len();
+                    byte_count - bucket.len() < MAX_RESPONSE_BYTES
+                };
+                let buckets = self.listing.list_other_buckets(digests).take_while(has_room).collect();
+                CatalogMessage::Buckets { summary: self.summary, buckets }
+            }
+            CatalogRequest::Poster(hash) => CatalogMessage::Poster { hash, data: self.posters.get(&hash).cloned() },
+        }
+    }
+}
+
+impl VenueState {
+    /// Changes whenever [`Self::build_catalog_snapshot`] can.
+    pub fn get_listing_revision(&self) -> ListingRevision {
+        ListingRevision { next_content: self.catalog.next_content, write_revision: self.get_write_revision() }
+    }
+
+    pub fn build_catalog_snapshot(&self) -> CatalogSnapshot {
+        let listing: Listing = self.catalog.list_current().map(|entry| self.build_listed_clip(entry)).collect();
+        let posters = self.catalog.clips.values().filter_map(|clip| clip.poster.as_ref());
+        let summary = ListingSummary {
+            revision: self.get_listing_revision(),
+            digest: listing.compute_digest(),
+            is_live: self.phase == Phase::Live,
+        };
+        CatalogSnapshot {
+            summary,
+            listing,
+            posters: posters.map(|(hash, poster)| (*hash, poster.data.clone())).collect(),
+        }
+    }
+
+    fn build_listed_clip(&self, VersionEntry { clip_id, version, .. }: &VersionEntry) -> ListedClip {
+        let clip = &self.catalog.clips[clip_id];
+        ListedClip {
+            clip_id: clip_id.clone(),
+            version: version.version,
+            title: clip.title.clone(),
+            duration: version.manifest.payload.playback.as_ref().map(|playback| playback.duration),
+            poster: clip.poster.as_ref().map(|&(hash, ref poster)| ListedPoster {
+                hash,
+                size_bytes: poster.data.len() as u32,
+                media_type: poster.media_type,
+            }),
+            original: build_listed_file(version),
+            low_rendition: self.get_low_rendition(version.content).map(build_listed_file),
+        }
+    }
+}
+
+fn build_listed_file(version: &ClipVersion) -> ListedFile {
+    let manifest = &version.manifest.payload;
+    ListedFile {
+        content: version.content,
+        clip_hash: manifest.clip_hash,
+        size_bytes: manifest.size_bytes,
+        media_type: version.media_type,
+        source_piece_counts: manifest.list_segments().iter().map(|segment| segment.source_piece_count).collect(),
+    }
+}

@@ -1,0 +1,172 @@
+//! The phone's copy of the catalog, for an app's feed.
+//!
+//! The listing and the posters come from the coordinator, never from the radio or an origin. Both are stored, so they
+//! are available offline. Neither is needed to request a clip, and the copy can lag by a few seconds.
+
+mod events;
+mod posters;
+mod replicas;
+mod store;
+mod synchronization;
+mod types;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use xorcast_coding::Listing;
+use xorcast_proto::{ListedClip, ListedFile, ListingSummary, MediaKind, MediaType, PieceMap, Rendition};
+
+pub use self::events::{CatalogEvent, CatalogEvents};
+use self::posters::PosterRequests;
+use self::replicas::Replicas;
+use self::store::CatalogStore;
+pub use self::types::{CatalogClip, CatalogRendition, Poster, PosterError};
+use crate::gateway::Gateway;
+use crate::storage::DiskStorage;
+use crate::{ClipVersion, PhoneOptions};
+
+/// Cheap to clone. It keeps its last listing after the phone has stopped.
+#[derive(Clone)]
+pub struct Catalog(Arc<Shared>);
+
+struct Shared {
+    state: watch::Sender<State>,
+    replicas: watch::Sender<Replicas>,
+    poster_requests: PosterRequests,
+    store: CatalogStore,
+    storage: Weak<DiskStorage>,
+    gateway: Weak<Gateway>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    listing: Listing,
+    /// The newest summary that `listing` has matched since the start.
+    summary: Option<ListingSummary>,
+    is_fill_allowed: bool,
+    is_stopped: bool,
+}
+
+impl Catalog {
+    /// Reads the stored listing.
+    pub(crate) async fn open(options: &PhoneOptions, storage: &Arc<DiskStorage>, gateway: &Arc<Gateway>) -> Self {
+        let store = CatalogStore::new(options, storage);
+        let state = State { listing: store.load_listing().await, ..State::default() };
+        Self(Arc::new(Shared {
+            state: watch::Sender::new(state),
+            replicas: watch::Sender::default(),
+            poster_requests: PosterRequests::default(),
+            store,
+            storage: Arc::downgrade(storage),
+            gateway: Arc::downgrade(gateway),
+        }))
+    }
+
+    /// Returns the clips in the order of their IDs, without waiting for the network.
+    pub fn list_clips(&self) -> Vec<CatalogClip> {
+        let mut clips: Vec<_> = self.get_listing().list_clips().map(|clip| self.describe_clip(clip)).collect();
+        clips.sort_unstable_by(|left, right| left.clip_id.cmp(&right.clip_id));
+        clips
+    }
+
+    pub fn find_clip(&self, clip_id: &str) -> Option<CatalogClip> {
+        self.find_listed_clip(clip_id).map(|clip| self.describe_clip(clip))
+    }
+
+    /// Returns whether the listing has been compared with a replica's since the phone's start, after waiting up to
+    /// `timeout` for that.
+    pub async fn wait_until_synchronized(&self, timeout: Duration) -> bool {
+        let mut state = self.0.state.subscribe();
+        _ = tokio::time::timeout(timeout, state.wait_for(|state| state.summary.is_some() || state.is_stopped)).await;
+        state.borrow().summary.is_some()
+    }
+
+    /// Returns the changes from now on. To miss none, call it before [`Self::list_clips`].
+    pub fn subscribe(&self) -> CatalogEvents {
+        CatalogEvents::new(self.clone())
+    }
+
+    /// Returns whether a later version or a takedown of the clip is known.
+    pub(crate) fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
+        let state = self.0.state.borrow();
+        match state.listing.find_clip(clip_id) {
+            Some(clip) => clip.version > version.version,
+            None => state.summary.is_some_and(|summary| summary.revision.next_content > version.content),
+        }
+    }
+
+    /// Lists the IDs that `name` can mean, in the order in which to request them. It may add a file extension to an ID.
+    pub(crate) fn resolve_name<'a>(&self, name: &'a str) -> Vec<&'a str> {
+        let Some((clip_id, extension)) = name.rsplit_once('.').filter(|_| self.find_listed_clip(name).is_none()) else {
+            return vec![name];
+        };
+        match self.find_listed_clip(clip_id) {
+            Some(clip) if is_extension_of(extension, clip.original.media_type) => vec![clip_id],
+            // The clip may be too new for the listing.
+            None if is_extension_of(extension, MediaType::Opaque) => vec![name, clip_id],
+            _ => vec![name],
+        }
+    }
+
+    pub(crate) fn set_fill_allowed(&self, is_allowed: bool) {
+        self.0.state.send_if_modified(|state| std::mem::replace(&mut state.is_fill_allowed, is_allowed) != is_allowed);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.state.borrow().listing.list_clips().next().is_none()
+    }
+
+    fn get_listing(&self) -> Listing {
+        self.0.state.borrow().listing.clone()
+    }
+
+    fn find_listed_clip(&self, clip_id: &str) -> Option<ListedClip> {
+        self.0.state.borrow().listing.find_clip(clip_id)
+    }
+
+    fn describe_clip(&self, clip: ListedClip) -> CatalogClip {
+        let gateway = self.0.gateway.upgrade();
+        let describe_file = |(rendition, file): (Rendition, &ListedFile)| CatalogRendition {
+            rendition,
+            size_bytes: file.size_bytes,
+            media_type: file.media_type,
+            starts_from_cache: self.has_first_segment(file)
+                || gateway.as_ref().is_some_and(|gateway| gateway.has_whole_clip(file.clip_hash)),
+        };
+        let original = describe_file((Rendition::Original, &clip.original));
+        let low_rendition = clip.low_rendition.as_ref().map(|file| describe_file((Rendition::Low, file)));
+        let format_url = |route| crate::gateway::format_url(gateway.as_deref(), route, &clip.clip_id);
+        CatalogClip {
+            url: format_url("clips"),
+            poster_url: clip.poster.map(|_| format_url("posters")),
+            clip_id: clip.clip_id,
+            version: clip.version,
+            title: clip.title,
+            duration: clip.duration,
+            size_bytes: original.size_bytes,
+            media_type: original.media_type,
+            starts_from_cache: original.starts_from_cache,
+            renditions: [original].into_iter().chain(low_rendition).collect(),
+        }
+    }
+
+    fn has_first_segment(&self, file: &ListedFile) -> bool {
+        let (Some(storage), Some(&needed_count)) = (self.0.storage.upgrade(), file.source_piece_counts.first()) else {
+            return false;
+        };
+        let (mut pieces, piece_map) = (Vec::new(), PieceMap::new(&file.source_piece_counts));
+        storage.cache.list_pieces(file.content, &mut pieces);
+        pieces.into_iter().filter(|&piece| piece_map.locate_piece(piece).0 == 0).count() >= needed_count as usize
+    }
+}
+
+/// Any other suffix is part of a clip ID. Opaque content can be of any type, or the key of an encrypted HLS stream.
+pub(crate) fn is_extension_of(extension: &str, media_type: MediaType) -> bool {
+    let is_playable = |kind| matches!(kind, MediaKind::Video | MediaKind::Audio);
+    match (MediaType::from_extension(extension).map(MediaType::get_kind), media_type.get_kind()) {
+        (named, MediaKind::Opaque) => named.is_some() || extension == "key",
+        (Some(named), actual) => named == actual || (is_playable(named) && is_playable(actual)),
+        (None, _) => false,
+    }
+}

@@ -1,0 +1,131 @@
+//! Fetches posters: all of them while the phone may fill outside a match, and otherwise those that the app asks for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
+use xorcast_coding::hash_bytes;
+use xorcast_proto::{CatalogRequest, Hash, ListedPoster, MAX_POSTER_BYTES};
+
+use super::replicas::Replicas;
+use super::synchronization::RESPONSE_TIMEOUT;
+use super::{Catalog, Poster, PosterError, State};
+
+/// Posters share a connection with the planner's orders, which wait behind at most this many bytes.
+const MAX_IN_FLIGHT_BYTES: usize = 4 * MAX_POSTER_BYTES;
+/// Keeps the requests at half of a replica's rate limit for one phone, which would delay all of its messages.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_ATTEMPT_COUNT: usize = 3;
+const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
+const RESERVATION_STEP_BYTES: u64 = 1 << 20;
+
+pub(super) struct PosterRequests {
+    receivers: Mutex<BTreeMap<Hash, Vec<oneshot::Sender<Bytes>>>>,
+    in_flight_bytes: Semaphore,
+    next_request_at: Mutex<Instant>,
+}
+
+impl Default for PosterRequests {
+    fn default() -> Self {
+        let (in_flight_bytes, next_request_at) = (Semaphore::new(MAX_IN_FLIGHT_BYTES), Mutex::new(Instant::now()));
+        Self { receivers: Mutex::default(), in_flight_bytes, next_request_at }
+    }
+}
+
+impl PosterRequests {
+    pub fn complete_requests(&self, hash: Hash, data: Option<Bytes>) {
+        let receivers = self.receivers.lock().remove(&hash).unwrap_or_default();
+        if let Some(data) = data.filter(|data| hash_bytes(data) == hash) {
+            receivers.into_iter().for_each(|receiver| _ = receiver.send(data.clone()));
+        }
+    }
+
+    async fn register_request(&self, hash: Hash) -> oneshot::Receiver<Bytes> {
+        let request_at = {
+            let mut next_request_at = self.next_request_at.lock();
+            let request_at = Instant::now().max(*next_request_at);
+            *next_request_at = request_at + MIN_REQUEST_INTERVAL;
+            request_at
+        };
+        tokio::time::sleep_until(request_at).await;
+        let ((sender, receiver), mut receivers) = (oneshot::channel(), self.receivers.lock());
+        receivers.retain(|_, senders| senders.iter().any(|sender| !sender.is_closed()));
+        receivers.entry(hash).or_default().push(sender);
+        receiver
+    }
+}
+
+impl Catalog {
+    /// Returns `None` unless the listing has the clip, with a poster.
+    pub async fn get_poster(&self, clip_id: &str) -> Result<Option<Poster>, PosterError> {
+        let Some(poster) = self.find_listed_clip(clip_id).and_then(|clip| clip.poster) else { return Ok(None) };
+        let data = match self.0.store.load_poster(poster.hash).await {
+            Some(data) => data,
+            None => {
+                let data = self.fetch_poster(poster).await?;
+                _ = self.0.store.save_poster(poster.hash, data.clone()).await;
+                data
+            }
+        };
+        Ok(Some(Poster { media_type: poster.media_type, data }))
+    }
+
+    /// Returns the part of the quota that the listing's posters take.
+    pub(crate) fn count_reserved_bytes(&self) -> u64 {
+        let total_bytes: u64 = self.list_posters().iter().map(|poster| u64::from(poster.size_bytes)).sum();
+        total_bytes.next_multiple_of(RESERVATION_STEP_BYTES)
+    }
+
+    pub(super) async fn prefetch_posters(&self) {
+        let mut state = self.0.state.subscribe();
+        loop {
+            let may_prefetch = state.borrow_and_update().may_prefetch();
+            if !may_prefetch || self.fetch_missing_posters().await.is_some() {
+                _ = state.changed().await;
+            } else {
+                _ = tokio::time::timeout(PREFETCH_RETRY_INTERVAL, state.changed()).await;
+            }
+        }
+    }
+
+    /// Returns `None` if it stopped before the last poster.
+    async fn fetch_missing_posters(&self) -> Option<()> {
+        for poster in self.list_posters() {
+            if !self.0.store.has_poster(poster).await {
+                self.0.state.borrow().may_prefetch().then_some(())?;
+                self.0.store.save_poster(poster.hash, self.fetch_poster(poster).await.ok()?).await.ok()?;
+            }
+        }
+        Some(())
+    }
+
+    fn list_posters(&self) -> Vec<ListedPoster> {
+        self.get_listing().list_clips().filter_map(|clip| clip.poster).collect()
+    }
+
+    async fn fetch_poster(&self, poster: ListedPoster) -> Result<Bytes, PosterError> {
+        let requests = &self.0.poster_requests;
+        let _permit = requests.in_flight_bytes.acquire_many(poster.size_bytes.min(MAX_POSTER_BYTES as u32)).await;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let response = requests.register_request(poster.hash).await;
+            if !self.0.replicas.borrow().send_request(CatalogRequest::Poster(poster.hash)) {
+                break;
+            }
+            match tokio::time::timeout(RESPONSE_TIMEOUT, response).await {
+                Ok(Ok(data)) => return Ok(data),
+                _ => self.0.replicas.send_modify(Replicas::select_next_replica),
+            }
+        }
+        Err(PosterError)
+    }
+}
+
+impl State {
+    fn may_prefetch(&self) -> bool {
+        self.is_fill_allowed && self.summary.is_some_and(|summary| !summary.is_live)
+    }
+}

@@ -1,0 +1,54 @@
+//! The connected replicas, and the listing that each has announced.
+
+use std::collections::BTreeMap;
+
+use xorcast_net::MessageSender;
+use xorcast_proto::{CatalogRequest, ListingSummary, PhoneMessage, ReplicaIndex};
+
+struct Link {
+    sender: MessageSender,
+    summary: Option<ListingSummary>,
+}
+
+pub(super) struct Replicas {
+    links: BTreeMap<ReplicaIndex, Link>,
+    /// Selects among equally current replicas. Its random start spreads the phones over them.
+    selector: usize,
+}
+
+impl Default for Replicas {
+    fn default() -> Self {
+        Self { links: BTreeMap::new(), selector: fastrand::u16(..).into() }
+    }
+}
+
+impl Replicas {
+    pub fn set_sender(&mut self, replica: ReplicaIndex, sender: Option<MessageSender>) {
+        self.links.remove(&replica);
+        self.links.extend(sender.map(|sender| (replica, Link { sender, summary: None })));
+    }
+
+    pub fn set_summary(&mut self, replica: ReplicaIndex, summary: ListingSummary) {
+        if let Some(link) = self.links.get_mut(&replica) {
+            link.summary = [link.summary, Some(summary)].into_iter().flatten().max_by_key(|summary| summary.revision);
+        }
+    }
+
+    pub fn find_newest_summary(&self) -> Option<ListingSummary> {
+        self.links.values().filter_map(|link| link.summary).max_by_key(|summary| summary.revision)
+    }
+
+    /// Sends `request` to a replica that has the newest listing. Returns `false` if none is connected.
+    pub fn send_request(&self, request: CatalogRequest) -> bool {
+        let newest_digest = self.find_newest_summary().map(|summary| summary.digest);
+        let is_current = |link: &&Link| link.summary.map(|summary| summary.digest) == newest_digest;
+        let candidates: Vec<_> = self.links.values().filter(is_current).collect();
+        let index = self.selector.checked_rem(candidates.len());
+        index.is_some_and(|index| candidates[index].sender.send(&PhoneMessage::Catalog(request)))
+    }
+
+    /// Directs later requests to another replica.
+    pub fn select_next_replica(&mut self) {
+        self.selector += 1;
+    }
+}

@@ -1,0 +1,106 @@
+//! The listing and the posters in the data directory.
+//!
+//! The file `catalog` is one record with every bucket, and `posters/HASH` is a poster. Nothing is synced: every read is
+//! verified, and what is missing or damaged is fetched again.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use xorcast_coding::{Listing, format_hash, hash_bytes};
+use xorcast_proto::{Hash, ListedPoster};
+
+use crate::PhoneOptions;
+use crate::files::{RecordFormat, open_data_file, require_free_space, run_blocking};
+use crate::storage::DiskStorage;
+
+const LISTING_FILE: &str = "catalog";
+const NEW_LISTING_FILE: &str = "catalog.new";
+const POSTER_DIRECTORY: &str = "posters";
+const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 1 };
+
+pub(super) struct CatalogStore {
+    directory: PathBuf,
+    min_free_bytes: u64,
+    /// An operation holds it, which keeps the directory locked.
+    storage: Weak<DiskStorage>,
+}
+
+impl CatalogStore {
+    pub fn new(options: &PhoneOptions, storage: &Arc<DiskStorage>) -> Self {
+        let (directory, min_free_bytes) = (options.data_directory.clone(), options.min_free_bytes);
+        Self { directory, min_free_bytes, storage: Arc::downgrade(storage) }
+    }
+
+    /// A listing that cannot be read, such as one of another format version, counts as empty.
+    pub async fn load_listing(&self) -> Listing {
+        let result = self.run_operation(|directory| FORMAT.load_record(&directory.join(LISTING_FILE))).await;
+        let buckets = result.inspect_err(|error| tracing::warn!(%error, "cannot read the stored catalog"));
+        let mut listing = Listing::default();
+        listing.replace_buckets(buckets.ok().flatten().unwrap_or_default());
+        listing
+    }
+
+    /// Also deletes the posters that `listing` does not name.
+    pub async fn save_listing(&self, listing: Listing) -> io::Result<()> {
+        self.run_operation(move |directory| {
+            if let Ok(entries) = fs::read_dir(directory.join(POSTER_DIRECTORY)) {
+                let posters = listing.list_clips().filter_map(|clip| clip.poster);
+                let paths: BTreeSet<_> = posters.map(|poster| get_poster_path(directory, &poster.hash)).collect();
+                let unused_paths = entries.flatten().map(|entry| entry.path()).filter(|path| !paths.contains(path));
+                unused_paths.for_each(|path| _ = fs::remove_file(path));
+            }
+            let record = FORMAT.encode_record(&Vec::from_iter(listing.list_other_buckets(&[])));
+            write_file(&directory.join(NEW_LISTING_FILE), &record, 0)?;
+            fs::rename(directory.join(NEW_LISTING_FILE), directory.join(LISTING_FILE))
+        })
+        .await
+    }
+
+    pub async fn has_poster(&self, poster: ListedPoster) -> bool {
+        let metadata = self.run_operation(move |directory| get_poster_path(directory, &poster.hash).metadata()).await;
+        metadata.is_ok_and(|metadata| metadata.len() == u64::from(poster.size_bytes))
+    }
+
+    pub async fn load_poster(&self, hash: Hash) -> Option<Bytes> {
+        let data = self.run_operation(move |directory| fs::read(get_poster_path(directory, &hash))).await.ok()?;
+        (hash_bytes(&data) == hash).then(|| data.into())
+    }
+
+    pub async fn save_poster(&self, hash: Hash, data: Bytes) -> io::Result<()> {
+        let min_free_bytes = self.min_free_bytes;
+        self.run_operation(move |directory| {
+            fs::create_dir_all(directory.join(POSTER_DIRECTORY))?;
+            write_file(&get_poster_path(directory, &hash), &data, min_free_bytes)
+        })
+        .await
+    }
+
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let storage = self.storage.upgrade().ok_or_else(|| io::Error::other("the phone has stopped"))?;
+        let directory = self.directory.clone();
+        run_blocking(move || {
+            let _storage = storage;
+            operation(&directory)
+        })
+        .await
+    }
+}
+
+fn get_poster_path(directory: &Path, hash: &Hash) -> PathBuf {
+    directory.join(POSTER_DIRECTORY).join(format_hash(hash))
+}
+
+/// Overwrites in place, so that a concurrent write of the same bytes never shortens the file.
+fn write_file(path: &Path, bytes: &[u8], min_free_bytes: u64) -> io::Result<()> {
+    let mut file = open_data_file(path)?;
+    require_free_space(&file, min_free_bytes + bytes.len() as u64)?;
+    file.write_all(bytes)?;
+    file.set_len(bytes.len() as u64)
+}

@@ -1,0 +1,107 @@
+//! Keeps the listing equal to the newest one that a replica has announced.
+
+use std::time::Duration;
+
+use xorcast_net::MessageSender;
+use xorcast_proto::{CatalogMessage, CatalogRequest, ListingDigest, ListingSummary, ReplicaIndex};
+
+use super::replicas::Replicas;
+use super::{Catalog, State};
+
+/// After this long without a response, a request is repeated at another replica.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Ends the subscriptions and the connections when the phone's tasks are dropped.
+struct StopGuard(Catalog);
+
+impl Drop for StopGuard {
+    fn drop(&mut self) {
+        self.0.0.replicas.send_replace(Replicas::default());
+        self.0.0.state.send_modify(|state| state.is_stopped = true);
+    }
+}
+
+impl Catalog {
+    /// Runs until the future is dropped. `reserve_bytes` gets the storage to set aside for posters, at each change.
+    pub(crate) fn run_tasks(self, reserve_bytes: impl Fn(u64)) -> impl Future<Output = ()> {
+        let (stored_digest, guard) = (self.get_listing().compute_digest(), StopGuard(self));
+        async move {
+            let catalog = &guard.0;
+            tokio::join!(
+                catalog.follow_replicas(),
+                catalog.save_changes(stored_digest, reserve_bytes),
+                catalog.prefetch_posters()
+            );
+        }
+    }
+
+    pub(crate) fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<MessageSender>) {
+        self.0.replicas.send_modify(|replicas| replicas.set_sender(replica, sender));
+    }
+
+    pub(crate) fn handle_message(&self, replica: ReplicaIndex, message: CatalogMessage) {
+        let summary = match message {
+            CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),
+            CatalogMessage::Summary(summary) => summary,
+            CatalogMessage::Buckets { summary, buckets } => {
+                self.0.state.send_if_modified(|state| {
+                    let is_applicable = !buckets.is_empty() && !state.is_newer_than(summary);
+                    is_applicable.then(|| state.listing.replace_buckets(buckets)).is_some()
+                });
+                summary
+            }
+        };
+        self.0.state.send_if_modified(|state| {
+            let is_match = !state.is_newer_than(summary) && state.listing.compute_digest() == summary.digest;
+            is_match && state.summary.replace(summary) != Some(summary)
+        });
+        self.0.replicas.send_modify(|replicas| replicas.set_summary(replica, summary));
+    }
+
+    /// Has one request in flight.
+    async fn follow_replicas(&self) {
+        let (mut replicas, mut state) = (self.0.replicas.subscribe(), self.0.state.subscribe());
+        loop {
+            let newest = replicas.borrow_and_update().find_newest_summary();
+            let current = state.borrow().clone();
+            if !newest.is_some_and(|newest| {
+                !current.is_newer_than(newest) && current.listing.compute_digest() != newest.digest
+            }) {
+                _ = replicas.changed().await;
+                continue;
+            }
+            let digests = current.listing.get_bucket_digests();
+            replicas.borrow().send_request(CatalogRequest::Buckets(digests.to_vec()));
+            let is_answered =
+                |state: &State| state.listing.get_bucket_digests() != digests || state.summary != current.summary;
+            if tokio::time::timeout(RESPONSE_TIMEOUT, state.wait_for(is_answered)).await.is_err() {
+                self.0.replicas.send_modify(Replicas::select_next_replica);
+            }
+        }
+    }
+
+    /// A new quota costs a commit and evicts pieces, so the reservation does not change during a match.
+    async fn save_changes(&self, mut saved_digest: ListingDigest, reserve_bytes: impl Fn(u64)) {
+        let mut state = self.0.state.subscribe();
+        loop {
+            let State { listing, summary, .. } = state.borrow_and_update().clone();
+            if summary.is_some_and(|summary| !summary.is_live) {
+                reserve_bytes(self.count_reserved_bytes());
+            }
+            if listing.compute_digest() != saved_digest {
+                let digest = listing.compute_digest();
+                match self.0.store.save_listing(listing).await {
+                    Ok(()) => saved_digest = digest,
+                    Err(error) => tracing::warn!(%error, "cannot store the catalog"),
+                }
+            }
+            _ = state.changed().await;
+        }
+    }
+}
+
+impl State {
+    fn is_newer_than(&self, summary: ListingSummary) -> bool {
+        self.summary.is_some_and(|own| own.revision > summary.revision)
+    }
+}

@@ -1,0 +1,48 @@
+//! What an app gets from the catalog.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Serialize, Serializer};
+use xorcast_proto::{MediaType, Rendition};
+
+/// The current version of a clip. `size_bytes`, `media_type` and `starts_from_cache` describe the original.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CatalogClip {
+    pub clip_id: String,
+    pub version: u32,
+    pub title: Option<String>,
+    #[serde(rename = "duration_s", serialize_with = "serialize_seconds")]
+    pub duration: Option<Duration>,
+    pub size_bytes: u64,
+    pub media_type: MediaType,
+    /// The phone holds the first segment, so playback can start as soon as a request is accepted.
+    pub starts_from_cache: bool,
+    /// The original, then any low rendition.
+    pub renditions: Vec<CatalogRendition>,
+    /// The gateway's URL of the current version's original. It is valid until the phone stops.
+    pub url: String,
+    pub poster_url: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CatalogRendition {
+    pub rendition: Rendition,
+    pub size_bytes: u64,
+    pub media_type: MediaType,
+    pub starts_from_cache: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Poster {
+    pub media_type: MediaType,
+    pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the poster is not stored on the phone, and no coordinator replica has sent it")]
+pub struct PosterError;
+
+fn serialize_seconds<S: Serializer>(duration: &Option<Duration>, serializer: S) -> Result<S::Ok, S::Error> {
+    duration.map(|duration| duration.as_secs_f64()).serialize(serializer)
+}

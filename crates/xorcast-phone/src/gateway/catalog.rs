@@ -1,0 +1,70 @@
+//! The catalog's routes.
+
+use std::time::Duration;
+
+use futures_util::stream::{self, StreamExt};
+use hyper::StatusCode;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+
+use super::body::{build_full_body, build_streamed_body};
+use super::response::{HttpError, Response, VALID_HEADERS, start_response};
+use super::{Gateway, decode_clip_id};
+use crate::{Catalog, CatalogClip};
+
+/// A phone that has just started, and has no stored clip, waits this long for its first listing.
+const FIRST_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// All but the unreserved characters of RFC 3986.
+const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+#[derive(Serialize)]
+struct CatalogBody {
+    /// `false` while the listing is the stored one of an earlier run.
+    is_synchronized: bool,
+    clips: Vec<CatalogClip>,
+}
+
+/// Without a `gateway`, which has stopped, the result is only a path.
+pub(crate) fn format_url(gateway: Option<&Gateway>, route: &str, clip_id: &str) -> String {
+    format!("{}/{route}/{}", gateway.map_or("", Gateway::get_url), utf8_percent_encode(clip_id, RESERVED_CHARACTERS))
+}
+
+/// Returns `None` if `path` is not one of the catalog's.
+pub(super) async fn route_request(catalog: Catalog, path: &str) -> Option<Result<Response, HttpError>> {
+    match path {
+        "/catalog" => Some(Ok(build_listing_response(catalog).await)),
+        "/catalog/events" => Some(Ok(build_events_response(catalog))),
+        _ => Some(build_poster_response(catalog, path.strip_prefix("/posters/")?).await),
+    }
+}
+
+async fn build_listing_response(catalog: Catalog) -> Response {
+    let timeout = if catalog.is_empty() { FIRST_LISTING_TIMEOUT } else { Duration::ZERO };
+    let is_synchronized = catalog.wait_until_synchronized(timeout).await;
+    let body = encode_json(&CatalogBody { is_synchronized, clips: catalog.list_clips() });
+    start_response(StatusCode::OK, "application/json").body(build_full_body(body)).expect(VALID_HEADERS)
+}
+
+/// Server-sent events. The opening comment makes a client report that it is connected.
+fn build_events_response(catalog: Catalog) -> Response {
+    let events = stream::unfold(catalog.subscribe(), async |mut events| {
+        let event = events.wait_for_event().await?;
+        Some((format!("data: {}\n\n", encode_json(&event)), events))
+    });
+    let chunks = stream::iter([":\n\n".to_owned()]).chain(events).map(|text| Ok(text.into_bytes()));
+    start_response(StatusCode::OK, "text/event-stream").body(build_streamed_body(chunks)).expect(VALID_HEADERS)
+}
+
+async fn build_poster_response(catalog: Catalog, encoded_id: &str) -> Result<Response, HttpError> {
+    let poster = catalog.get_poster(&decode_clip_id(encoded_id)?).await;
+    let poster = poster.map_err(|error| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
+    let poster =
+        poster.ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "the catalog has no poster for this clip"))?;
+    Ok(start_response(StatusCode::OK, poster.media_type.as_str())
+        .body(build_full_body(poster.data))
+        .expect(VALID_HEADERS))
+}
+
+fn encode_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("the catalog's types have only string keys")
+}
