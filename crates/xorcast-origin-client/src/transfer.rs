@@ -19,9 +19,11 @@ use crate::{ClipContent, PublishError};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3600);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// While no origin has the clip, an upload is abandoned after this many consecutive failed probes; otherwise after one.
-const MAX_FAILED_PROBES: u32 = 15;
+/// Each failed probe doubles the timeout, because a new connection needs three round trips on a link that is busy.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+/// While no origin has the clip, a transfer is abandoned after this many consecutive failed probes; otherwise after one.
+const MAX_FAILED_PROBES: u32 = 4;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -141,14 +143,14 @@ impl Publisher {
 
     /// Distinguishes a slow upload from a paused or unreachable origin.
     async fn wait_until_unresponsive(&self, address: &Address, is_stored: &AtomicBool) -> String {
-        let mut failure_count = 0;
+        let (mut failure_count, mut timeout) = (0, FIRST_PROBE_TIMEOUT);
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             failure_count += 1;
-            match send_request(self.http_client.get(address.format_url("/healthz")).timeout(PROBE_TIMEOUT)).await {
+            match send_request(self.http_client.get(address.format_url("/healthz")).timeout(timeout)).await {
                 Ok(_) => failure_count = 0,
                 Err(cause) if failure_count == MAX_FAILED_PROBES || is_stored.load(Ordering::Relaxed) => return cause,
-                Err(_) => {}
+                Err(_) => timeout = MAX_PROBE_TIMEOUT.min(2 * timeout),
             }
         }
     }

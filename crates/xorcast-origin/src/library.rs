@@ -20,8 +20,9 @@ use crate::region::Region;
 use crate::store::{Store, StoreError};
 use crate::{lock_mutex, run_blocking};
 
-/// Beyond this, the least recently used clip is closed. A clip has two open files.
-pub const MAX_OPEN_CLIPS: usize = 3000;
+const MAX_OPEN_CLIPS: u64 = 3000;
+/// A clip has two open files, and half of the process's limit is left to connections.
+const FILE_LIMIT_PER_CLIP: u64 = 4;
 /// Passes over less data than this, such as first segments, have their own permits, so they do not wait for long ones.
 const MAX_SHORT_PASS_BYTES: u64 = 12 << 20;
 const MAX_SHORT_PASSES: usize = 8;
@@ -30,6 +31,8 @@ const MAX_LONG_PASSES: usize = 4;
 pub struct Library {
     pub store: Store,
     pub inventory: Arc<Inventory>,
+    /// Beyond this, the least recently used clip is closed.
+    pub max_open_clips: usize,
     geometry: Geometry,
     http_client: reqwest::Client,
     peers: Vec<Address>,
@@ -62,6 +65,7 @@ impl Library {
         Self {
             store,
             inventory: Arc::default(),
+            max_open_clips: MAX_OPEN_CLIPS.min(xorcast_net::raise_file_limit() / FILE_LIMIT_PER_CLIP) as usize,
             geometry,
             http_client,
             peers,
@@ -73,7 +77,7 @@ impl Library {
 
     fn get_slot(&self, encoding_hash: &Hash) -> Arc<Slot> {
         let (mut slots, now) = (lock_mutex(&self.slots), Instant::now());
-        if slots.len() > MAX_OPEN_CLIPS
+        if slots.len() > self.max_open_clips
             && let Some((&oldest_hash, _)) = slots.iter().min_by_key(|(_, (used_at, _))| *used_at)
         {
             slots.remove(&oldest_hash);
@@ -163,22 +167,32 @@ impl Library {
         if let Some(clip) = slot.get_intact_clip() {
             return Ok(clip);
         }
-        self.open_or_copy(encoding_hash, &slot).await
+        let clip = match self.reopen_file(encoding_hash).await {
+            Ok(clip) => clip,
+            Err(local_error) => self.copy_clip(encoding_hash).await.ok_or(local_error)?,
+        };
+        Ok(slot.offer_clip(clip))
     }
 
     /// Makes sure that the store has a file for the clip that is not known to be damaged.
-    pub async fn repair_clip(self: &Arc<Self>, encoding_hash: Hash) -> Result<(), StoreError> {
-        let slot = self.get_slot(&encoding_hash);
+    /// Unlike a load, it copies nothing if the disk cannot take it.
+    pub async fn repair_clip(self: &Arc<Self>, encoding_hash: Hash, size_bytes: u64) -> Result<(), StoreError> {
+        let (slot, library) = (self.get_slot(&encoding_hash), self.clone());
         let _guard = slot.open_lock.lock().await;
-        self.open_or_copy(encoding_hash, &slot).await.map(drop)
+        let clip = match self.reopen_file(encoding_hash).await {
+            Ok(clip) => clip,
+            Err(local_error) => {
+                run_blocking(move || library.store.check_free_space(size_bytes)).await?;
+                self.copy_clip(encoding_hash).await.ok_or(local_error)?
+            }
+        };
+        slot.offer_clip(clip);
+        Ok(())
     }
 
-    async fn open_or_copy(self: &Arc<Self>, encoding_hash: Hash, slot: &Slot) -> Result<Arc<StoredClip>, StoreError> {
-        // Recorded damage can have been in the recovery pieces, or the operator can have restored the file.
-        match self.open_file(encoding_hash, self.inventory.is_damaged(&encoding_hash)).await {
-            Ok(clip) => Ok(slot.offer_clip(clip)),
-            Err(local_error) => Ok(slot.offer_clip(self.copy_clip(encoding_hash).await.ok_or(local_error)?)),
-        }
+    /// Recorded damage can have been in the recovery pieces, or the operator can have restored the file.
+    async fn reopen_file(self: &Arc<Self>, encoding_hash: Hash) -> Result<Arc<StoredClip>, StoreError> {
+        self.open_file(encoding_hash, self.inventory.is_damaged(&encoding_hash)).await
     }
 
     /// Reads the clip's whole file, unless it is unchanged since the last call, and records the result.

@@ -120,11 +120,21 @@ impl Store {
         }
     }
 
+    fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
+        // The directories can have been deleted while the origin runs.
+        [&self.clip_directory, &self.temporary_directory].into_iter().try_for_each(fs::create_dir_all)?;
+        NamedTempFile::new_in(&self.temporary_directory)
+    }
+
+    /// Succeeds if a file of `size_bytes` can be written now.
+    pub fn check_free_space(&self, size_bytes: u64) -> Result<(), StoreError> {
+        let reserve_bytes = |file: NamedTempFile| Region::from_file(file.into_file()).reserve_bytes(size_bytes);
+        self.create_temporary_file().and_then(reserve_bytes).map_err(StoreError::from_io(&self.temporary_directory))
+    }
+
     fn write_atomically<T>(&self, path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> Result<T, StoreError> {
         let write_file = || {
-            // The directories can have been deleted while the origin runs.
-            [&self.clip_directory, &self.temporary_directory].into_iter().try_for_each(fs::create_dir_all)?;
-            let file = NamedTempFile::new_in(&self.temporary_directory)?;
+            let file = self.create_temporary_file()?;
             let value = write(file.as_file())?;
             file.as_file().sync_all()?;
             file.persist(path)?;
@@ -188,7 +198,7 @@ impl Store {
         let mut allocate_on_disk = || {
             let file = match file {
                 Some(file) => file,
-                None => file.insert(Region::from_file(tempfile::tempfile_in(&self.temporary_directory)?)),
+                None => file.insert(Region::from_file(self.create_temporary_file()?.into_file())),
             };
             let region = file.skip_bytes(range.start);
             region.reserve_bytes(byte_count).map(|()| region)

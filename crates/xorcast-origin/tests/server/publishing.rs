@@ -1,6 +1,7 @@
 //! Uploads and their validation.
 
 use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
 use xorcast_coding::hash_bytes;
 use xorcast_net::Scope;
 use xorcast_origin_client::protocol::format_clip_path;
@@ -35,4 +36,21 @@ async fn upload_succeeds_while_one_origin_accepts_connections_but_never_answers(
     let (_silent_listener, publisher) = (address.listen().unwrap(), cluster.create_publisher());
     publisher.upload_clip(&Bytes::from("clip").into(), None).await.unwrap();
     assert_eq!(Vec::from_iter(publisher.list_failed_origins().keys()), [address]);
+}
+
+#[tokio::test]
+async fn stalled_upload_of_the_largest_size_delays_no_other() {
+    let cluster = Cluster::start(1).await;
+    let (sent_signal, sent) = tokio::sync::oneshot::channel();
+    let chunks = stream::iter(vec![Bytes::from(vec![0; 1 << 20]); 11]).map(Ok::<_, std::io::Error>);
+    let stall = stream::once(async move {
+        sent_signal.send(()).unwrap();
+        std::future::pending().await
+    });
+    let request = cluster.create_http_client(Scope::Editor).put(cluster.format_url(0, &format_clip_path(&[0; 32])));
+    let request = request.header("content-length", GEOMETRY.max_clip_bytes());
+    let stalled_upload = tokio::spawn(request.body(reqwest::Body::wrap_stream(chunks.chain(stall))).send());
+    sent.await.unwrap();
+    cluster.upload_clip(1_000_000).await;
+    assert!(!stalled_upload.is_finished());
 }
