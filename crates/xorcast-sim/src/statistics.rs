@@ -18,6 +18,9 @@ pub(crate) struct Counters {
     pub spare_piece_count: u64,
     pub takeover_count: u64,
     pub refusal_counts: BTreeMap<String, u64>,
+    /// For each clip that was published during the match, the time from its publication to the last
+    /// acknowledgment, before time 0, of a phone's first record of it.
+    pub placement_time_s_by_clip: BTreeMap<String, f64>,
     pub order_count: u64,
     pub frame_count: u64,
     /// Frames that reached a subscriber, counted once for each.
@@ -90,6 +93,11 @@ impl Counters {
         byte_count
     }
 
+    pub fn add_placement_time(&mut self, clip_id: String, time_s: f64) {
+        let longest_s = self.placement_time_s_by_clip.entry(clip_id).or_default();
+        *longest_s = longest_s.max(time_s);
+    }
+
     pub fn add_idle_gap(&mut self, gap: IdleGap) {
         if gap.duration_s > self.longest_idle_gap.duration_s {
             self.longest_idle_gap = gap;
@@ -114,6 +122,10 @@ impl Counters {
         for (reason, count) in other.refusal_counts {
             *self.refusal_counts.entry(reason).or_default() += count;
         }
+        other
+            .placement_time_s_by_clip
+            .into_iter()
+            .for_each(|(clip_id, time_s)| self.add_placement_time(clip_id, time_s));
         self.order_count += other.order_count;
         self.frame_count += other.frame_count;
         self.reception_count += other.reception_count;

@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_control::Command;
-use xorcast_origin_core::{ConnectionId, verify_fill};
+use xorcast_origin_core::{ConnectionId, VerifiedFill, verify_fill};
 use xorcast_phone_core::placement::{DownloadBatch, Placement, PlacementConfig, PlacementOutput, ReceivedPieces};
 use xorcast_phone_core::{Buffer, MemoryBuffer};
 use xorcast_placement::list_pieces;
-use xorcast_proto::{Assignment, CoordinatorMessage, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Timestamp};
+use xorcast_proto::{
+    Assignment, CoordinatorMessage, FillGrant, Holding, PhoneId, PhoneMessage, PieceIndex, ReplicaIndex, Signed,
+    Timestamp,
+};
 use xorcast_radio::RadioEvent;
 
 use super::PhoneNode;
@@ -54,6 +57,7 @@ pub(crate) struct PlacementDriver {
     pub(super) machine: Placement,
     pub(super) cache: Arc<Cache>,
     open_fill: Option<OpenFill>,
+    verified_grant: Option<(Box<Signed<FillGrant>>, VerifiedFill)>,
     fill_origin: u8,
     is_scrubbing: bool,
     /// Pieces in the acknowledged reports, indexed by content ID.
@@ -85,6 +89,7 @@ impl PlacementDriver {
             machine: start_machine(config, Vec::new()),
             cache: Arc::new(Cache::new(context.library.clone())),
             open_fill: None,
+            verified_grant: None,
             fill_origin: 0,
             is_scrubbing: false,
             recorded_counts: vec![0; context.library.versions.len()],
@@ -138,6 +143,26 @@ impl PlacementDriver {
         self.recorded_counts.iter().map(|&count| u64::from(count)).sum()
     }
 
+    fn measure_placement_times(&self, now_s: f64, holdings: &[Holding], runtime: &mut Runtime) {
+        for holding in holdings.iter().filter(|holding| self.recorded_counts[holding.content.0 as usize] == 0) {
+            let version = runtime.context.library.get_version(holding.content);
+            if now_s < 0.0 && version.publish_time_s.is_finite() {
+                let clip_id = runtime.context.workload.clips[version.clip].id.clone();
+                runtime.counters.add_placement_time(clip_id, now_s - version.publish_time_s);
+            }
+        }
+    }
+
+    /// Checks the signature of each grant once.
+    fn verify_grant(&mut self, context: &Context, phone: PhoneId, grant: &Signed<FillGrant>) -> Option<VerifiedFill> {
+        self.verified_grant.take_if(|(verified, _)| **verified != *grant);
+        if self.verified_grant.is_none() {
+            let fill = verify_fill(&context.coordinator_public_key, phone, grant).ok()?;
+            self.verified_grant = Some((Box::new(grant.clone()), fill));
+        }
+        self.verified_grant.as_ref().map(|&(_, fill)| fill)
+    }
+
     fn record_ack(&mut self, sequence: u64, is_full: bool, holdings: &[Holding]) {
         self.recorded_sequence = sequence;
         if is_full {
@@ -172,6 +197,7 @@ impl PhoneNode {
                     lengths.into_iter().for_each(|(content, length)| driver.cache.set_prefix_length(content, length));
                 }
                 PlacementOutput::Recorded { sequence, is_full, holdings, .. } => {
+                    driver.measure_placement_times(to_seconds(now), &holdings, runtime);
                     driver.record_ack(sequence, is_full, &holdings)
                 }
             }
@@ -236,8 +262,9 @@ impl PhoneNode {
         wrong_pieces: Option<Vec<PieceIndex>>,
         runtime: &mut Runtime,
     ) {
-        let OpenFill { batch, wrong_pieces } = self.placement.open_fill.insert(OpenFill { batch, wrong_pieces });
-        let (key, batch_count) = (&runtime.context.coordinator_public_key, batch.count_pieces());
+        let fill =
+            batch.fill_grant.as_ref().and_then(|grant| self.placement.verify_grant(runtime.context, self.id, grant));
+        let batch_count = batch.count_pieces();
         let batch_bytes = u64::from(batch_count) * runtime.context.parameters.geometry.piece_bytes();
         let signature_bytes = batch_bytes.div_ceil(VERIFIED_CHUNK_BYTES) * FILL_HEADER_BYTES;
         let (piece_count, header_bytes) = match wrong_pieces.as_deref() {
@@ -245,7 +272,8 @@ impl PhoneNode {
             Some([]) => (0, signature_bytes),
             Some(_) => (0, 2 * signature_bytes + u64::from(batch_count) * DIGEST_BYTES),
         };
-        match batch.fill_grant.as_ref().and_then(|grant| verify_fill(key, self.id, grant).ok()) {
+        self.placement.open_fill = Some(OpenFill { batch, wrong_pieces });
+        match fill {
             Some(fill) => runtime.send_to_origin(
                 now,
                 self.placement.fill_origin,

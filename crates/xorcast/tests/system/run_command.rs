@@ -11,7 +11,10 @@ use tokio::process::Command;
 use xorcast_harness::wait_until;
 use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
 use xorcast_proto::VenueParameters;
-use xorcast_workload::{GeneratorOptions, PlaybackRecord, Preset, check_results, generate_workload, read_records};
+use xorcast_workload::{
+    Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset, Workload,
+    check_results, generate_workload, read_records,
+};
 
 use crate::{XORCAST, acquire_cluster_permit};
 
@@ -217,4 +220,39 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     let request_indexes: BTreeSet<_> = playback.iter().map(|row| row.request_index).collect();
     assert!(request_indexes.len() as u64 >= report.figures.played_count && playback.len() > request_indexes.len());
     assert_results_have_workload_ids(&directory);
+}
+
+#[tokio::test]
+async fn phones_that_are_killed_during_placement_over_the_radio_store_what_the_simulator_does() {
+    const WARM_UP_S: f64 = 35.0;
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| {
+        (options.cell_count, options.bus_mbit_s, options.refusal_share, options.warm_up_s) = (1, 150.0, 0.0, WARM_UP_S);
+        (options.unplaced_share, options.absent_share, options.moving_share, options.demand) = (0.0, 0.0, 0.0, 0.3);
+    });
+    let path = directory.path().join("workload");
+    let mut workload = Workload::load(&path, &[], 1).unwrap();
+    workload.clips[0].published_at_s = Some(1.0 - WARM_UP_S);
+    workload.phones.iter_mut().take(6).for_each(|phone| phone.fill_fraction = 0.1);
+    let mut events = vec![Event { time_s: -WARM_UP_S, kind: EventKind::PhoneMalicious { phone: 11 } }];
+    for phone in 0..4 {
+        let time_s = 2.0 + phone as f64 - WARM_UP_S;
+        events.push(Event { time_s, kind: EventKind::PhoneCrash { phone } });
+        events.push(Event { time_s: time_s + 0.5, kind: EventKind::PhoneRestart { phone } });
+    }
+    workload.events.splice(..0, events);
+    workload.save(&path).unwrap();
+
+    assert_success(&run_command(&directory, "simulate workload --output simulated").await);
+    assert_success(&run_command(&directory, &format!("{RUN_ARGUMENTS} --output results")).await);
+    let [simulated, actual] = ["simulated", "results"].map(|name| {
+        let records = read_records::<PlacementStateRecord>(&directory.path().join(name)).unwrap();
+        records.iter().map(|record| record.piece_count).collect::<Vec<_>>()
+    });
+    let full_count = simulated.iter().max().unwrap();
+    for piece_counts in [&simulated, &actual] {
+        assert!(piece_counts.iter().all(|count| count * 100 >= full_count * 99), "{piece_counts:?}");
+    }
+    let frames = read_records::<FrameRecord>(&directory.path().join("results")).unwrap();
+    assert!(frames.iter().filter(|frame| frame.time_s < 0.0).count() as u64 > *full_count / 2);
 }

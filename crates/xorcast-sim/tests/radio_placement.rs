@@ -1,0 +1,203 @@
+//! Placement over the radio in one cell of 120 phones.
+
+use std::path::Path;
+
+use rayon::prelude::*;
+use xorcast_proto::{CellId, Scheme};
+use xorcast_sim::{SimulationOptions, simulate};
+use xorcast_workload::*;
+
+const WARM_UP_S: f64 = 120.0;
+const PUBLISH_TIME_S: f64 = -100.0;
+
+/// Every phone shares and has a full cache. The first clip is the most popular.
+fn build_workload() -> Workload {
+    let options = GeneratorOptions {
+        cell_size: 120,
+        clip_count: 20,
+        min_clip_mb: 20.0,
+        max_clip_mb: 20.0,
+        storage_mb: 50.0,
+        bus_mbit_s: 200.0,
+        origin_mbit_s: Some(100.0),
+        burst_s: 2.0,
+        demand: 0.1,
+        refusal_share: 0.0,
+        ..GeneratorOptions::from_preset(Preset::Demo)
+    };
+    let mut workload = generate_workload(&options).unwrap();
+    workload.clips[0].forecast_weight = 1.0;
+    workload
+}
+
+fn build_highlight_workload() -> Workload {
+    let mut workload = build_workload();
+    workload.clips[0].published_at_s = Some(PUBLISH_TIME_S);
+    workload
+}
+
+/// The first 40 phones have a fifth of their assignment.
+fn build_unfinished_workload(warm_up_s: f64) -> Workload {
+    let mut workload = build_workload();
+    workload.scenario.warm_up_s = warm_up_s;
+    workload.phones.iter_mut().take(40).for_each(|phone| phone.fill_fraction = 0.2);
+    workload
+}
+
+fn add_events(workload: &mut Workload, events: impl IntoIterator<Item = (f64, EventKind)>) {
+    workload.events.extend(events.into_iter().map(|(time_s, kind)| Event { time_s, kind }));
+    workload.events.sort_by(|left, right| left.time_s.total_cmp(&right.time_s));
+}
+
+struct Results {
+    report: Report,
+    /// Each phone's recorded pieces, as a share of the most that any phone has.
+    recorded_shares: Vec<f64>,
+    /// What the origin sent before time 0, in copies of the first clip.
+    origin_copy_count: f64,
+    frames: Vec<FrameRecord>,
+    requests: Vec<RequestRecord>,
+}
+
+impl Results {
+    fn get_placement_time_s(&self) -> f64 {
+        let times = self.report.statistics["placement_time_s_by_clip"].as_object().unwrap();
+        times.values().next().expect("no phone has recorded the highlight").as_f64().unwrap()
+    }
+
+    fn get_statistic(&self, name: &str, field: &str) -> u64 {
+        self.report.statistics[name][field].as_u64().unwrap()
+    }
+
+    #[track_caller]
+    fn assert_full_caches(&self, phones: std::ops::Range<usize>) {
+        assert!(self.recorded_shares[phones].iter().all(|&share| share > 0.98), "{:.2?}", self.recorded_shares);
+    }
+}
+
+fn read_results(workload: &Workload, report: Report, directory: &Path) -> Results {
+    let piece_counts: Vec<_> =
+        read_records::<PlacementStateRecord>(directory).unwrap().iter().map(|record| record.piece_count).collect();
+    let max_count = *piece_counts.iter().max().unwrap() as f64;
+    let egress = read_records::<OriginRecord>(directory).unwrap();
+    let origin_bytes: u64 = egress.iter().filter(|record| record.second < 0).map(|record| record.sent_bytes).sum();
+    Results {
+        report,
+        recorded_shares: piece_counts.iter().map(|&count| count as f64 / max_count).collect(),
+        origin_copy_count: origin_bytes as f64 / workload.clips[0].size_bytes as f64,
+        frames: read_records(directory).unwrap(),
+        requests: read_records(directory).unwrap(),
+    }
+}
+
+#[track_caller]
+fn run_workload(workload: Workload, scheme: Scheme, scale: u64) -> Results {
+    let (workload, directory) = (workload.apply_scale(scale).unwrap(), tempfile::tempdir().unwrap());
+    let options = SimulationOptions { scheme, is_tracing_frames: true, ..Default::default() };
+    let report = simulate(&workload, &options, directory.path()).unwrap();
+    assert!(report.has_passed(), "{scheme}:\n{report}");
+    read_results(&workload, report, directory.path())
+}
+
+#[test]
+fn highlight_costs_at_most_two_copies_and_thirty_seconds_in_every_scheme_that_uses_the_bus() {
+    let schemes = Scheme::ALL.into_iter().filter(|&scheme| scheme != Scheme::Origin);
+    // At scale 1, a piece has 7 frames.
+    let cases: Vec<_> = schemes.flat_map(|scheme| [(scheme, 1), (scheme, DEFAULT_SCALE)]).collect();
+    cases.into_par_iter().for_each(|(scheme, scale)| {
+        let results = run_workload(build_highlight_workload(), scheme, scale);
+        let (copy_count, time_s) = (results.origin_copy_count, results.get_placement_time_s());
+        assert!(
+            (1.0..=2.0).contains(&copy_count) && time_s < 30.0,
+            "{scheme}, scale {scale}: {copy_count} copies, {time_s} s"
+        );
+        assert_eq!(results.get_statistic("placement_received_bytes", "phone_count"), 120, "{scheme}, scale {scale}");
+        results.assert_full_caches(0..120);
+    });
+}
+
+#[test]
+fn phones_download_a_highlight_when_none_can_broadcast() {
+    let results = run_workload(build_highlight_workload(), Scheme::Origin, DEFAULT_SCALE);
+    assert!(results.frames.is_empty() && results.origin_copy_count > 10.0, "{}", results.origin_copy_count);
+}
+
+#[test]
+fn unfinished_caches_are_completed_only_in_a_warm_up_and_only_on_sharing_phones() {
+    let without_warm_up = run_workload(build_unfinished_workload(0.0), Scheme::Coded, DEFAULT_SCALE);
+    assert!(without_warm_up.recorded_shares[..40].iter().all(|&share| share < 0.21));
+
+    let mut workload = build_unfinished_workload(WARM_UP_S);
+    workload.phones[0].is_sharing = false;
+    let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+    assert!(results.recorded_shares[0] < 0.21);
+    results.assert_full_caches(1..120);
+    // The phones lack 78 copies' worth of pieces.
+    assert!(results.origin_copy_count < 8.0, "{} copies", results.origin_copy_count);
+    let quota_bytes = 50_000_000 / DEFAULT_SCALE;
+    assert!(results.get_statistic("placement_received_bytes", "max") < quota_bytes);
+}
+
+#[test]
+fn lying_senders_and_lossy_receivers_do_not_prevent_placement() {
+    let mut workload = build_unfinished_workload(WARM_UP_S);
+    workload.clips[0].published_at_s = Some(PUBLISH_TIME_S);
+    add_events(&mut workload, (100..120).map(|phone| (-WARM_UP_S, EventKind::PhoneMalicious { phone })));
+    add_events(&mut workload, (0..3).map(|phone| (-WARM_UP_S, EventKind::PhoneLoss { phone, loss: 0.4 })));
+    let results = run_workload(workload, Scheme::Coded, 1);
+    results.assert_full_caches(0..120);
+    let is_late_lie =
+        |frame: &&FrameRecord| (PUBLISH_TIME_S + 30.0..0.0).contains(&frame.time_s) && frame.sender.0 > 100;
+    assert_eq!(results.frames.iter().filter(is_late_lie).count(), 0);
+}
+
+#[test]
+fn placement_resumes_after_faults_and_orders_no_phone_that_has_opted_out() {
+    let get_time = |delay_s: f64| delay_s - WARM_UP_S;
+    let mut workload = build_unfinished_workload(WARM_UP_S);
+    for phone in 0..10 {
+        let time_s = get_time(2.0 + phone as f64);
+        add_events(
+            &mut workload,
+            [(time_s, EventKind::PhoneCrash { phone }), (time_s + 3.0, EventKind::PhoneRestart { phone })],
+        );
+    }
+    add_events(&mut workload, (60..100).map(|phone| (get_time(phone as f64 / 20.0), EventKind::OptOut { phone })));
+    add_events(
+        &mut workload,
+        [
+            (get_time(5.0), EventKind::CoordinatorCrash { target: ReplicaTarget::Index(0) }),
+            (get_time(8.0), EventKind::OriginCrash { origin: 0 }),
+            (get_time(12.0), EventKind::OriginRecover),
+            (get_time(14.0), EventKind::BusRate { cell: Some(CellId(0)), mbit_s: 0.0 }),
+            (get_time(24.0), EventKind::BusRate { cell: Some(CellId(0)), mbit_s: 200.0 }),
+        ],
+    );
+    run_workload(workload, Scheme::Coded, DEFAULT_SCALE).assert_full_caches(0..120);
+}
+
+#[test]
+fn request_is_not_delayed_by_placement() {
+    const REQUEST_TIME_S: f64 = 8.0 - WARM_UP_S;
+    // The second bus is slower than its configured rate.
+    for mbit_s in [200.0, 60.0] {
+        let [idle_wait_s, wait_s] = [1.0, 0.2].map(|fill_fraction| {
+            let mut workload = build_unfinished_workload(WARM_UP_S);
+            workload.phones.iter_mut().take(40).for_each(|phone| phone.fill_fraction = fill_fraction);
+            let request = EventKind::Request { phone: 50, clip: 2 };
+            add_events(
+                &mut workload,
+                [(-WARM_UP_S, EventKind::BusRate { cell: None, mbit_s }), (REQUEST_TIME_S, request)],
+            );
+            let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+            let was_sending =
+                results.frames.iter().any(|frame| (REQUEST_TIME_S - 0.5..REQUEST_TIME_S).contains(&frame.time_s));
+            assert_eq!(was_sending, fill_fraction < 1.0);
+            let first_frame =
+                results.frames.iter().find(|frame| frame.time_s > REQUEST_TIME_S && frame.receiver_count > 0);
+            assert_eq!(results.requests[0].outcome, Outcome::Completed);
+            first_frame.unwrap().time_s - REQUEST_TIME_S
+        });
+        assert!(wait_s < idle_wait_s + 0.05, "{mbit_s} Mbit/s: {wait_s} s, against {idle_wait_s} s on an idle bus");
+    }
+}
