@@ -1,4 +1,4 @@
-//! Capacity planning: the served share of one typical cell, with one of the venue's parameters varied at a time.
+//! Capacity planning: the served and played shares of one typical cell, with one of the venue's parameters varied at a time.
 //!
 //! A plan reads only what the operator knows before the match. It draws requests from the forecast, and the simulated
 //! cell gets its phones' share of the origin cap.
@@ -55,6 +55,8 @@ pub struct SweepRow {
     pub value: f64,
     /// One for each scheme of the plan.
     pub served_shares: Vec<f64>,
+    /// Like `served_shares`, in either rendition.
+    pub played_shares: Vec<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -81,6 +83,9 @@ pub struct CapacityPlanner<'a> {
     pub scale: u64,
     /// Simulated bursts per figure.
     pub burst_count: u32,
+    /// The share of phones that arrive with a uniformly drawn part of their assignment. The scenario's `warm_up_s`
+    /// lets the sharing ones complete it.
+    pub partial_fill_share: f64,
     /// Called after each simulation.
     pub report_progress: &'a (dyn Fn() + Sync),
 }
@@ -101,14 +106,15 @@ impl CapacityPlanner<'_> {
         let mut distinct_settings = vec![venue_settings];
         distinct_settings
             .extend(Parameter::ALL.into_iter().flat_map(list_settings).filter(|&settings| settings != venue_settings));
-        let simulate_schemes = |&settings: &Settings| -> Result<Vec<f64>, SimulationError> {
-            self.schemes.par_iter().map(|&scheme| self.measure_served_share(scheme, settings)).collect()
+        let simulate_schemes = |&settings: &Settings| -> Result<(Vec<f64>, Vec<f64>), SimulationError> {
+            self.schemes.par_iter().map(|&scheme| self.measure_shares(scheme, settings)).collect()
         };
         let results: Vec<_> = distinct_settings.par_iter().map(simulate_schemes).collect::<Result<_, _>>()?;
         let sweeps = Parameter::ALL.map(|parameter| {
             let build_row = |settings: Settings| {
                 let index = distinct_settings.iter().position(|&other| other == settings)?;
-                Some(SweepRow { value: settings[parameter as usize], served_shares: results[index].clone() })
+                let (served_shares, played_shares) = results[index].clone();
+                Some(SweepRow { value: settings[parameter as usize], served_shares, played_shares })
             };
             let rows = list_settings(parameter).filter_map(build_row).collect();
             Sweep { parameter, venue_value: venue_settings[parameter as usize], rows }
@@ -133,7 +139,7 @@ impl CapacityPlanner<'_> {
         while high.map_or(low < MAX_BUS_RATE_FACTOR * sweep.venue_value, |high| high > low * BUS_RATE_PRECISION) {
             let rate = high.map_or(2.0 * low, |high| (low * high).sqrt());
             let settings = replace_setting(settings, Parameter::BusMbitS, rate);
-            if self.measure_served_share(self.schemes[scheme_index], settings)? < TARGET_SERVED_SHARE {
+            if self.measure_shares(self.schemes[scheme_index], settings)?.0 < TARGET_SERVED_SHARE {
                 low = rate;
             } else {
                 high = Some(rate);
@@ -142,14 +148,18 @@ impl CapacityPlanner<'_> {
         Ok(high)
     }
 
-    fn measure_served_share(&self, scheme: Scheme, settings: Settings) -> Result<f64, SimulationError> {
+    /// Returns the served share and the played share.
+    fn measure_shares(&self, scheme: Scheme, settings: Settings) -> Result<(f64, f64), SimulationError> {
         let simulate_burst = |burst_index: u32| {
             let workload = self.generate_cell(settings, self.venue.scenario.seed ^ u64::from(burst_index))?;
             let report = simulate_without_files(&workload, &SimulationOptions { scheme, ..Default::default() })?;
             (self.report_progress)();
-            Ok(report.figures.served_share / f64::from(self.burst_count))
+            Ok((report.figures.served_share, report.figures.played_share))
         };
-        (0..self.burst_count).into_par_iter().map(simulate_burst).sum()
+        let (served, played): (Vec<f64>, Vec<f64>) =
+            (0..self.burst_count).into_par_iter().map(simulate_burst).collect::<Result<_, SimulationError>>()?;
+        let get_mean = |shares: Vec<f64>| shares.iter().sum::<f64>() / f64::from(self.burst_count);
+        Ok((get_mean(served), get_mean(played)))
     }
 
     fn generate_cell(&self, settings: Settings, seed: u64) -> Result<Workload, WorkloadError> {
@@ -164,6 +174,7 @@ impl CapacityPlanner<'_> {
             burst_s: scenario.forecast_burst_s,
             storage_mb,
             refusal_share: refusal_percent / 100.0,
+            partial_fill_share: self.partial_fill_share,
             ..GeneratorOptions::from_preset(Preset::Reference)
         })?;
         workload.scenario = Scenario {
@@ -172,6 +183,7 @@ impl CapacityPlanner<'_> {
             bus_mbit_s,
             origin_mbit_s: scenario.origin_mbit_s * (phone_count / self.venue.phones.len() as f64).min(1.0),
             tolerated_cell_outages: Some(0),
+            warm_up_s: if self.partial_fill_share > 0.0 { scenario.warm_up_s } else { 0.0 },
             ..scenario.clone()
         };
         workload.clips = self.venue.clips.iter().map(|clip| Clip { published_at_s: None, ..clip.clone() }).collect();

@@ -1,6 +1,6 @@
 //! The capacity plan and the upper bound, on a small venue.
 
-use xorcast_analysis::{BoundError, CapacityPlanner, Parameter, TARGET_SERVED_SHARE, compute_upper_bound};
+use xorcast_analysis::{BoundError, CapacityPlanner, Parameter, SweepRow, TARGET_SERVED_SHARE, compute_upper_bound};
 use xorcast_proto::Scheme;
 use xorcast_sim::{SimulationOptions, simulate_without_files};
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, generate_workload};
@@ -42,8 +42,14 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
     venue.events.clear();
     let schemes = &[Scheme::Coded, Scheme::Origin];
     // One burst has only 45 requests, so each would move a share by 2 points.
-    let planner =
-        CapacityPlanner { venue: &venue, schemes, scale: DEFAULT_SCALE, burst_count: 4, report_progress: &|| {} };
+    let planner = CapacityPlanner {
+        venue: &venue,
+        schemes,
+        scale: DEFAULT_SCALE,
+        burst_count: 4,
+        partial_fill_share: 0.0,
+        report_progress: &|| {},
+    };
     let plan = planner.compute_plan().unwrap();
     for sweep in &plan.sweeps {
         let gain = sweep.rows.last().unwrap().served_shares[0] - sweep.rows[0].served_shares[0];
@@ -54,4 +60,35 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
     for row in &plan.sweeps[0].rows {
         assert_eq!(row.served_shares[0] >= TARGET_SERVED_SHARE, row.value >= required_rate, "{plan:?}");
     }
+}
+
+#[test]
+fn plan_shows_the_gains_of_a_low_rendition_and_of_a_warm_up() {
+    let mut venue = generate_workload(&GeneratorOptions {
+        cell_size: 60,
+        clip_count: 20,
+        storage_mb: 30.0,
+        bus_mbit_s: 8.0,
+        ..build_small_options()
+    })
+    .unwrap();
+    venue.scenario.low_rendition_ratio = 0.125;
+    let [cold, warm] = [0.0, 600.0].map(|warm_up_s| {
+        venue.scenario.warm_up_s = warm_up_s;
+        let planner = CapacityPlanner {
+            venue: &venue,
+            schemes: &[Scheme::Multicast],
+            scale: DEFAULT_SCALE,
+            burst_count: 1,
+            partial_fill_share: 1.0,
+            report_progress: &|| {},
+        };
+        let rows: Vec<_> = planner.compute_plan().unwrap().sweeps.into_iter().flat_map(|sweep| sweep.rows).collect();
+        let get_mean = |get_share: fn(&SweepRow) -> f64| rows.iter().map(get_share).sum::<f64>() / rows.len() as f64;
+        (get_mean(|row| row.served_shares[0]), get_mean(|row| row.played_shares[0]))
+    });
+    assert!(
+        warm.0 > cold.0 + 0.02 && cold.1 > cold.0 + 0.1,
+        "served and played: {cold:?} without a warm-up, {warm:?} with one"
+    );
 }

@@ -26,12 +26,16 @@ pub struct Arguments {
     /// Simulated bursts per figure.
     #[arg(long = "bursts", value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=100))]
     burst_count: u32,
+    /// Share of phones that arrive with a uniformly drawn part of their assignment; see the scenario's warm_up_s.
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    partial_fill_share: f64,
     /// Divide clip sizes, quotas and rates by this number in the simulations.
     #[arg(long, value_name = "N", default_value_t = DEFAULT_SCALE)]
     scale: u64,
 }
 
-pub fn run(Arguments { workload, output, schemes, overrides, burst_count, scale }: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { workload, output, schemes, overrides, burst_count, partial_fill_share, scale } = arguments;
     let venue = match workload {
         Some(directory) => Workload::load(&directory, &overrides, 1)?,
         None => generate_workload(&GeneratorOptions::from_preset(Preset::Reference))?,
@@ -41,17 +45,20 @@ pub fn run(Arguments { workload, output, schemes, overrides, burst_count, scale 
     let progress = indicatif::ProgressBar::no_length().with_style(style);
     let report_progress = &|| progress.inc(1);
     let plan =
-        CapacityPlanner { venue: &venue, schemes: &schemes, scale, burst_count, report_progress }.compute_plan()?;
+        CapacityPlanner { venue: &venue, schemes: &schemes, scale, burst_count, partial_fill_share, report_progress }
+            .compute_plan()?;
     progress.finish_and_clear();
 
     let write_file = |file_name: &str, text: String| {
         let path = output.join(file_name);
         std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
     };
-    println!("Served share of one cell; * marks the venue's value.\n");
+    let has_low_rendition = venue.scenario.low_rendition_ratio > 0.0;
+    let played_note = if has_low_rendition { ", and the played share in parentheses" } else { "" };
+    println!("Served share of one cell{played_note}; * marks the venue's value.\n");
     for sweep in &plan.sweeps {
         let (label, file_name) = describe_parameter(sweep.parameter);
-        println!("{}\n", format_sweep(&plan, sweep, label));
+        println!("{}\n", format_sweep(&plan, sweep, label, has_low_rendition));
         write_file(file_name, build_chart(&plan, sweep, label).render_svg())?;
     }
     let target_percent = TARGET_SERVED_SHARE * 100.0;
@@ -78,11 +85,16 @@ fn describe_parameter(parameter: Parameter) -> (&'static str, &'static str) {
     }
 }
 
-fn format_sweep(plan: &CapacityPlan, sweep: &Sweep, label: &str) -> String {
-    let scheme_names: Vec<_> = plan.schemes.iter().map(|scheme| format!("{scheme:>10}")).collect();
+fn format_sweep(plan: &CapacityPlan, sweep: &Sweep, label: &str, has_low_rendition: bool) -> String {
+    let width = if has_low_rendition { 18 } else { 10 };
+    let scheme_names: Vec<_> = plan.schemes.iter().map(|scheme| format!("{scheme:>width$}")).collect();
+    let format_shares = |(served, played): (&f64, &f64)| {
+        let played = if has_low_rendition { format!(" ({:.1}%)", played * 100.0) } else { String::new() };
+        format!("{:>width$}", format!("{:.1}%{played}", served * 100.0))
+    };
     let rows = sweep.rows.iter().map(|row| {
         let mark = if row.value == sweep.venue_value { " *" } else { "" };
-        let shares: Vec<_> = row.served_shares.iter().map(|share| format!("{:>9.1}%", share * 100.0)).collect();
+        let shares: Vec<_> = row.served_shares.iter().zip(&row.played_shares).map(format_shares).collect();
         [format!("{}{mark}", (row.value * 100.0).round() / 100.0), shares.concat()]
     });
     format_table([&format!("{label:17}"), &scheme_names.concat()], rows)
