@@ -14,7 +14,7 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use xorcast_dashboard::render_message_page;
-use xorcast_net::generate_random_bytes;
+use xorcast_net::{generate_random_bytes, serve_http};
 
 use crate::ApiClient;
 
@@ -24,7 +24,7 @@ pub const DASHBOARD_PATH: &str = "/dashboard";
 /// Dropping it stops the server.
 pub struct DashboardProxy {
     url: String,
-    _server: JoinSet<io::Result<()>>,
+    _server: JoinSet<()>,
 }
 
 impl DashboardProxy {
@@ -36,7 +36,7 @@ impl DashboardProxy {
         let path = format!("/{:032x}", u128::from_le_bytes(generate_random_bytes()));
         let url = format!("http://{}{path}", listener.local_addr()?);
         let router = Router::new().route(&path, get(forward_page)).with_state(client);
-        Ok(Self { url, _server: JoinSet::from_iter([axum::serve(listener, router).into_future()]) })
+        Ok(Self { url, _server: JoinSet::from_iter([serve_http(listener, router, drop, std::future::pending())]) })
     }
 
     pub fn get_url(&self) -> &str {

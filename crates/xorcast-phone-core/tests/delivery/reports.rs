@@ -65,3 +65,22 @@ fn clip_of_one_segment_starts_at_its_completion() {
     let completion = Completion { rendition: Rendition::Original, wait, startup: Some(wait), source_bytes };
     assert_eq!(record_reports(&mut fixture), [RequestStage::Cancelled, RequestStage::Completed(completion)]);
 }
+
+#[test]
+fn startup_time_is_the_earliest_start_without_a_stall() {
+    // The segments are needed 0, 4 and 8 s after the start of playback.
+    for (arrival_times_ms, expected_ms) in
+        [([300, 4200, 8000], 300), ([300, 4900, 8000], 900), ([300, 400, 9500], 1500)]
+    {
+        let (mut fixture, clip) = (Fixture::new(), Clip::with_segments(1, &[4, 4, 4]));
+        let start_time = fixture.now;
+        fixture.start_download(1, &clip);
+        for (segment, time_ms) in arrival_times_ms.into_iter().enumerate() {
+            record_reports(&mut fixture);
+            fixture.advance_time(start_time + Duration::from_millis(time_ms) - fixture.now);
+            fixture.deliver_pieces(PEER, &clip, clip.list_pieces(segment, 0..4));
+        }
+        let [RequestStage::Completed(completion)] = record_reports(&mut fixture)[..] else { panic!("no completion") };
+        assert_eq!(completion.startup, Some(Duration::from_millis(expected_ms)));
+    }
+}

@@ -22,14 +22,17 @@ async fn start_cluster() -> Result<LocalCluster> {
     LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await
 }
 
-/// Starts a cluster with two clips and one filled phone, and opens its dashboard through `xorcast dashboard`.
-async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)> {
-    let cluster = start_cluster().await?;
-    let create_clip = |clip_id: &str| ClipContent {
+pub fn create_clip(clip_id: &str) -> ClipContent {
+    ClipContent {
         clip_id: clip_id.to_owned(),
         content: clip_id.bytes().cycle().take(200_000).collect::<Vec<_>>().into(),
         forecast_weight: 1.0,
-    };
+    }
+}
+
+/// Starts a cluster with two clips and one filled phone, and opens its dashboard through `xorcast dashboard`.
+async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)> {
+    let cluster = start_cluster().await?;
     cluster.operator.publish_clips(["goal", MARKUP_ID].map(create_clip)).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 30_000_000)).await?;
     phone.wait_for_fill().await?;

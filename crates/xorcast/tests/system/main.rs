@@ -2,6 +2,7 @@
 
 mod browser;
 mod dashboard;
+mod demand;
 mod editor;
 mod faults;
 mod live_totals;
