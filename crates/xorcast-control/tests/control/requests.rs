@@ -1,6 +1,6 @@
 //! Admission, refusal and resumption.
 
-use xorcast_control::{Command, Phase, Session, SessionError};
+use xorcast_control::{Command, Phase, RadioState, Session, SessionError};
 use xorcast_proto::*;
 
 use crate::cluster::{Cluster, create_resume, create_signing_key};
@@ -200,4 +200,21 @@ fn suspended_request_is_rescheduled_unless_it_is_nearly_complete() {
             |message: &_| matches!(message, CoordinatorMessage::Rescheduled(new) if new.payload.deadline > deadline);
         assert_eq!(cluster.has_received(is_rescheduling), is_rescheduling_expected, "deficit {deficit}");
     }
+}
+
+#[test]
+fn bus_has_no_rate_while_its_orders_stay_unconfirmed() {
+    let mut cluster = Cluster::start();
+    let get_radio = |cluster: &Cluster| {
+        let statistics = cluster.nodes[0].cells[0].get_statistics();
+        (statistics.radio, statistics.planner.unwrap().1.bus_mbit_s > 0.0)
+    };
+    request_clip(&mut cluster, 0, "clip-20").unwrap();
+    cluster.advance_ms(1000);
+    assert_eq!(get_radio(&cluster), (RadioState::Working, true));
+    cluster.advance_ms(2000);
+    assert_eq!(get_radio(&cluster), (RadioState::Silent, false));
+    cluster.send_to_planner(1, PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent });
+    cluster.advance_ms(20);
+    assert_eq!(get_radio(&cluster), (RadioState::Working, true));
 }
