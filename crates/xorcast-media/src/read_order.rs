@@ -9,17 +9,23 @@ use std::time::Duration;
 use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES};
 
 /// Chromium requests aligned blocks of this size, and passes only complete ones to its demuxer.
-pub(crate) const BLOCK_BYTES: u64 = 32 << 10;
+const BLOCK_BYTES: u64 = 32 << 10;
 /// Players wait for the bytes of a shorter gap instead of seeking: Chromium for 5 blocks, and ffmpeg for its socket's
 /// receive buffer, which starts at 4 blocks, beyond its own buffer.
 const MAX_READ_THROUGH_BLOCKS: usize = 6;
+/// Above this rate of a file, ffmpeg reads enough between two seeks for Linux to enlarge that buffer.
+const BUFFER_GROWTH_BYTES_PER_S: f64 = 64_000.0;
+/// The enlarged buffer holds up to this much playback time.
+const GROWN_BUFFER_S: f64 = 10.0;
 /// ffmpeg's demuxer, which Chromium uses too, reads samples in file order unless their times differ by more than this.
 const FILE_ORDER_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct ReadOrder {
     size_bytes: u64,
-    /// For each block; `Duration::MAX` if no player reads it.
-    read_times: Vec<Duration>,
+    /// For each block, the time of its earliest sample, or `Duration::MAX`.
+    sample_times: Vec<Duration>,
+    /// The same for its other parts. A player reads them in short requests.
+    header_times: Vec<Duration>,
 }
 
 /// Consecutive blocks of one segment.
@@ -31,22 +37,30 @@ struct Run {
 
 impl ReadOrder {
     pub(crate) fn new(size_bytes: u64) -> Self {
-        Self { size_bytes, read_times: vec![Duration::MAX; size_bytes.div_ceil(BLOCK_BYTES) as usize] }
+        let times = vec![Duration::MAX; size_bytes.div_ceil(BLOCK_BYTES) as usize];
+        Self { size_bytes, sample_times: times.clone(), header_times: times }
     }
 
     /// `range` must be within the file. `get_time` maps an offset from its start to the time at which it is read.
-    pub(crate) fn record_read(&mut self, range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
-        let mut position = range.start;
-        while position < range.end {
-            let read_time = &mut self.read_times[(position / BLOCK_BYTES) as usize];
-            *read_time = get_time(position - range.start).min(*read_time);
-            position = (position + 1).next_multiple_of(BLOCK_BYTES);
-        }
+    pub(crate) fn record_samples(&mut self, range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
+        lower_times(&mut self.sample_times, range, get_time);
+    }
+
+    pub(crate) fn record_header(&mut self, range: Range<u64>, time: Duration) {
+        lower_times(&mut self.header_times, range, |_| time);
     }
 
     pub(crate) fn build_playback(self, geometry: Geometry, duration: Duration) -> Playback {
-        let mut segments = self.assign_segments();
-        (0..SEGMENT_END_TIMES.len()).for_each(|segment| close_short_gaps(&mut segments, segment));
+        let mut segments = self.assign_sample_segments();
+        let bytes_per_s = self.size_bytes as f64 / duration.as_secs_f64();
+        if bytes_per_s > BUFFER_GROWTH_BYTES_PER_S {
+            close_gaps(&mut segments, (bytes_per_s * GROWN_BUFFER_S) as usize / BLOCK_BYTES as usize);
+        }
+        segments
+            .iter_mut()
+            .zip(&self.header_times)
+            .for_each(|(segment, &time)| *segment = find_segment(time).min(*segment));
+        close_gaps(&mut segments, MAX_READ_THROUGH_BLOCKS);
         let mut runs = limit_run_count(list_runs(&segments));
         runs.sort_by_key(|run| run.segment);
         let get_offset = |block: usize| (block as u64 * BLOCK_BYTES).min(self.size_bytes);
@@ -65,15 +79,24 @@ impl ReadOrder {
     }
 
     /// Returns each block's segment. A block is read before every later one within [`FILE_ORDER_WINDOW`] of its time.
-    fn assign_segments(&self) -> Vec<usize> {
+    fn assign_sample_segments(&self) -> Vec<usize> {
         let mut later_times = BTreeSet::new();
         let assign_segment = |&time: &Duration| {
             later_times.insert(time);
             find_segment(*later_times.range(time.saturating_sub(FILE_ORDER_WINDOW)..).next().unwrap_or(&time))
         };
-        let mut segments: Vec<_> = self.read_times.iter().rev().map(assign_segment).collect();
+        let mut segments: Vec<_> = self.sample_times.iter().rev().map(assign_segment).collect();
         segments.reverse();
         segments
+    }
+}
+
+fn lower_times(block_times: &mut [Duration], range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
+    let mut position = range.start;
+    while position < range.end {
+        let time = &mut block_times[(position / BLOCK_BYTES) as usize];
+        *time = get_time(position - range.start).min(*time);
+        position = (position + 1).next_multiple_of(BLOCK_BYTES);
     }
 }
 
@@ -82,15 +105,13 @@ fn find_segment(time: Duration) -> usize {
     SEGMENT_END_TIMES.partition_point(|&end_time| end_time < time)
 }
 
-/// Moves the blocks that a player reads through, between two blocks of `segment` or earlier, into `segment`.
-fn close_short_gaps(segments: &mut [usize], segment: usize) {
-    let block_count = segments.len();
-    let mut end = 0;
-    for group in segments.chunk_by_mut(|left, right| (*left <= segment) == (*right <= segment)) {
-        end += group.len();
-        if group[0] > segment && group.len() <= MAX_READ_THROUGH_BLOCKS && end < block_count {
-            group.fill(segment);
-        }
+/// Moves up to `max_block_count` consecutive blocks that lie between two blocks of earlier segments into the later of those.
+fn close_gaps(segments: &mut [usize], max_block_count: usize) {
+    for segment in 0..SEGMENT_END_TIMES.len() {
+        let mut groups = segments.chunk_by_mut(|left, right| (*left <= segment) == (*right <= segment));
+        groups.next_back();
+        let gaps = groups.skip(1).filter(|group| group[0] > segment && group.len() <= max_block_count);
+        gaps.for_each(|gap| gap.fill(segment));
     }
 }
 

@@ -70,7 +70,7 @@ struct SampleRecorder {
 }
 
 impl SampleRecorder {
-    /// See [`ReadOrder::record_read`].
+    /// See [`ReadOrder::record_samples`].
     fn record_samples(
         &mut self,
         id: u32,
@@ -89,7 +89,7 @@ impl SampleRecorder {
             return Err(Mp4Error::InvalidTrack { id, cause: "samples that overlap" });
         }
         self.earliest_time = self.earliest_time.min(get_time(0));
-        self.order.record_read(range, get_time);
+        self.order.record_samples(range, get_time);
         Ok(())
     }
 }
@@ -169,7 +169,7 @@ pub(crate) fn read_movie(
         }
         let is_skipped = kind == Mdat::KIND || PADDING_KINDS.contains(&kind);
         let time = if indexed_range.contains(&start) { box_time } else { Duration::ZERO };
-        recorder.order.record_read(start..if is_skipped { body_start } else { end }, |_| time);
+        recorder.order.record_header(start..if is_skipped { body_start } else { end }, time);
         position = end;
     }
     let movie = match (movie, media_type) {

@@ -69,13 +69,15 @@ impl Track {
     pub(super) fn append_samples(&mut self, run: SampleRun, recorder: &mut SampleRecorder) -> Result<u64, Mp4Error> {
         let end = run.offset.saturating_add(u64::from(run.count) * u64::from(run.sample_bytes));
         let shift = self.edit_shift.saturating_add(run.composition_offset.min(0).unsigned_abs());
-        // ffmpeg reads the chapter titles and the time code when it opens a file.
-        let is_read_at_open = matches!(&self.handler, b"text" | b"tmcd");
         recorder.record_samples(self.id, run.offset..end, |offset| {
             let elapsed_ticks = offset / u64::from(run.sample_bytes) * u64::from(run.sample_ticks);
             let ticks = self.decode_time.saturating_add(elapsed_ticks).saturating_sub(shift);
-            if is_read_at_open { Duration::ZERO } else { convert_ticks(ticks, self.timescale) }
+            convert_ticks(ticks, self.timescale)
         })?;
+        // ffmpeg reads the chapter titles and the time code when it opens a file.
+        if matches!(&self.handler, b"text" | b"tmcd") {
+            recorder.order.record_header(run.offset..end, Duration::ZERO);
+        }
         self.decode_time = self.decode_time.saturating_add(u64::from(run.count) * u64::from(run.sample_ticks));
         Ok(end)
     }
