@@ -1,14 +1,41 @@
-# Dashboard
+# Dashboard and live totals
 
-The live page and the report need the same charts, with no external assets, behind authentication.
+## Who counts a request
+
+The planners counted requests in memory, and every replica added up samples of those counters. With the demo's radio
+stopped during halftime, the page ended at 47 served and 10 late, and the checker at 42 and 15. The causes:
+
+- A planner measured lateness against its own deadline, which a resumption postpones. Waits of 69 s were on time.
+- A request counted only when its `Close` reached a planner that still knew it. Open late requests, completions from the
+  origin without a planner, and refusals by the phone itself were missing.
+- A replica's restart lost its counters.
+
+| Option | Result |
+| --- | --- |
+| Keep the original deadline in the acceptance, and commit the planners' counters | Rejected on paper. It still misses whatever happens without a planner, and counts a request twice if two planners admit it |
+| Add the outcome to `CloseRequests`, and count when the open request is removed | Rejected on paper. Exact for accepted requests until they expire, 10 to 20 s after the deadline; nothing for refusals |
+| The phone reports each stage until a majority has recorded it; keyed hashes discard duplicates | Chosen |
+
+The same demo with the radio stopped for 45 s: the page and the checker both ended at 48 served, 18 late and 9 refused,
+with a median startup of 7.9 s against 7.82 s. The costs are two messages and two answers per request, up to five log
+entries a second per replica, and totals that stand still without a majority. The first design had rejected counters in the
+log for that last reason; an alert now says so, and the totals catch up. A phone can report invented requests, at most 32 per batch.
+
+Refusals end at once and paced requests after 18 s, so the shares are too low while a burst builds up. Counting open
+requests as played would remove that, but a crashed phone's request would then count as played for ever.
+
+## A dead bus
+
+The planner's rate estimate changes only when a sender reports, so a stopped radio still "carried 8 Mbit/s". The
+controller now counts sampled orders without a confirmation. The first rule required such orders to span 2 s, and did not
+fire in the demo. The rule now requires six orders of which the first is 2 s old, and fired.
+
+## The page
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| Charts | JavaScript in the browser: a second language with its own linter and type checker | SVG from Rust; the page reloads every 2 s. The cost is that a reload closes a tooltip |
+| Charts | Drawn in the browser | SVG from Rust, which the report shares |
+| Updates | A reload every 2 s, without a script. It closed the tooltips and lost the keyboard's focus, and a failed reload replaced the figures with the browser's error page | A script of 100 lines that replaces the content, allowed by its hash |
+| Chart text on a phone | 12 units in a chart 520 wide: 7 px on a screen of 360 px | 14 units in a chart 400 wide: 11 px |
 | Token | In the URL, which browsers and logs keep; a cookie, which needs a login form | HTTP Basic on the one read-only path |
 | Certificate | Asking users to trust the cluster's authority; plain HTTP on replicas | `xorcast dashboard`, a loopback proxy that also fails over |
-| Venue-wide figures | Counters in the log, which stop without a majority | Every replica samples all processes each second |
-
-In one demo, the live page and the checker agreed on 75 of 75 requests served and an origin share of 3.6%. The same page
-showed 13 requests still open in the log several seconds after the last completion. A second run did not reproduce it.
-The likely cause was that a batch of closes was proposed only once; it is now repeated until it commits.
