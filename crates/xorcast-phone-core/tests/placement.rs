@@ -357,3 +357,21 @@ fn unanswered_enrolment_is_repeated_at_each_replica() {
     }
     assert_eq!(model.requests.iter().map(|(replica, _)| replica.0).collect::<BTreeSet<_>>(), [0, 1, 2].into());
 }
+
+#[test]
+fn top_up_evicts_only_when_the_phone_needs_the_space() {
+    let mut model = Model::new(&[(1, 20), (2, 60)], 1.0);
+    let entries = [build_entry(ContentId(1), 20), build_entry(ContentId(2), 60), build_entry(ContentId(3), 1)];
+    model.placement.set_quota(model.now, count_cache_bytes(PIECE_BYTES, &entries));
+    model.complete_fill();
+    model.is_live = true;
+    model.placement.set_fill_allowed(false);
+    model.change_allocation(&[(1, 20), (2, 30), (3, 30)]);
+    model.run_until_idle();
+    assert_eq!(model.stored, build_lengths(&[(1, 20), (2, 60)]));
+    model.placement.set_fill_allowed(true);
+    while model.run_step() {
+        assert!(model.stored.values().sum::<u32>() <= 81, "{:?}", model.stored);
+    }
+    assert_eq!(model.stored, model.assigned);
+}

@@ -150,9 +150,6 @@ impl PlannerTerm {
 
     pub(super) fn handle_message(&mut self, context: &mut Context, phone: PhoneId, message: PhoneMessage) {
         self.last_message_at = context.now;
-        if self.fill.handle_message(context.now, phone, &message) {
-            return;
-        }
         match message {
             PhoneMessage::Status(status) => self.handle_status(context, phone, &status),
             PhoneMessage::PlannerUnresponsive { .. } if self.warm_up.is_none() => {
@@ -182,6 +179,7 @@ impl PlannerTerm {
                     None => self.repeat_announcement(context, phone),
                 }
             }
+            _ if self.fill.handle_message(context.now, &mut self.planner, phone, &message) => {}
             _ => self.forward_message(context, phone, &message),
         }
     }
@@ -292,7 +290,7 @@ impl PlannerTerm {
         }
         if self.get_fill_timeout().is_some_and(|timeout| context.now >= timeout) {
             self.drain_until = None;
-            self.fill.run_round(context, self.epoch);
+            self.fill.run_round(context, &self.planner, self.epoch);
         }
     }
 

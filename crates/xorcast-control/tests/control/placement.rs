@@ -5,7 +5,7 @@ use xorcast_planner::PlacementView;
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PHONES_PER_CELL};
 use crate::venue::create_publication;
 
 fn create_report(sequence: u64, is_full: bool, prefix_length: u32) -> PhoneMessage {
@@ -144,4 +144,29 @@ fn readiness_follows_the_recorded_holders() {
     );
     assert_eq!((cells[2].enrolled_phone_count, cells[2].at_forecast_refusals.rebuildable_clip_count), (200, 0));
     assert_eq!(state.get_placement_progress().complete_phone_count, 260);
+}
+
+#[test]
+fn missing_piece_is_ordered_only_from_a_sharer_with_spare_upload_budget() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let content = ContentId(0);
+    for phone in 0..PHONES_PER_CELL {
+        cluster.phones[phone].is_sharing = matches!(phone, 1 | 2);
+        (0..3).for_each(|replica| cluster.send_status(phone, replica));
+    }
+    cluster.send_to_planner(2, PhoneMessage::Fill(FillReport::UploadBudgetLow));
+    cluster.send_to_planner(
+        0,
+        PhoneMessage::Fill(FillReport::Demand { contents: vec![content], wrong_senders: Vec::new() }),
+    );
+    cluster.advance_ms(100);
+    assert!(cluster.phones[0].inbox.contains(&CoordinatorMessage::Fill(FillCommand::Poll(content))));
+    cluster.send_to_planner(0, PhoneMessage::Fill(FillReport::Missing { content, pieces: (0..2000).collect() }));
+    cluster.advance_ms(300);
+    let is_asked_to_send = |&phone: &usize| {
+        let mut messages = cluster.phones[phone].inbox.iter();
+        messages.any(|message| matches!(message, CoordinatorMessage::Order(_) | CoordinatorMessage::Fetch { .. }))
+    };
+    assert_eq!(Vec::from_iter((0..PHONES_PER_CELL).filter(is_asked_to_send)), [1]);
 }

@@ -3,7 +3,7 @@
 use xorcast_coding::xor_into;
 use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
 use xorcast_proto::{
-    FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
+    FillReport, FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
 };
 use xorcast_radio_core::{
     ConfirmationId, FrameBatchBuilder, MAX_BATCH_BYTES, MAX_FRAME_OVERHEAD_BYTES, RadioCommand, TransmitOutcome,
@@ -117,6 +117,10 @@ impl Phone {
         if self.sharing.next_renewal_at.is_some_and(|renewal_at| renewal_at <= now) {
             self.sharing.next_renewal_at = Some(now + LEASE_RENEWAL_INTERVAL);
             self.link.send_to_planner(PhoneMessage::RenewLease, outputs);
+            let Sharing { policy, uploaded_bytes, .. } = self.sharing;
+            if policy.upload_budget_bytes.is_some_and(|budget_bytes| uploaded_bytes >= budget_bytes / 2) {
+                self.link.send_to_planner(PhoneMessage::Fill(FillReport::UploadBudgetLow), outputs);
+            }
         }
     }
 

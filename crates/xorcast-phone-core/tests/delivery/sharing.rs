@@ -82,6 +82,19 @@ fn upload_budget_is_never_exceeded() {
 }
 
 #[test]
+fn second_half_of_the_upload_budget_is_kept_for_requests() {
+    let (mut fixture, _) = create_sender();
+    let policy =
+        SharingPolicy { has_consent: true, min_battery_percent: 0, upload_budget_bytes: Some(100 * PIECE_BYTES) };
+    fixture.apply_input(|phone, now, outputs| phone.set_sharing_policy(now, policy, outputs));
+    for (piece_count, is_low) in [(49, false), (50, true)] {
+        fixture.apply_input(|phone, now, outputs| phone.set_uploaded_bytes(now, piece_count * PIECE_BYTES, outputs));
+        fixture.apply_input(|phone, _, outputs| phone.handle_timeout(phone.next_timeout().unwrap(), outputs));
+        assert_eq!(fixture.has_sent(0, PhoneMessage::Fill(xorcast_proto::FillReport::UploadBudgetLow)), is_low);
+    }
+}
+
+#[test]
 fn requester_sends_granted_pieces_at_once_and_peer_pieces_only_after_verification() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     let can_send = |fixture: &mut Fixture, piece| {

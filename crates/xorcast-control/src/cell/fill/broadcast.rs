@@ -96,7 +96,7 @@ impl Broadcast {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        table: &Sharers,
+        sharers: &Sharers,
         demands: &mut Demands,
         relays: &mut Relays,
         pacer: &Pacer,
@@ -124,7 +124,7 @@ impl Broadcast {
                 } else if self.stalled_pass_count == MAX_STALLED_PASSES || self.pass_count > MAX_PASSES {
                     return Some(Outcome::Stalled);
                 }
-                self.assign_senders(context, table, &layout, relays);
+                self.assign_senders(context, sharers, &layout, relays);
                 self.stage = Stage::Sending;
             }
             Stage::Sending
@@ -139,8 +139,8 @@ impl Broadcast {
 
     /// Assigns each missing piece to a relay that holds it, or else to a sharer that has recorded it. Has the others
     /// fetched from the origin.
-    fn assign_senders(&mut self, context: &mut Context, table: &Sharers, layout: &Layout, relays: &mut Relays) {
-        let mut sharers: Vec<_> = table.list_trusted_sharers(context.now).collect();
+    fn assign_senders(&mut self, context: &mut Context, sharers: &Sharers, layout: &Layout, relays: &mut Relays) {
+        let mut sharers: Vec<_> = sharers.iter().collect();
         context.shared.random.shuffle(&mut sharers);
         let mut remaining_count = self.is_missing.iter().filter(|&&is_missing| is_missing).count();
         let piece_limit = SENDER_PIECE_LIMIT.max(4 * remaining_count.div_ceil(sharers.len().max(1)));

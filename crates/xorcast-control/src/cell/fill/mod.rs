@@ -11,7 +11,8 @@ mod sharers;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_planner::PlacementView;
+use xorcast_planner::{PlacementView, Planner};
+use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::{
     ContentId, CoordinatorMessage, Epoch, FillCommand, FillReport, Order, PhoneId, PhoneMessage, Scheme, Term,
     Timestamp, Transmission, VenueParameters,
@@ -73,7 +74,7 @@ pub(super) struct FillScheduler {
     /// By descending priority.
     broadcasts: Vec<Broadcast>,
     backoffs: FxHashMap<ContentId, Backoff>,
-    sharers: Sharers,
+    low_budget_ends: FxHashMap<PhoneId, Timestamp>,
     relays: Relays,
     pacer: Pacer,
     next_round_at: Timestamp,
@@ -86,7 +87,7 @@ impl FillScheduler {
             demands: Demands::default(),
             broadcasts: Vec::new(),
             backoffs: FxHashMap::default(),
-            sharers: Sharers::default(),
+            low_budget_ends: FxHashMap::default(),
             relays: Relays::default(),
             pacer: Pacer::new(parameters),
             next_round_at: now,
@@ -96,16 +97,21 @@ impl FillScheduler {
 
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         self.demands.0.remove(&phone);
-        self.sharers.remove_phone(phone);
+        self.low_budget_ends.remove(&phone);
         self.relays.remove_phone(phone);
     }
 
     /// Returns whether `message` belongs to this scheduler.
-    pub(super) fn handle_message(&mut self, now: Timestamp, phone: PhoneId, message: &PhoneMessage) -> bool {
-        self.sharers.observe_message(now, phone, message);
+    pub(super) fn handle_message(
+        &mut self,
+        now: Timestamp,
+        planner: &mut Planner,
+        phone: PhoneId,
+        message: &PhoneMessage,
+    ) -> bool {
         match *message {
             PhoneMessage::Fill(FillReport::Demand { ref contents, ref wrong_senders }) => {
-                self.sharers.report_senders(phone, wrong_senders);
+                planner.report_senders(phone, wrong_senders);
                 self.demands.set_contents(phone, contents.clone());
             }
             PhoneMessage::Fill(FillReport::Missing { content, ref pieces }) => {
@@ -113,6 +119,9 @@ impl FillScheduler {
                     self.demands.remove_content(phone, content);
                 }
                 self.find_broadcast(content).into_iter().for_each(|broadcast| broadcast.record_answer(phone, pieces));
+            }
+            PhoneMessage::Fill(FillReport::UploadBudgetLow) => {
+                _ = self.low_budget_ends.insert(phone, now + LEASE_DURATION)
             }
             PhoneMessage::FetchResult { grant, fetched_count } if Relays::is_fill_grant(grant) => {
                 if let Some((content, pieces)) = self.relays.record_fetch(phone, grant, fetched_count)
@@ -139,13 +148,14 @@ impl FillScheduler {
     }
 
     /// The caller has checked that no request needs the bus.
-    pub(super) fn run_round(&mut self, context: &mut Context, epoch: Epoch) {
+    pub(super) fn run_round(&mut self, context: &mut Context, planner: &Planner, epoch: Epoch) {
         let (now, state) = (context.now, context.state);
         self.next_round_at = now + ROUND_INTERVAL;
+        let sharers = Sharers { now, planner, low_budget_ends: &self.low_budget_ends };
         let is_radio_usable = state.get_phase() == Phase::Live
             && state.is_peering_enabled()
             && context.shared.config.parameters.scheme != Scheme::Origin
-            && self.sharers.list_trusted_sharers(now).next().is_some();
+            && sharers.iter().next().is_some();
         if !is_radio_usable {
             self.broadcasts.clear();
             for (phone, _) in self.demands.0.drain() {
@@ -153,10 +163,10 @@ impl FillScheduler {
             }
             return;
         }
-        self.relays.remove_unavailable(now, &self.sharers);
+        self.relays.remove_unavailable(&sharers);
         self.start_broadcast(context);
-        self.advance_broadcasts(context);
-        self.issue_orders(context, epoch);
+        self.advance_broadcasts(context, planner);
+        self.issue_orders(context, planner, epoch);
     }
 
     /// Starts to broadcast the version that would serve the most requests from a cache.
@@ -194,8 +204,9 @@ impl FillScheduler {
         }
     }
 
-    fn advance_broadcasts(&mut self, context: &mut Context) {
-        let Self { broadcasts, demands, sharers, relays, pacer, backoffs, next_selection_at, .. } = self;
+    fn advance_broadcasts(&mut self, context: &mut Context, planner: &Planner) {
+        let Self { broadcasts, demands, low_budget_ends, relays, pacer, backoffs, next_selection_at, .. } = self;
+        let sharers = &Sharers { now: context.now, planner, low_budget_ends };
         broadcasts.retain_mut(|broadcast| {
             let Some(outcome) = broadcast.advance(context, sharers, demands, relays, pacer) else { return true };
             let content = broadcast.content;
@@ -207,8 +218,9 @@ impl FillScheduler {
         });
     }
 
-    fn issue_orders(&mut self, context: &mut Context, epoch: Epoch) {
+    fn issue_orders(&mut self, context: &mut Context, planner: &Planner, epoch: Epoch) {
         let Some(round) = self.pacer.start_round(context.now) else { return };
+        let sharers = Sharers { now: context.now, planner, low_budget_ends: &self.low_budget_ends };
         let mut orders = Vec::new();
         for broadcast in &mut self.broadcasts {
             let content = broadcast.content;
@@ -216,7 +228,7 @@ impl FillScheduler {
                 && let Some((sender, pieces)) = broadcast.take_pieces(round, max_count)
             {
                 // The next pass assigns the pieces of a phone that has stopped sharing to another one.
-                if self.sharers.is_trusted_sharer(context.now, sender) {
+                if sharers.contains(sender) {
                     self.pacer.charge_order(pieces.len());
                     let build_transmission = |piece| Transmission {
                         terms: [Term { content, piece }].into_iter().collect(),

@@ -41,10 +41,10 @@ impl Relays {
     }
 
     /// Forgets the fetches that will have no usable result.
-    pub fn remove_unavailable(&mut self, now: Timestamp, table: &Sharers) {
+    pub fn remove_unavailable(&mut self, sharers: &Sharers) {
         self.0.retain(|&phone, relay| {
             relay.open_grant.is_none()
-                || (now < relay.granted_at + 2 * GRANT_LIFETIME && table.is_trusted_sharer(now, phone))
+                || (sharers.now < relay.granted_at + 2 * GRANT_LIFETIME && sharers.contains(phone))
         });
     }
 
