@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::time::Duration;
 
-use xorcast_dashboard::{CellView, ClipView, Health, Indicator, Interval, RequestCounts, Row, VenueView, sum_phones};
+use xorcast_dashboard::{
+    Alert, CellView, ClipView, Health, Indicator, Interval, RequestCounts, Row, Severity, VenueView, sum_phones,
+};
 use xorcast_proto::{Completion, RequestStage};
 
 use crate::check::{RequestSummary, summarize_requests};
@@ -29,7 +31,7 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
             if report.has_passed() { "no violation found" } else { "A CHECK FAILED" }.to_owned(),
         ],
         is_live: false,
-        alerts: Vec::new(),
+        alerts: report.verdicts.iter().filter_map(build_alert).collect(),
         readiness: None,
         deadline_s: workload.scenario.deadline_s,
         origin_cap_mbit_s: workload.scenario.origin_mbit_s,
@@ -131,6 +133,18 @@ fn add_phone_counts(view: &mut VenueView, workload: &Workload) {
         }
         interval.phones = sum_phones(&view.cells);
     }
+}
+
+/// Returns `None` for a promise that has passed.
+fn build_alert(verdict: &Verdict) -> Option<Alert> {
+    let promise = verdict.promise.get_description();
+    if verdict.violations.is_empty() {
+        let details = format!("The results have no {}.", verdict.missing_records.join(" and no "));
+        return (!verdict.is_checked)
+            .then(|| Alert::new(Severity::Warning, format!("NOT CHECKED: {promise}"), details));
+    }
+    let violations: Vec<_> = verdict.violations.iter().map(ToString::to_string).collect();
+    Some(Alert::new(Severity::Critical, format!("FAILED: {promise}"), violations.join("; ")))
 }
 
 fn describe_verdict(verdict: &Verdict) -> Row {

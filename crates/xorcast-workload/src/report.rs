@@ -133,7 +133,7 @@ impl fmt::Display for Report {
             let status = verdict.format_status();
             write!(formatter, "\n{:<48}{status}", verdict.promise.get_description())?;
             for violation in &verdict.violations {
-                write!(formatter, "\n     {} x {}, first: {}", violation.count, violation.rule, violation.example)?;
+                write!(formatter, "\n     {violation}")?;
             }
         }
         Ok(())

@@ -110,6 +110,13 @@ fn check_records(records: &Records) -> Report {
     let report =
         write_report(&Workload::load(path, &records.overrides, 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
     assert_eq!(check_results(path, path, &[]).unwrap(), report);
+    let page = std::fs::read_to_string(path.join("report.html")).unwrap();
+    let (page_top, _) = page.split_once("<section").unwrap();
+    for verdict in &report.verdicts {
+        let has_alert = |label| page_top.contains(&format!("{label}: {}", verdict.promise.get_description()));
+        assert_eq!(has_alert("FAILED"), !verdict.violations.is_empty(), "{verdict:?}");
+        assert_eq!(has_alert("NOT CHECKED"), verdict.violations.is_empty() && !verdict.is_checked, "{verdict:?}");
+    }
     report
 }
 

@@ -10,7 +10,7 @@ use super::host_assignment::HostAssignment;
 
 /// An origin stores the primary pieces of a clip: two to three times its size.
 const ORIGIN_EXPANSION: f64 = 3.0;
-/// A phone keeps the received symbols or the seed pieces of a requested clip beside the clip.
+/// A phone keeps the received symbols or the recovery pieces of a requested clip beside the clip.
 const DOWNLOAD_EXPANSION: f64 = 2.5;
 /// The Raft store and the record logs of one server.
 const SERVER_BYTES: f64 = 50e6;

@@ -91,6 +91,12 @@ pub struct Violation {
     pub example: String,
 }
 
+impl std::fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} x {}, first: {}", self.count, self.rule, self.example)
+    }
+}
+
 /// The verdicts so far, in the order of [`Promise::ALL`].
 struct Findings(Vec<Verdict>);
 

@@ -197,7 +197,7 @@ pub enum Preset {
     Unforecast,
     /// Reference with uneven cells, clips of 15 to 600 MB, small caches and refusals that differ by cell
     Uneven,
-    /// Reference with moving crowds, several requests per phone, cancels, lossy receivers and republished clips
+    /// Reference with moving phones, several requests per phone, cancels, lossy receivers and republished clips
     Churn,
     /// Uneven and churn together, with front-loaded arrivals, absent phones and partial fills
     Mixed,
