@@ -1,0 +1,59 @@
+//! What the coordinator knows about failed origins, on real processes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, wait_until};
+use xorcast_phone::console::{ClientEvent, Event};
+use xorcast_proto::{PhoneId, VenueParameters};
+
+use crate::{XORCAST, acquire_cluster_permit};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Waits until the status has one problem about origins for each of `expected_texts`, which its summary contains.
+async fn wait_for_problems(cluster: &LocalCluster, expected_texts: &[&str]) -> Result<()> {
+    wait_until(&format!("the problems {expected_texts:?}"), TIMEOUT, || async {
+        let mut problems = cluster.operator.api.get_status().await?.problems;
+        problems.retain(|problem| problem.summary.to_lowercase().contains("origin"));
+        let is_match = problems.iter().zip(expected_texts).all(|(problem, text)| problem.summary.contains(text));
+        Ok(is_match && problems.len() == expected_texts.len())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn request_that_no_origin_can_complete_is_refused_and_the_status_names_the_cause() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let mut cluster =
+        LocalCluster::start(ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, venue) }).await?;
+    let clip = ClipContent { clip_id: "goal".to_owned(), content: vec![7; 200_000].into(), forecast_weight: 1.0 };
+    cluster.operator.publish_clips([clip.clone()]).await?;
+    let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 0)).await?;
+    phone.wait_for_fill().await?;
+    cluster.operator.start_match().await?;
+    let is_refusal = |event| matches!(event, ClientEvent::Phone(Event::Refused { .. }));
+
+    cluster.kill_node(NodeId::Origin(0)).await;
+    wait_for_problems(&cluster, &["Origin 0 is down"]).await?;
+    for entry in std::fs::read_dir(cluster.get_data_directory(NodeId::Origin(1)).join("clips"))? {
+        std::fs::write(entry?.path(), "")?;
+    }
+    wait_for_problems(
+        &cluster,
+        &["No running origin has an intact copy of \"goal\"", "Origin 0 is down", "Origin 1 lacks"],
+    )
+    .await?;
+    assert!(is_refusal(phone.request_clip("goal").await?));
+
+    cluster.pause_node(NodeId::Origin(1));
+    wait_for_problems(&cluster, &["No origin is running", "Origin 0 is down", "Origin 1 is down"]).await?;
+    assert!(is_refusal(phone.request_clip("goal").await?));
+
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    cluster.recover_node(NodeId::Origin(1)).await?;
+    wait_for_problems(&cluster, &[]).await?;
+    assert!(matches!(phone.request_clip("goal").await?, ClientEvent::Received(_)));
+    Ok(())
+}
