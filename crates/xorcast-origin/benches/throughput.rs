@@ -5,12 +5,14 @@
 #[path = "../tests/server/cluster.rs"]
 mod cluster;
 
+use std::time::Duration;
+
 use cluster::{Cluster, TestClip};
 use divan::Bencher;
 use divan::counter::BytesCount;
 use tokio::runtime::Runtime;
 use xorcast_origin_client::{FetchClient, FetchEvent};
-use xorcast_proto::{OriginResponse, PieceIndex, VenueParameters};
+use xorcast_proto::{OriginResponse, PieceIndex, Playback, VenueParameters};
 
 fn main() {
     divan::main();
@@ -62,12 +64,25 @@ fn fetch_pieces<const SCALE: u64>(bencher: Bencher, piece_count: u16) {
     });
 }
 
-/// The first fetch from a segment of recovery pieces, which the origin encodes on `RAYON_NUM_THREADS` threads.
+/// The first fetch from a block of recovery pieces, which the origin encodes on `RAYON_NUM_THREADS` threads.
 #[divan::bench(consts = [50, 1], sample_count = 10, sample_size = 1)]
-fn fetch_from_new_segment<const SCALE: u64>(bencher: Bencher) {
+fn fetch_from_new_block<const SCALE: u64>(bencher: Bencher) {
     let Fixture { cluster, clip, runtime, .. } = &Fixture::new(SCALE, 1);
     let mut pieces = (3000..).step_by(600);
     bencher.bench_local(|| runtime.block_on(cluster.fetch_pieces(0, clip, pieces.next().as_slice())).unwrap());
+}
+
+/// The same for the first segment of a 60 s clip.
+#[divan::bench(consts = [50, 1], sample_count = 10, sample_size = 1)]
+fn fetch_from_new_block_of_first_segment<const SCALE: u64>(bencher: Bencher) {
+    let Fixture { cluster, clip, runtime, .. } = &Fixture::new(SCALE, 1);
+    let (geometry, size_bytes) = (clip.manifest.geometry, clip.manifest.size_bytes);
+    let playback = Playback::at_constant_rate(geometry, size_bytes, Duration::from_secs(60));
+    let source_piece_count = playback.segments[0].source_piece_count as u16;
+    let clip = runtime.block_on(cluster.upload_playable_clip(size_bytes as usize, Some(playback)));
+    let local_pieces = (source_piece_count..).step_by(source_piece_count.div_ceil(4).max(16).into());
+    let mut pieces = local_pieces.map(|piece| clip.manifest.build_piece_map().get_piece(0, piece));
+    bencher.bench_local(|| runtime.block_on(cluster.fetch_pieces(0, &clip, pieces.next().as_slice())).unwrap());
 }
 
 /// 32 phones fetch 50 MB each under the reference cap of 10 Gbit/s, with 8 threads for the origin and the phones.

@@ -15,7 +15,7 @@ use crate::store::Damage;
 
 /// Limit on a group's buffers, unless one stripe is larger. A codeword below it is processed on the calling thread.
 const MAX_GROUP_BYTES: usize = 16 << 20;
-/// Limit on the buffers of all threads of a pass, unless one group is larger.
+/// Limit on the groups of all threads of a pass, unless one group is larger. A thread can also hold one stripe.
 const MAX_PASS_BYTES: usize = 192 << 20;
 
 /// One thread's buffers.
@@ -53,7 +53,7 @@ pub fn process_groups<T: Default + Send, E: Send>(
 ) -> Result<Vec<T>, E> {
     let (group_length, stripe_count) = (count_group_stripes(codeword, piece_count), codeword.geometry.stripe_count);
     let starts = Vec::from_iter((0..stripe_count).step_by(group_length.into()));
-    let symbol_count = usize::from(group_length) * piece_count as usize + codeword.source_piece_count as usize;
+    let symbol_count = usize::from(group_length) * piece_count as usize;
     let max_job_count = MAX_PASS_BYTES / (symbol_count * codeword.geometry.symbol_bytes as usize);
     let run_job = |starts: &[StripeIndex]| {
         let (mut workspace, mut accumulator) = (Workspace::default(), T::default());
