@@ -172,14 +172,18 @@ fn list_files(path: &Path, is_selected: impl Fn(&Path) -> bool) -> Result<Vec<(S
     if files.is_empty() { Err(EditorError::NoFiles(path.to_owned())) } else { Ok(files) }
 }
 
-/// A playlist refers to its files by name, so `main.ts` beside `main.m3u8` cannot be renamed. It keeps its extension.
+/// A playlist refers to its files by name, so they cannot be renamed. Beside `main.m3u8`, both `main.ts` and
+/// `main.m3u8.key` keep their extensions, because their IDs would be the playlist's ID and its name.
 fn keep_distinguishing_extensions(files: &mut [(String, PathBuf)]) {
+    let format_name = |(clip_id, file): &(String, PathBuf)| Some(format!("{clip_id}.{}", file.extension()?.display()));
+    let names: BTreeSet<_> = files.iter().filter_map(format_name).collect();
     let mut file_counts = BTreeMap::new();
     files.iter().for_each(|(clip_id, _)| *file_counts.entry(clip_id.clone()).or_insert(0) += 1);
-    for (clip_id, file) in files {
-        let is_ambiguous = file_counts[clip_id] > 1 && get_named_type(file) != MediaType::HlsPlaylist;
-        if let Some(extension) = file.extension().filter(|_| is_ambiguous) {
-            *clip_id = format!("{clip_id}.{}", extension.display());
+    for entry in files {
+        let (clip_id, file) = &*entry;
+        let is_shared = file_counts[clip_id] > 1 && get_named_type(file) != MediaType::HlsPlaylist;
+        if let Some(name) = format_name(entry).filter(|_| is_shared || names.contains(clip_id)) {
+            entry.0 = name;
         }
     }
 }
