@@ -109,8 +109,7 @@ impl Session {
             PhoneMessage::ReportRequests { reports, .. } => {
                 check_limit("the report count", reports.len(), MAX_REQUEST_REPORTS)?;
                 reports.iter().try_for_each(|report| {
-                    check_limit("the length of clip_id", report.clip_id.len(), MAX_CLIP_ID_BYTES)?;
-                    self.validate_cell(report.cell)
+                    check_limit("the length of clip_id", report.clip_id.len(), MAX_CLIP_ID_BYTES)
                 })
             }
             _ => Ok(()),

@@ -49,7 +49,9 @@ impl ReportBatcher {
         let (mut reports, mut sequences) = (Vec::new(), Vec::new());
         for (phone, (sequence, originals)) in std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH)
         {
-            reports.extend(originals.into_iter().map(|report| anonymize_report(config, state, phone, report)));
+            // A report from a cell that does not exist is acknowledged too, so that it blocks no later one.
+            let originals = originals.into_iter().filter(|report| report.cell.0 < config.parameters.cell_count);
+            reports.extend(originals.map(|report| anonymize_report(config, state, phone, report)));
             sequences.push((phone, sequence));
         }
         let command = Command::RecordRequests { replica: config.replica, now, reports };

@@ -46,6 +46,15 @@ fn report_is_acknowledged_after_its_commit_and_counts_once_through_any_replica()
 }
 
 #[test]
+fn report_from_an_unknown_cell_is_acknowledged_and_ignored() {
+    let mut cluster = Cluster::start();
+    cluster.phones[0].cell = CellId(99);
+    send_report(&mut cluster, (0, 1), 0, ORIGINAL);
+    assert!(cluster.has_received(|message| *message == CoordinatorMessage::RequestsRecorded { sequence: 1 }));
+    assert!(cluster.state.get_clip_totals().is_empty());
+}
+
+#[test]
 fn reported_bytes_and_times_are_bounded() {
     let mut cluster = Cluster::start();
     let (wait, source_bytes) = (Duration::MAX, SourceBytes { xor: u64::MAX, ..SourceBytes::default() });
