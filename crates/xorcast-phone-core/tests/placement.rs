@@ -180,7 +180,7 @@ impl Model {
         Assignment {
             retired_contents: Vec::new(),
             role: ROLE,
-            first_live_content: None,
+            first_live_content: self.is_live.then_some(ContentId(3)),
             revision: self.revision,
             report_sequence: self.recorded_sequence,
             entries: self.assigned.iter().map(|(&content, &length)| build_entry(content, length)).collect(),
@@ -374,4 +374,14 @@ fn top_up_evicts_only_when_the_phone_needs_the_space() {
         assert!(model.stored.values().sum::<u32>() <= 81, "{:?}", model.stored);
     }
     assert_eq!(model.stored, model.assigned);
+}
+
+#[test]
+fn finished_fill_ignores_the_rounding_of_a_top_up() {
+    let mut model = Model::new(&[(1, 200), (2, 600)], 1.0);
+    model.complete_fill();
+    model.is_live = true;
+    model.change_allocation(&[(1, 201), (2, 599)]);
+    model.complete_fill();
+    assert_eq!(model.downloaded_count, 800);
 }

@@ -11,6 +11,9 @@ use super::inventory::Inventory;
 
 /// Limit on the pieces of one batch. A batch costs one disk sync and one Raft entry; a typical fill has three.
 const MAX_BATCH_PIECES: u32 = 8192;
+/// During a live match, a fill that has reached this share of its target does not continue. A top-up changes how every
+/// clip's piece count is rounded, and following that would cost a broadcast and a signature for each clip.
+const FINISHED_FILL_SHARE: f64 = 0.99;
 
 /// Consecutive pieces of the role's list for one clip version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +93,10 @@ impl FillPlan {
         let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
         let limited_count: u32 = entries.iter().filter(|entry| is_limited(entry)).map(|entry| entry.piece_count).sum();
         let mut fraction_budget = (f64::from(limited_count) * config.fill_fraction).round() as u64;
+        let stored_count = inventory.count_stored_pieces_before(first_live_content.unwrap_or(ContentId(u32::MAX)));
+        if is_live && stored_count as f64 >= FINISHED_FILL_SHARE * fraction_budget as f64 {
+            fraction_budget = 0;
+        }
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
@@ -143,10 +150,16 @@ impl FillPlan {
         self.surplus.shrink_to_fit();
     }
 
+    /// Returns whether `content` was published during the live match.
+    pub fn is_live_content(&self, content: ContentId) -> bool {
+        self.first_live_content.is_some_and(|first| content >= first)
+    }
+
     /// Keeps only the ranges of versions that were published during the live match.
     pub fn cancel_limited_ranges(&mut self) {
-        let is_live_content = |content| self.first_live_content.is_some_and(|first| content >= first);
-        self.queue.retain(|queued| is_live_content(queued.range.entry.layout.content));
+        let mut queue = std::mem::take(&mut self.queue);
+        queue.retain(|queued| self.is_live_content(queued.range.entry.layout.content));
+        self.queue = queue;
     }
 
     /// Lists the clip versions that lack pieces.

@@ -31,8 +31,6 @@ use self::radio::RadioFill;
 
 /// Phones answer a changed allocation within this time, so that they do not all enrol at once.
 const MAX_ENROLMENT_DELAY: Duration = Duration::from_secs(2);
-/// Pieces from the radio arrive one clip at a time. Their reports, each a Raft entry, are at least this far apart.
-const STORE_REPORT_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_DOWNLOAD_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_DOWNLOAD_BACKOFF: Duration = Duration::from_secs(600);
 

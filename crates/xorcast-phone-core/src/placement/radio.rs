@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_proto::{
     ContentId, FILL_DEMAND_INTERVAL, FillCommand, FillReport, FrameHeader, MAX_COLLECTIONS, PhoneId, PhoneMessage,
@@ -19,6 +20,10 @@ use crate::Buffer;
 
 /// The phone ignores the frames of at most this many senders. It forgets the oldest first.
 const MAX_EXCLUDED_SENDERS: usize = 128;
+/// Pieces arrive one clip at a time. Their reports, each a Raft entry, are at least this far apart.
+const REPORT_INTERVAL: Duration = Duration::from_secs(15);
+/// The same for a version that was published during the match.
+const LIVE_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns a temporary buffer for the given number of bytes, as [`crate::Storage::create_buffer`] does.
 pub type BufferFactory = Box<dyn Fn(u64) -> io::Result<Arc<dyn Buffer>> + Send>;
@@ -141,9 +146,9 @@ impl Placement {
         wrong_pieces: &[PieceIndex],
         has_failed: bool,
     ) {
-        if !self.inventory.has_changes() {
-            self.report_at = self.last_growth_report_at + super::STORE_REPORT_INTERVAL;
-        }
+        let is_live_content = self.radio.stored_content.is_some_and(|content| self.plan.is_live_content(content));
+        let due_at = self.last_growth_report_at + if is_live_content { LIVE_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        self.report_at = if self.inventory.has_changes() { self.report_at.min(due_at) } else { due_at };
         self.record_stored(now, stored_piece_count, has_failed);
         let radio = &mut self.radio;
         let Some(index) = radio.stored_content.take().and_then(|content| radio.find_index(content)) else { return };
