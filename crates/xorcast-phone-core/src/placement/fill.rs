@@ -93,8 +93,14 @@ impl FillPlan {
         let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
         let limited_count: u32 = entries.iter().filter(|entry| is_limited(entry)).map(|entry| entry.piece_count).sum();
         let mut fraction_budget = (f64::from(limited_count) * config.fill_fraction).round() as u64;
+        // A top-up lowers the target by `fill_fraction` of the surplus. The rest of the surplus must not count as a gap.
+        let surplus_count: u32 =
+            plan.surplus.iter().map(|&(content, length)| inventory.get_prefix_length(content) - length).sum();
         let stored_count = inventory.count_stored_pieces_before(first_live_content.unwrap_or(ContentId(u32::MAX)));
-        if is_live && stored_count as f64 >= FINISHED_FILL_SHARE * fraction_budget as f64 {
+        if is_live
+            && stored_count as f64 - config.fill_fraction * f64::from(surplus_count)
+                >= FINISHED_FILL_SHARE * fraction_budget as f64
+        {
             fraction_budget = 0;
         }
         for entry in entries {
