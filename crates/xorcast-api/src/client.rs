@@ -12,7 +12,7 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xorcast_net::{ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
-use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
+use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
 
 use crate::catalog::*;
 use crate::types::*;
@@ -192,6 +192,25 @@ impl ApiClient {
 
     pub async fn revoke_token(&self, token_id: u64) -> Result<(), ApiError> {
         self.send_with_failover(Method::DELETE, &format!("/v1/tokens/{token_id}"), |request| request).await.map(drop)
+    }
+
+    /// Returns the text of the committed cluster configuration.
+    pub async fn get_config(&self) -> Result<String, ApiError> {
+        Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)
+    }
+
+    /// Commits a cluster configuration whose `revision` follows the committed one.
+    pub async fn set_config(&self, text: String) -> Result<(), ApiError> {
+        self.send_with_failover(Method::PUT, "/v1/config", |request| request.body(text.clone())).await.map(drop)
+    }
+
+    pub async fn list_manifests(&self) -> Result<Vec<(ContentId, Signed<Manifest>)>, ApiError> {
+        self.get_json("/v1/manifests").await
+    }
+
+    /// Replaces the signatures of stored manifests with those of the origins' current key.
+    pub async fn replace_signatures(&self, manifests: &[(ContentId, Signed<Manifest>)]) -> Result<(), ApiError> {
+        self.send_json(Method::PATCH, "/v1/manifests", &manifests).await
     }
 
     /// Returns a backup that includes every write acknowledged before the call.

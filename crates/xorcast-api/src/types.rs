@@ -58,6 +58,18 @@ pub struct Status {
     /// Clips with a file that every live origin lacks.
     pub lost_clip_count: usize,
     pub problems: Vec<Problem>,
+    pub server_version: ServerVersion,
+    /// Indexed by origin; `None` if it does not answer.
+    pub origin_versions: Vec<Option<ServerVersion>>,
+    pub is_clock_wrong: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerVersion {
+    /// The program's version.
+    pub version: String,
+    /// The revision of the cluster configuration that is in effect.
+    pub config_revision: u64,
 }
 
 /// A fault that needs an operator. Each text is one sentence without its period.

@@ -13,7 +13,7 @@ use xorcast_proto::{
     RefusalReason, Rendition, ReplicaIndex, RequestId, Role, Signed, Timestamp, format_unknown_clips,
 };
 
-use crate::{AllocationUpdate, AnonymousReport};
+use crate::{AllocationUpdate, AnonymousReport, StoredConfig};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -72,6 +72,13 @@ pub enum Command {
         base_revision: u64,
         command: Box<Command>,
     },
+    /// Replaces an earlier revision of the cluster configuration.
+    SetConfig {
+        config: StoredConfig,
+        needs_allocation: bool,
+    },
+    /// Skips the manifests that are not the stored ones. The proposer has verified the signatures.
+    ReplaceSignatures(Vec<(ContentId, Signed<Manifest>)>),
     /// Indexed by origin.
     SetOriginHealth(Vec<crate::OriginHealth>),
     /// Adds the reports that `replica` has received to the statistics and the demand.
@@ -127,4 +134,6 @@ pub enum CommandError {
     StaleAllocation { base_revision: u64 },
     #[error("this request can be older than another write to {0}, and has changed nothing; repeat it to apply it")]
     WriteConflict(String),
+    #[error("the cluster's configuration is at revision {revision}, on which this change is not based")]
+    StaleConfig { revision: u64 },
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xorcast_coding::SigningKey;
+use xorcast_coding::{SigningKey, VerifyingKey};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
 };
@@ -18,6 +18,8 @@ pub struct ControlConfig {
     pub replica_count: u8,
     /// The key of all replicas for acceptances and grants.
     pub signing_key: SigningKey,
+    /// Verifies acceptances. During a rotation, other replicas sign with another key.
+    pub verifying_key: VerifyingKey,
 }
 
 #[derive(Debug)]

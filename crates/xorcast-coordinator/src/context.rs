@@ -6,12 +6,13 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
-use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, TokenError};
+use xorcast_net::{Claims, ClusterConfig, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenError};
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::monitor::Monitor;
 use crate::order_log::OrderLog;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
@@ -22,10 +23,27 @@ use crate::venue::SharedVenue;
 /// What the `replica` thread publishes.
 #[derive(Clone, Default, PartialEq)]
 pub struct ReplicaView {
-    /// The replica has caught up with the replicated state and is not shutting down.
+    /// The replica has caught up with the replicated state, is not shutting down, and has no wrong clock.
     pub is_ready: bool,
     pub reachable_peers: Vec<ReplicaIndex>,
     pub planned_cells: Vec<CellId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum ClockState {
+    /// No majority has answered yet.
+    #[default]
+    Unknown,
+    Confirmed,
+    Wrong {
+        offset_s: f64,
+    },
+}
+
+impl ClockState {
+    pub fn is_wrong(self) -> bool {
+        matches!(self, Self::Wrong { .. })
+    }
 }
 
 pub struct CellHandle {
@@ -34,7 +52,12 @@ pub struct CellHandle {
 }
 
 pub struct Context {
+    /// The configuration with which the replica started. Take addresses from `latest_config`.
     pub config: ClusterConfig,
+    pub latest_config: watch::Sender<Arc<ClusterConfig>>,
+    pub replica_survey: watch::Sender<Survey>,
+    pub origin_survey: Mutex<Survey>,
+    pub clock_state: watch::Sender<ClockState>,
     pub secrets: CoordinatorSecrets,
     pub control_config: Arc<ControlConfig>,
     pub peers: Peers,
@@ -53,7 +76,7 @@ pub struct Context {
     pub lease_voter: Mutex<LeaseVoter>,
     pub order_log: Option<OrderLog>,
     pub metrics: Metrics,
-    pub monitor: crate::api::dashboard::Monitor,
+    pub monitor: Monitor,
 }
 
 impl Context {
@@ -64,6 +87,38 @@ impl Context {
     /// Returns whether this replica and its reachable peers are a majority.
     pub fn has_majority(&self) -> bool {
         self.replica_view.borrow().reachable_peers.len() >= self.peers.count_replicas() / 2
+    }
+
+    /// Returns whether the replica may plan cells and answer requests.
+    pub fn is_available(&self) -> bool {
+        !*self.is_shutting_down.borrow() && !self.clock_state.borrow().is_wrong()
+    }
+
+    pub fn get_latest_config(&self) -> Arc<ClusterConfig> {
+        self.latest_config.borrow().clone()
+    }
+
+    /// Returns the committed configuration if the replica has not adopted it yet.
+    pub fn find_later_committed_config(&self) -> Result<Option<ClusterConfig>, ConfigError> {
+        let (revision, state) = (self.get_latest_config().revision, self.venue.read_state());
+        let committed = state.get_config();
+        (committed.revision > revision).then(|| ClusterConfig::parse(&committed.text)).transpose()
+    }
+
+    /// A replica follows the addresses of other servers without a restart.
+    pub fn needs_restart(&self, latest: &ClusterConfig) -> bool {
+        self.config.describe_differences(latest, "").is_some()
+    }
+
+    /// Returns the revision of the configuration that is in effect.
+    pub fn get_config_revision(&self) -> u64 {
+        let latest = self.get_latest_config();
+        if self.needs_restart(&latest) { self.config.revision } else { latest.revision }
+    }
+
+    pub fn build_node_report(&self) -> NodeReport {
+        let is_clock_confirmed = *self.clock_state.borrow() == ClockState::Confirmed;
+        NodeReport { is_clock_confirmed, ..NodeReport::new(self.get_config_revision(), &self.get_latest_config()) }
     }
 
     pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {
@@ -94,7 +149,15 @@ impl Context {
             }
             Output::Optimize(job) => {
                 let context = self.clone();
-                tokio::task::spawn_blocking(move || context.deliver_output(job.run()));
+                tokio::spawn(async move {
+                    // The job has this replica's parameters. If later ones are committed, a restart ends the wait.
+                    let revision = context.venue.read_state().get_config().revision;
+                    let is_in_effect = |latest: &Arc<ClusterConfig>| {
+                        latest.revision >= revision && latest.venue == context.config.venue
+                    };
+                    drop(context.latest_config.subscribe().wait_for(is_in_effect).await);
+                    tokio::task::spawn_blocking(move || context.deliver_output(job.run()));
+                });
             }
         }
     }

@@ -10,10 +10,11 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use xorcast_control::{CellStatistics, ControlConfig};
 use xorcast_net::{
-    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, get_timestamp,
+    Acceptor, Address, ClusterConfig, ConfigError, CoordinatorSecrets, HttpsListener, ReplicaAcceptor, ServerRole,
+    get_timestamp, step_clock,
 };
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex};
@@ -29,6 +30,7 @@ use crate::peers::Peers;
 use crate::phone_server::serve_phones;
 use crate::raft::{ClusterIdentity, Proposer, RaftNode};
 use crate::replica_driver::drive_replica;
+use crate::supervision::{Stop, supervise_replica};
 use crate::threads::RuntimeThread;
 
 /// A clean shutdown waits at most this long for other replicas to take over the cells.
@@ -38,6 +40,7 @@ const MAX_QUEUED_HEARTBEATS: usize = 64;
 #[derive(Clone)]
 pub struct CoordinatorOptions {
     /// The replica listens on the addresses of its own entry, and connects to those of the others.
+    /// A later revision, in `data_directory` or in the cluster, replaces it.
     pub config: ClusterConfig,
     pub secrets: CoordinatorSecrets,
     pub replica: ReplicaIndex,
@@ -62,14 +65,20 @@ pub enum CoordinatorError {
 /// A running replica. It has its own threads. Dropping it stops them without a handover, and waits for them.
 pub struct Coordinator {
     tasks: JoinSet<io::Result<Infallible>>,
+    supervisor: JoinHandle<Result<Stop, ConfigError>>,
     _runtimes: [RuntimeThread; 6],
     context: Arc<Context>,
+    options: CoordinatorOptions,
 }
 
 impl Coordinator {
     /// Opens the data directory and the listening sockets. The replica then joins the cluster in the background.
     pub fn start(options: CoordinatorOptions) -> Result<Self, CoordinatorError> {
-        let CoordinatorOptions { config, secrets, replica, data_directory, order_log_path } = options;
+        let CoordinatorOptions { config: file_config, secrets, replica, data_directory, order_log_path } =
+            options.clone();
+        let config = file_config.load_latest(&data_directory);
+        file_config.check_server_addresses(&config, ServerRole::Coordinator, replica.0.into())?;
+        secrets.check_keys(&config).map_err(ConfigError::from)?;
         let replica_count = config.coordinators.len();
         let addresses = config.coordinators.get(usize::from(replica.0));
         let addresses = addresses.ok_or(CoordinatorError::UnknownReplica { replica, replica_count })?;
@@ -89,7 +98,8 @@ impl Coordinator {
         let phone_acceptor = Acceptor::new(&config, &secrets.tls)?;
         let peer_acceptor = ReplicaAcceptor::new(&config, &secrets.tls)?;
 
-        let peers = Peers::new(&config, &secrets.tls, replica)?;
+        let latest_config = watch::Sender::new(Arc::new(config.clone()));
+        let peers = Peers::new(latest_config.subscribe(), &secrets.tls, replica)?;
         let open_order_log =
             |path: PathBuf| OrderLog::open(&path).map_err(|cause| CoordinatorError::OrderLog { path, cause });
         let (proposer, proposals) = Proposer::new();
@@ -108,6 +118,7 @@ impl Coordinator {
                 replica,
                 replica_count: replica_count as u8,
                 signing_key: secrets.signing_key.clone(),
+                verifying_key: config.trust.coordinator_key,
             }),
             venue: Arc::default(),
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,
@@ -122,13 +133,18 @@ impl Coordinator {
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,
             metrics: Default::default(),
-            monitor: crate::api::dashboard::Monitor::default(),
+            monitor: Default::default(),
+            replica_survey: watch::Sender::default(),
+            origin_survey: Mutex::default(),
+            clock_state: watch::Sender::default(),
             peers,
             config,
+            latest_config,
             secrets,
         });
 
         let mut tasks = JoinSet::new();
+        let supervisor = api_runtime.handle.spawn(supervise_replica(context.clone(), data_directory.clone()));
         let (heartbeat_sender, heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEATS);
         let raft_context = context.clone();
         tasks.spawn_on(
@@ -151,6 +167,8 @@ impl Coordinator {
         }
         Ok(Self {
             tasks,
+            supervisor,
+            options,
             _runtimes: [handshake_runtime, phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
             context,
         })
@@ -161,15 +179,30 @@ impl Coordinator {
         self.context.wait_until_ready().await;
     }
 
-    /// Runs until the replica fails, or until `shutdown` completes and other replicas have taken over its work.
+    /// Runs until the replica fails or moves, or until `shutdown` completes and other replicas have taken over its work.
+    /// It restarts within the process after a change of the configuration or a correction of the clock.
     pub async fn run_until(mut self, shutdown: impl Future<Output = ()>) -> Result<(), CoordinatorError> {
-        tokio::select! {
-            Some(result) = self.tasks.join_next() => {
-                let Err(error) = result.map_err(io::Error::from).flatten();
-                return Err(error.into());
-            }
-            () = shutdown => {}
+        let mut shutdown = std::pin::pin!(shutdown);
+        loop {
+            let stop = tokio::select! {
+                Some(result) = self.tasks.join_next() => {
+                    let Err(error) = result.map_err(io::Error::from).flatten();
+                    return Err(error.into());
+                }
+                result = &mut self.supervisor => result.map_err(io::Error::from)??,
+                () = &mut shutdown => Stop::Exit,
+            };
+            self.hand_over().await;
+            let Stop::Restart { clock_step_s } = stop else { return Ok(()) };
+            let options =
+                CoordinatorOptions { config: (*self.context.get_latest_config()).clone(), ..self.options.clone() };
+            drop(self);
+            step_clock(clock_step_s);
+            self = Self::start(options)?;
         }
+    }
+
+    async fn hand_over(&self) {
         tracing::info!("shutting down: handing the cells and the leadership over");
         self.context.is_shutting_down.send_replace(true);
         let mut views = self.context.replica_view.subscribe();
@@ -180,7 +213,6 @@ impl Coordinator {
         if let Some(successor) = find_successor(&self.context, self.context.peers.count_replicas() / 2) {
             self.context.raft.transfer_leadership(successor).await;
         }
-        Ok(())
     }
 }
 

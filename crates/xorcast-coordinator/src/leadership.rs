@@ -20,7 +20,11 @@ pub async fn rebalance_leadership(context: Arc<Context>) {
     let mut balanced_at = get_timestamp();
     loop {
         tokio::time::sleep(REPLICA_HEARTBEAT_INTERVAL).await;
-        match find_successor(&context, count_working_links(&context) + 1) {
+        // A leader with a wrong clock discards the other replicas' commands as expired.
+        let is_clock_wrong = context.clock_state.borrow().is_wrong();
+        let min_link_count =
+            if is_clock_wrong { context.peers.count_replicas() / 2 } else { count_working_links(&context) + 1 };
+        match find_successor(&context, min_link_count) {
             Some(_) if get_timestamp() - balanced_at < REPLICA_TIMEOUT => continue,
             Some(successor) => context.raft.transfer_leadership(successor).await,
             None => {}

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -16,7 +17,7 @@ use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 
 use crate::context::Context;
 use crate::leadership::count_working_links;
-use crate::peers::{Channel, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
+use crate::peers::{Channel, Connection, Greeting, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
 
 /// A connection that does not confirm a heartbeat within this time is replaced. After a partition, TCP's
 /// retransmission backoff would otherwise keep it silent for many seconds.
@@ -40,7 +41,7 @@ pub async fn serve_peers(
             }
         });
     }
-    let server = Arc::new(PeerServer { context, acceptor, raft_runtime, heartbeats });
+    let server = Arc::new(PeerServer { context, acceptor, raft_runtime, heartbeats, last_refusal: Mutex::default() });
     loop {
         let (server, (stream, address)) = (server.clone(), accept_connection(&listener).await);
         tokio::spawn(async move {
@@ -55,33 +56,55 @@ struct PeerServer {
     acceptor: ReplicaAcceptor,
     raft_runtime: Handle,
     heartbeats: mpsc::Sender<Heartbeat>,
+    /// A refused replica connects again many times a second. Only a new reason is logged.
+    last_refusal: Mutex<Option<String>>,
 }
 
 impl PeerServer {
     async fn serve_connection(&self, stream: TcpStream) -> io::Result<Infallible> {
-        let (mut reader, mut writer) =
+        let (mut reader, writer) =
             self.acceptor.accept(stream, MAX_PEER_MESSAGE_BYTES).await.map_err(io::Error::other)?;
-        let (target, channel): (ReplicaIndex, Channel) = receive_from_peer(&mut reader).await?;
-        let own_index = self.context.peers.own_index;
-        if target != own_index {
-            tracing::error!("a replica dialed replica {target} and reached replica {own_index}; check peer_address");
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        match channel {
-            Channel::Raft => {
-                let context = self.context.clone();
-                self.raft_runtime.spawn(async move { context.raft.serve_connection(reader, writer).await }).await?
+        let greeting: Greeting = receive_from_peer(&mut reader).await?;
+        let wait_until_moved = self.context.peers.wait_until_moved(greeting.source);
+        if let Err(reason) = self.context.peers.check_greeting(&greeting) {
+            if self.last_refusal.lock().replace(reason.clone()).as_ref() != Some(&reason) {
+                tracing::error!("refusing a replica: {reason}");
             }
-            Channel::Heartbeat { source } => loop {
-                let link = self.context.links.get(usize::from(source.0)).ok_or(io::ErrorKind::InvalidData)?;
-                if let Some(heartbeat) = receive_from_peer(&mut reader).await? {
-                    // The queue is full only while this replica is not ready.
-                    drop(self.heartbeats.try_send(heartbeat));
-                }
-                link.activity.lock().received_at = get_timestamp();
-                let is_ready = self.context.replica_view.borrow().is_ready;
-                writer.send(&if is_ready { count_working_links(&self.context) } else { 0 }).await?;
+            return Err(io::Error::other(reason));
+        }
+        let context = self.context.clone();
+        match greeting.channel {
+            Channel::Raft => {
+                let serve_raft = async move {
+                    tokio::select! {
+                        biased;
+                        error = wait_until_moved => Err(error),
+                        result = context.raft.serve_connection(reader, writer) => result,
+                    }
+                };
+                self.raft_runtime.spawn(serve_raft).await?
+            }
+            Channel::Heartbeat => tokio::select! {
+                error = wait_until_moved => Err(error),
+                result = self.receive_heartbeats(greeting.source, (reader, writer)) => result,
             },
+        }
+    }
+
+    async fn receive_heartbeats(
+        &self,
+        source: ReplicaIndex,
+        (mut reader, mut writer): Connection,
+    ) -> io::Result<Infallible> {
+        let link = self.context.links.get(usize::from(source.0)).ok_or(io::ErrorKind::InvalidData)?;
+        loop {
+            if let Some(heartbeat) = receive_from_peer(&mut reader).await? {
+                // The queue is full only while this replica is not ready.
+                drop(self.heartbeats.try_send(heartbeat));
+            }
+            link.activity.lock().received_at = get_timestamp();
+            let is_ready = self.context.replica_view.borrow().is_ready;
+            writer.send(&if is_ready { count_working_links(&self.context) } else { 0 }).await?;
         }
     }
 }
@@ -90,8 +113,8 @@ impl PeerServer {
 async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result<Infallible> {
     let link = &context.links[usize::from(replica.0)];
     let mut heartbeats = link.heartbeat.subscribe();
-    let channel = Channel::Heartbeat { source: context.peers.own_index };
-    let (mut reader, mut writer) = context.peers.connect(replica, channel).await?;
+    let wait_until_moved = context.peers.wait_until_moved(replica);
+    let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
     let write_heartbeats = async {
         loop {
             writer.enqueue(&*heartbeats.borrow_and_update());
@@ -109,6 +132,7 @@ async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result
     // Waiting for each receipt would add round trips to the failure detector's delay on a congested link, and TCP
     // would notice a lost segment only by its retransmission timeout.
     tokio::select! {
+        error = wait_until_moved => Err(error),
         result = write_heartbeats => result,
         result = read_receipts => result,
     }

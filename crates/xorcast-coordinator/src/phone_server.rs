@@ -19,6 +19,7 @@ use xorcast_proto::{PhoneId, PhoneMessage};
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
 use crate::phone_table::Connection;
+use crate::phone_updates::{push_configs, send_config};
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -44,6 +45,7 @@ pub async fn serve_phones(
     context.wait_until_ready().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
     tokio::spawn(record_poll_times(context.clone()));
+    tokio::spawn(push_configs(context.clone()));
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
     tokio::spawn(async move { feed.announce_changes(&feed_context.venue, &feed_context.phones).await });
@@ -83,6 +85,7 @@ async fn serve_connection(
     if !context.phones.insert_connection(phone, Connection { session: session_id, claims, sender: sender.clone() }) {
         return;
     }
+    send_config(&context, &context.get_latest_config(), claims, &sender);
     let mut outputs = Vec::new();
     let mut session = Session::open(&context.config.venue, phone, session_id, &mut outputs);
     context.deliver_session_outputs(&mut outputs).await;

@@ -10,13 +10,15 @@ use tokio::sync::mpsc;
 use xorcast_control::{Heartbeat, Replica, ReplicaInput};
 use xorcast_net::{get_timestamp, sleep_until};
 
-use crate::context::{Context, ReplicaView};
+use crate::context::{ClockState, Context, ReplicaView};
 use crate::leadership::rebalance_leadership;
 use crate::mailbox::MailboxReceiver;
-use crate::restore::finish_restore;
+use crate::restore::{check_geometry, finish_restore};
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
+/// A replica that cannot compare its clock within this time becomes ready without the comparison.
+const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn drive_replica(
     context: Arc<Context>,
@@ -29,6 +31,9 @@ pub async fn drive_replica(
         // Raft has failed, and its task reports the cause.
         std::future::pending::<()>().await;
     }
+    check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
+    let mut clock_states = context.clock_state.subscribe();
+    drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(|state| *state != ClockState::Unknown)).await);
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}
     tokio::spawn(rebalance_leadership(context.clone()));
@@ -52,7 +57,7 @@ pub async fn drive_replica(
         if get_timestamp() >= replica.next_timeout() {
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
             replica.set_origin_count(context.config.origins.len() as u8);
-            replica.set_available(!*context.is_shutting_down.borrow());
+            replica.set_available(context.is_available());
             let state = context.venue.read_state();
             replica.handle_timeout(get_timestamp(), &state, &mut outputs);
             drop(state);
@@ -66,7 +71,7 @@ pub async fn drive_replica(
 fn publish_view(context: &Context, replica: &Replica) {
     let now = get_timestamp();
     let view = ReplicaView {
-        is_ready: !*context.is_shutting_down.borrow(),
+        is_ready: context.is_available(),
         reachable_peers: context.peers.list_others().filter(|&peer| replica.is_reachable(now, peer)).collect(),
         planned_cells: replica.list_planned_cells(),
     };

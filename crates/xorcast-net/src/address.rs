@@ -39,6 +39,10 @@ impl Address {
         Self { host: host.to_owned(), port }
     }
 
+    pub fn is_loopback(&self) -> bool {
+        self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) || self.host.eq_ignore_ascii_case("localhost")
+    }
+
     /// Listens on the port: on loopback if the host is a loopback address, and otherwise on every interface.
     pub fn listen(&self) -> io::Result<TcpListener> {
         let ip: IpAddr = match self.host.parse::<IpAddr>() {

@@ -32,6 +32,7 @@ pub use http_server::*;
 pub use init::*;
 pub use process::*;
 pub use record_log::*;
+pub use renewal::*;
 pub use route::*;
 pub use secrets::*;
 pub use survey::*;

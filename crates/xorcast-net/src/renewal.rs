@@ -3,7 +3,12 @@
 //! During a rotation, the trust anchors hold the new and the previous keys, so each server can change its secrets at
 //! any time. Pieces do not depend on any key.
 
-use crate::{ClusterConfig, ClusterSetup, ConfigError, Topology, TrustAnchors};
+use std::io;
+use std::sync::Arc;
+
+use tokio_rustls::TlsConnector;
+
+use crate::{Address, ClusterConfig, ClusterSetup, ConfigError, ServerRole, Topology, TrustAnchors, build_client_tls};
 
 const PEM_END: &str = "-----END CERTIFICATE-----";
 
@@ -42,5 +47,14 @@ impl ClusterSetup {
         };
         setup.config = ClusterConfig { trust, ..config.clone() };
         Ok(setup)
+    }
+}
+
+/// Returns whether `trust` accepts the certificate of the server at `address`. Fails if the server does not answer.
+pub async fn probe_certificate(trust: &TrustAnchors, role: ServerRole, address: &Address) -> io::Result<bool> {
+    let connector = TlsConnector::from(Arc::new(build_client_tls(trust, role, None).map_err(io::Error::other)?));
+    match connector.connect(role.get_server_name(), address.connect().await?).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+        result => result.map(|_| true),
     }
 }

@@ -54,6 +54,22 @@ impl FetchClient {
         })
     }
 
+    /// Uses a later configuration for new connections, and closes those to origins that have moved.
+    pub fn update_config(&mut self, config: &ClusterConfig, token: Token) -> Result<(), ConfigError> {
+        self.connector = Connector::for_phone(config, ServerRole::Origin, token)?;
+        for (index, origin) in config.origins.iter().enumerate() {
+            match self.origins.get_mut(index) {
+                Some((address, connection)) if *address != origin.fetch_address => {
+                    address.clone_from(&origin.fetch_address);
+                    connection.iter().for_each(|connection| connection.task.abort());
+                }
+                Some(_) => {}
+                None => self.origins.push((origin.fetch_address.clone(), None)),
+            }
+        }
+        Ok(())
+    }
+
     /// Queues `request` without waiting. Any failure appears as [`FetchEvent::Disconnected`].
     pub fn send_request(&mut self, origin_index: usize, request: OriginRequest) {
         let (address, connection) = &mut self.origins[origin_index];

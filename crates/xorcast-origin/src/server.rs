@@ -9,8 +9,8 @@ use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_coding::SigningKey;
 use xorcast_net::{
-    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
-    create_https_client_builder, serve_http,
+    Acceptor, ClusterConfig, ConfigError, HttpsListener, NODE_REPORT_PATH, NodeReport, OriginSecrets, ServerRole,
+    build_https_client, create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::{OriginConfig, Voter};
 use xorcast_proto::ReplicaIndex;
@@ -159,8 +159,10 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        http_task
-            .spawn(serve_http(http_listener, http::build_router(context), drop, async { _ = shutdown_signal.await }));
+        let config = context.config.clone();
+        let get_report = async move || axum::Json(NodeReport::new(config.revision, &config));
+        let router = http::build_router(context).route(NODE_REPORT_PATH, axum::routing::get(get_report));
+        http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
         Ok(Self { tasks, http_task, http_shutdown })
     }
 

@@ -139,6 +139,16 @@ pub enum CoordinatorMessage {
     /// Placement over the radio.
     Fill(crate::FillCommand),
     Catalog(Box<CatalogMessage>),
+    /// Sent on connecting and on each change, once the cluster has committed a configuration.
+    ConfigChanged(Box<ConfigUpdate>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigUpdate {
+    /// The text of `cluster.toml`.
+    pub config: String,
+    /// During a rotation, the phone's token under the new key.
+    pub renewed_token: Option<String>,
 }
 
 /// The cached pieces of one clip version that the phone has just read and verified.

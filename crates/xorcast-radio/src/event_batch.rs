@@ -29,7 +29,7 @@ impl EventBatch {
         })
     }
 
-    pub(crate) fn from_event(event: RadioEvent<'_>) -> Self {
+    pub fn from_event(event: RadioEvent<'_>) -> Self {
         let mut records = Vec::new();
         append_event(&mut records, event);
         Self(records.into())

@@ -67,7 +67,13 @@ impl<'a> Coordinator<'a> {
         let replica_count = context.workload.scenario.coordinator_count;
         let build_config = |replica| {
             let (parameters, signing_key) = (context.parameters.clone(), context.coordinator_key.clone());
-            Arc::new(ControlConfig { parameters, replica: ReplicaIndex(replica), replica_count, signing_key })
+            Arc::new(ControlConfig {
+                parameters,
+                replica: ReplicaIndex(replica),
+                replica_count,
+                signing_key,
+                verifying_key: context.coordinator_public_key,
+            })
         };
         let view = ClusterView {
             state: VenueState::default(),

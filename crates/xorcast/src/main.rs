@@ -4,20 +4,24 @@
 //! `fn run(Arguments) -> anyhow::Result<()>`. It starts the runtime that it needs; `main` starts none.
 
 mod api_command;
+mod config_change;
 mod harness_command;
 mod logging;
 mod replay_command;
+mod server_command;
 
 mod commands {
     pub mod backup;
     pub mod bound;
     pub mod check;
     pub mod clip;
+    pub mod config;
     pub mod coordinator;
     pub mod dashboard;
     pub mod demand;
     pub mod demo;
     pub mod init;
+    pub mod keys;
     pub mod merge;
     pub mod origin;
     pub mod peering;
@@ -110,6 +114,10 @@ define_subcommands! {
     Seats => seats,
     /// Issue or revoke a token.
     Token => token,
+    /// Change a venue parameter, add a cell or move a server in a running cluster.
+    Config => config,
+    /// Reissue the servers' certificates, or rotate the authority and the signing keys.
+    Keys => keys,
     /// Save the coordinator's replicated state to a file.
     Backup => backup,
     /// Create a replica's data directory from a backup.

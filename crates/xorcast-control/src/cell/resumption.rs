@@ -92,6 +92,6 @@ impl PlannerTerm {
         let other_requests = self.active_requests.range(get_request_range(id.phone)).filter(|(other, _)| **other != id);
         context.now <= acceptance.payload.deadline + ACCEPTANCE_GRACE_PERIOD
             && other_requests.count() < MAX_OPEN_REQUESTS_PER_PHONE
-            && context.shared.config.signing_key.verifying_key().verify(acceptance).is_ok()
+            && context.shared.config.verifying_key.verify(acceptance).is_ok()
     }
 }

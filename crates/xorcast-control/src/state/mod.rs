@@ -5,6 +5,7 @@
 
 mod allocation;
 mod catalog;
+mod configuration;
 mod demand;
 mod listing;
 mod origins;
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use allocation::CommittedAllocation;
 pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
+pub use configuration::StoredConfig;
 pub use listing::CatalogSnapshot;
 pub use origins::OriginHealth;
 use phones::PhoneTable;
@@ -63,6 +65,7 @@ pub struct VenueState {
     /// The phones of the latest reports, newest first.
     changed_phones: VecDeque<PhoneId>,
     write_revisions: WriteRevisions,
+    config: StoredConfig,
     totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
 }
@@ -83,6 +86,7 @@ impl Default for VenueState {
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
+            config: StoredConfig::default(),
             totals: RequestTotals::default(),
             origin_health: Vec::new(),
         }
@@ -149,6 +153,8 @@ impl VenueState {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
             }
             Command::RecordRequests { replica, now, ref reports } => self.totals.record_reports(replica, now, reports),
+            Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
+            Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref command } => {
                 self.write_revisions.check_conflicts(command, base_revision)?;
                 let result = self.try_apply(command);

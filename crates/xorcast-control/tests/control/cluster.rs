@@ -81,8 +81,13 @@ impl Cluster {
 
     pub fn create_node(&self, index: usize) -> Node {
         let (parameters, replica) = (self.parameters.clone(), ReplicaIndex(index as u8));
-        let config =
-            Arc::new(ControlConfig { parameters, replica, replica_count: 3, signing_key: create_signing_key() });
+        let config = Arc::new(ControlConfig {
+            parameters,
+            replica,
+            replica_count: 3,
+            signing_key: create_signing_key(),
+            verifying_key: create_signing_key().verifying_key(),
+        });
         let cells = (0..6).map(|cell| CellController::new(config.clone(), CellId(cell), self.now)).collect();
         let mut replica = Replica::new(config, self.now);
         replica.set_leader(index == 2);

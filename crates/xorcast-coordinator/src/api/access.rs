@@ -38,7 +38,11 @@ pub async fn check_access(
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let claims = authenticate_request(request.headers(), &context.config)?;
+    let claims = match authenticate_request(request.headers(), &context.config) {
+        // The client then tries another replica.
+        Err(TokenError::Expired) if context.clock_state.borrow().is_wrong() => Err(create_clock_error()),
+        result => result.map_err(HttpError::from),
+    }?;
     context.check_revocation(&claims)?;
     match permission {
         Permission::View if matches!(claims.scope, Scope::Phone(_)) => Err(TokenError::WrongScope),
@@ -74,7 +78,12 @@ pub async fn check_access(
 pub fn require_ready(context: &Context) -> Result<(), HttpError> {
     match (context.replica_view.borrow().is_ready, *context.is_shutting_down.borrow()) {
         (_, true) => Err(HttpError::for_unavailable_service("the replica is shutting down")),
+        _ if context.clock_state.borrow().is_wrong() => Err(create_clock_error()),
         (false, _) => Err(HttpError::for_unavailable_service("the replica has not caught up with the other replicas")),
         (true, false) => Ok(()),
     }
+}
+
+fn create_clock_error() -> HttpError {
+    HttpError::for_unavailable_service("the replica's clock differs from those of the other replicas")
 }

@@ -34,6 +34,7 @@ impl From<CommandError> for HttpError {
             CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => {
                 Self(StatusCode::NOT_FOUND, error.to_string())
             }
+            CommandError::StaleConfig { .. } => Self(StatusCode::CONFLICT, error.to_string()),
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
             _ => Self::for_invalid_input(error),
         }

@@ -3,6 +3,7 @@
 mod access;
 mod catalog;
 mod committer;
+mod configuration;
 pub mod dashboard;
 mod error;
 mod exposition;
@@ -69,6 +70,10 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
         ("/v1/tokens", post(operations::issue_token), Operate, Linearizable),
         ("/v1/tokens/{token_id}", delete(operations::revoke_token), Operate, Linearizable),
+        ("/v1/config", get(configuration::get_config), View, Linearizable),
+        ("/v1/config", put(configuration::set_config), Operate, Linearizable),
+        ("/v1/manifests", get(configuration::list_manifests), Operate, Linearizable),
+        ("/v1/manifests", patch(configuration::replace_signatures), Operate, Linearizable),
         ("/v1/backup", get(operations::create_backup), Operate, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
@@ -76,6 +81,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));
+    router = router.route(xorcast_net::NODE_REPORT_PATH, get(configuration::get_node_report));
     for (path, handler, permission, consistency) in routes {
         let access_layer = from_fn_with_state((context.clone(), permission, consistency), check_access);
         router = router.route(path, handler.route_layer(access_layer));

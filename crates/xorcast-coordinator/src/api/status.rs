@@ -12,6 +12,7 @@ use super::access::require_ready;
 use super::error::HttpError;
 use super::{ContextState, JsonResult, query_state};
 use crate::context::Context;
+use crate::problems::{describe_version, list_origin_versions, list_server_problems};
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
     require_ready(&context)?;
@@ -35,7 +36,11 @@ pub fn build_status(context: &Context) -> Status {
     };
     let connected_phone_count = context.phones.count_phones();
     let planned_request_count = context.monitor.count_planned_requests();
+    let mut problems = list_server_problems(context);
     let state = context.venue.read_state();
+    if view.is_ready {
+        problems.extend(super::origins::list_origin_problems(&state));
+    }
     Status {
         replica: own_index,
         is_ready: view.is_ready,
@@ -52,7 +57,10 @@ pub fn build_status(context: &Context) -> Status {
         open_request_count: state.count_open_requests().max(planned_request_count),
         origins: state.list_origin_statuses(),
         lost_clip_count: state.list_lost_clips().len(),
-        problems: super::origins::list_origin_problems(&state),
+        problems,
+        server_version: describe_version(&context.build_node_report()),
+        origin_versions: list_origin_versions(context),
+        is_clock_wrong: context.clock_state.borrow().is_wrong(),
     }
 }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 
 use super::RaftNode;
-use super::storage::{ClusterIdentity, LogStore, StateMachine, decode_snapshot, encode_snapshot};
+use super::storage::{ClusterIdentity, LogStore, StateMachine, decode_snapshot, encode_snapshot, restore_application};
 use super::types::{Application, Vote};
 
 /// Raft ignores a trigger while it builds an older snapshot.
@@ -36,12 +36,13 @@ impl<A: Application> RaftNode<A> {
     }
 }
 
-/// Creates a data directory from `backup`. `application` only validates the state.
-pub async fn restore_backup(
+/// Creates a data directory from `backup`. Nothing is written unless `check_state` accepts the state in `application`.
+pub async fn restore_backup<A: Application>(
     backup: Bytes,
     directory: &Path,
     identity: ClusterIdentity,
-    application: impl Application,
+    application: A,
+    check_state: impl FnOnce(&A) -> io::Result<()>,
 ) -> io::Result<()> {
     if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(io::Error::other(format!("the data directory {} is not empty", directory.display())));
@@ -51,6 +52,8 @@ pub async fn restore_backup(
     identity
         .check_replica_count(snapshot.meta.last_membership.membership().voter_ids().count())
         .map_err(io::Error::other)?;
+    restore_application(&application, &snapshot.snapshot)?;
+    check_state(&application)?;
     let mut log_store = LogStore::open(directory, identity)?;
     let mut machine = StateMachine::open(directory, Arc::new(application)).await?;
     machine.install_snapshot(&snapshot.meta, snapshot.snapshot).await?;

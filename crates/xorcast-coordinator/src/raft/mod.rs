@@ -9,7 +9,7 @@ mod server;
 mod storage;
 mod types;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -54,6 +54,7 @@ pub struct RaftNode<A: Application> {
     raft: OnceLock<Raft<A>>,
     /// Present until this replica's log has reached it.
     log_floor: Mutex<Option<LogId>>,
+    awaited_replicas: Mutex<BTreeSet<ReplicaIndex>>,
 }
 
 impl<A: Application> RaftNode<A> {
@@ -66,13 +67,14 @@ impl<A: Application> RaftNode<A> {
             log_store,
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
+            awaited_replicas: Mutex::default(),
         })
     }
 
     /// Takes part in the cluster until storage fails.
     pub async fn run(&self, application: Arc<A>, proposals: ProposalQueue<A>) -> io::Result<Infallible> {
         let (machine, floor) = tokio::try_join!(StateMachine::open(&self.directory, application), async {
-            Ok(recovery::find_floor(&self.peers, &self.log_store).await)
+            Ok(recovery::find_floor(&self.peers, &self.log_store, &self.awaited_replicas).await)
         })?;
         // The vote is adopted as uncommitted: a committed vote for this replica would state that it leads.
         let vote_floor = floor.vote.map(|vote| Vote { committed: false, ..vote });
@@ -119,6 +121,11 @@ impl<A: Application> RaftNode<A> {
                 applied_log_index: metrics.last_applied.map_or(0, |log_id| log_id.index),
             }
         })
+    }
+
+    /// Lists the replicas without whose answer [`recovery`] cannot continue.
+    pub fn list_awaited_replicas(&self) -> BTreeSet<ReplicaIndex> {
+        self.awaited_replicas.lock().clone()
     }
 
     /// If this replica leads, asks `successor` to take over and waits briefly for a new leader.

@@ -68,7 +68,11 @@ impl PeerClient {
     pub async fn send_request<T: DeserializeOwned + Send + 'static>(&self, request: Request) -> io::Result<T> {
         let client = self.clone();
         let task = tokio::spawn(async move {
-            let result = tokio::time::timeout(request.get_timeout(), client.send_with_retry(&request)).await;
+            let result = tokio::select! {
+                biased;
+                error = client.peers.wait_until_moved(client.target) => return Err(error),
+                result = tokio::time::timeout(request.get_timeout(), client.send_with_retry(&request)) => result,
+            };
             result.inspect_err(|_| client.peers.lock_idle_connections(client.target).clear())?
         });
         task.await??.map_err(io::Error::other)

@@ -14,9 +14,12 @@
 //! A replica with local evidence that its disk is current (`storage::continuity`) uses the answers that it gets, but
 //! does not wait for absent replicas. journal/replica-recovery.md compares this with rejoining under a new node ID.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
+use xorcast_proto::ReplicaIndex;
 
 use super::network::{PeerClient, Request};
 use super::storage::{LogPosition, LogStore};
@@ -26,20 +29,31 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the highest vote and the highest last log ID among this replica and the others.
-pub async fn find_floor(peers: &Peers, log_store: &LogStore) -> LogPosition {
+/// Meanwhile, `awaited_replicas` has those whose answer is required and overdue.
+pub async fn find_floor(
+    peers: &Peers,
+    log_store: &LogStore,
+    awaited_replicas: &Mutex<BTreeSet<ReplicaIndex>>,
+) -> LogPosition {
     let clients = peers.list_others().map(|replica| PeerClient::new(peers, replica));
-    let positions = join_all(clients.map(|client| fetch_position(client, !log_store.was_current))).await;
+    let positions =
+        join_all(clients.map(|client| fetch_position(client, !log_store.was_current, awaited_replicas))).await;
     positions.into_iter().flatten().fold(log_store.get_position(), |floor, position| LogPosition {
         vote: if position.vote > floor.vote { position.vote } else { floor.vote },
         last_log_id: floor.last_log_id.max(position.last_log_id),
     })
 }
 
-async fn fetch_position(client: PeerClient, is_required: bool) -> Option<LogPosition> {
+async fn fetch_position(
+    client: PeerClient,
+    is_required: bool,
+    awaited_replicas: &Mutex<BTreeSet<ReplicaIndex>>,
+) -> Option<LogPosition> {
     let mut last_warning_time = Instant::now();
     loop {
         match client.send_request(Request::GetPosition).await {
             Err(error) if is_required => {
+                awaited_replicas.lock().insert(client.target);
                 if last_warning_time.elapsed() >= WARNING_INTERVAL {
                     last_warning_time = Instant::now();
                     tracing::warn!(
@@ -51,7 +65,10 @@ async fn fetch_position(client: PeerClient, is_required: bool) -> Option<LogPosi
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            result => return result.ok(),
+            result => {
+                awaited_replicas.lock().remove(&client.target);
+                return result.ok();
+            }
         }
     }
 }

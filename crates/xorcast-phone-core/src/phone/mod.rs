@@ -16,8 +16,8 @@ mod sharing;
 use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_coding::hash_bytes;
-use xorcast_proto::{CellId, Timestamp};
+use xorcast_coding::{VerifyingKey, hash_bytes};
+use xorcast_proto::{CellId, Timestamp, VenueParameters};
 use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
@@ -71,6 +71,12 @@ impl Phone {
             side_information: SideInformation::default(),
             last_id: 0,
         }
+    }
+
+    /// Follows a later cluster configuration, which has the same geometry and no fewer origins.
+    pub fn set_venue(&mut self, venue: &VenueParameters, origin_count: usize, origin_key: VerifyingKey) {
+        (self.config.deadline, self.config.origin_mbit_s) = (venue.deadline(), venue.origin_mbit_s);
+        (self.config.origin_count, self.config.origin_key) = (origin_count, Arc::new(origin_key));
     }
 
     /// A [`RadioEvent::Frame`] that produces no output does not change [`Self::next_timeout`].

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{
-    Address, Backoff, ClusterConfig, ConnectError, Connector, MessageReader, MessageSender, ReceiveError, get_timestamp,
-};
+use xorcast_net::{Address, Backoff, ConnectError, MessageReader, MessageSender, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
 use xorcast_proto::{CellId, CoordinatorMessage, OriginRequest, ReplicaIndex};
+
+use super::configuration::Credentials;
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -21,33 +21,34 @@ const LINGER_DURATION: Duration = Duration::from_secs(1);
 
 impl super::Driver {
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
-    pub(super) async fn run_replica_link(
-        self: Arc<Self>,
-        replica: ReplicaIndex,
-        connector: Connector,
-        cluster: Arc<ClusterConfig>,
-    ) {
-        let is_needed = |&cell: &CellId| cluster.list_phone_replicas(cell).any(|listed| listed == replica);
-        let (address, mut cell) = (&cluster.coordinators[usize::from(replica.0)].phone_address, self.cell.subscribe());
+    pub(super) async fn run_replica_link(self: Arc<Self>, replica: ReplicaIndex) {
+        let is_needed =
+            |&cell: &CellId| self.get_credentials().cluster.list_phone_replicas(cell).any(|listed| listed == replica);
+        let get_address =
+            |credentials: &Credentials| credentials.cluster.coordinators[usize::from(replica.0)].phone_address.clone();
+        let (mut cell, mut updates) = (self.cell.subscribe(), self.credentials.subscribe());
         while cell.wait_for(is_needed).await.is_ok() {
             let wait_until_unneeded = async {
                 while cell.wait_for(|cell| !is_needed(cell)).await.is_ok()
                     && tokio::time::timeout(LINGER_DURATION, cell.wait_for(is_needed)).await.is_ok()
                 {}
             };
-            let mut network_changes = self.network_changes.subscribe();
+            let (mut network_changes, address) =
+                (self.network_changes.subscribe(), get_address(&self.get_credentials()));
+            let wait_until_moved = async { drop(updates.wait_for(|latest| get_address(latest) != address).await) };
             tokio::select! {
+                () = wait_until_moved => self.set_replica_sender(replica, None),
                 _ = network_changes.changed() => self.set_replica_sender(replica, None),
-                () = self.maintain_replica_connection(replica, &connector, address) => {}
+                () = self.maintain_replica_connection(replica, &address) => {}
                 () = wait_until_unneeded => self.set_replica_sender(replica, None),
             }
         }
     }
 
-    async fn maintain_replica_connection(&self, replica: ReplicaIndex, connector: &Connector, address: &Address) {
+    async fn maintain_replica_connection(&self, replica: ReplicaIndex, address: &Address) {
         let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
         loop {
-            match connector.connect(address, MAX_MESSAGE_BYTES).await {
+            match self.get_credentials().replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
@@ -90,6 +91,11 @@ impl super::Driver {
         loop {
             match reader.receive().await {
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
+                Ok(CoordinatorMessage::ConfigChanged(update)) => {
+                    if let Err(error) = self.handle_config_update(*update) {
+                        tracing::warn!(%replica, %error, "ignoring a replica's configuration");
+                    }
+                }
                 Ok(message) if Placement::is_placement_message(&message) => {
                     if let CoordinatorMessage::Assignment(assignment) = &message {
                         let ranges = &assignment.retired_contents;
@@ -114,10 +120,15 @@ impl super::Driver {
         mut client: FetchClient,
         mut requests: mpsc::UnboundedReceiver<(OriginIndex, OriginRequest)>,
     ) {
-        let mut network_changes = self.network_changes.subscribe();
+        let (mut network_changes, mut updates) = (self.network_changes.subscribe(), self.credentials.subscribe());
+        updates.mark_changed();
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = updates.changed() => {
+                    let Credentials { cluster, token, .. } = &*self.get_credentials();
+                    client.update_config(cluster, token.clone()).expect("the credentials have a connector, so they are valid");
+                }
                 Ok(()) = network_changes.changed() => client.close_connections(),
                 Some((origin_index, request)) = requests.recv() => client.send_request(origin_index, request),
                 event = client.receive_event() => self.update_delivery(|delivery, now, outputs| match event {

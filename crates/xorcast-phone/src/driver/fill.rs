@@ -108,7 +108,8 @@ impl CacheWriter {
     }
 
     fn create_client(&self) -> Result<FillClient, FillError> {
-        let client = FillClient::new(&self.options.cluster, &self.options.token)
+        let credentials = self.driver.get_credentials();
+        let client = FillClient::new(&credentials.cluster, &credentials.token)
             .map_err(|error| FillError::Origin(error.to_string()))?;
         Ok(self.options.fill_origin.into_iter().fold(client, FillClient::with_first_origin))
     }

@@ -4,6 +4,7 @@
 //! outputs, none of which waits for a peer. The lock order is quota, placement, delivery, status, cache.
 //! An idle phone wakes only to renew its lease.
 
+mod configuration;
 mod connections;
 mod delivery;
 mod fill;
@@ -18,11 +19,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::{Connector, ServerRole, generate_random_bytes};
+use xorcast_net::generate_random_bytes;
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
 
+use self::configuration::{Credentials, load_latest_credentials};
 use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
@@ -45,6 +47,7 @@ pub(crate) struct Driver {
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
     network_changes: watch::Sender<()>,
+    credentials: watch::Sender<Arc<Credentials>>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
     delivery_timer: Timer,
@@ -55,6 +58,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub async fn start(options: PhoneOptions, tasks: &mut JoinSet<()>) -> Result<Arc<Self>, StartError> {
+        let options = run_blocking(move || load_latest_credentials(options)).await;
         let phone = validate_options(&options)?;
         let PhoneOptions { cluster, token, data_directory, .. } = &options;
         let (path, piece_bytes) = (data_directory.clone(), cluster.venue.geometry.piece_bytes() as usize);
@@ -82,6 +86,7 @@ impl Driver {
         let ((radio, radio_queue), (origins, origin_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let [(urgent_jobs, urgent_queue), (seed_jobs, seed_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
+        let credentials = Credentials::new(cluster.clone(), token.clone())?;
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
@@ -92,6 +97,7 @@ impl Driver {
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
             network_changes: watch::Sender::default(),
+            credentials: watch::Sender::new(credentials.clone()),
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),
             storage,
@@ -103,15 +109,14 @@ impl Driver {
         reserve_bytes(driver.catalog.count_reserved_bytes());
         tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes));
 
-        let connector = Connector::for_phone(cluster, ServerRole::Coordinator, token.clone())?;
-        let shared_cluster = Arc::new(cluster.clone());
+        tasks.spawn(driver.clone().run_credential_writer(options.clone()));
         for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
-            tasks.spawn(driver.clone().run_replica_link(replica, connector.clone(), shared_cluster.clone()));
+            tasks.spawn(driver.clone().run_replica_link(replica));
         }
         tasks.spawn(driver.clone().run_route_monitor(cluster.coordinators[0].phone_address.clone()));
         tasks.spawn(driver.clone().run_fetches(FetchClient::new(cluster, token.clone())?, origin_queue));
         if let Some(radio) = driver.open_radio(&options, phone).map_err(StartError::Radio)? {
-            tasks.spawn(driver.clone().run_radio(radio, radio_queue));
+            tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials, radio_queue));
         }
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_scrubber());

@@ -9,6 +9,7 @@ use xorcast_proto::PhoneId;
 use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioCommand, RadioEvent};
 
 use super::Driver;
+use super::configuration::Credentials;
 use crate::PhoneOptions;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,16 +23,29 @@ pub enum RadioBackEnd {
     Multicast { group: SocketAddrV4, interface: Ipv4Addr },
 }
 
+impl RadioBackEnd {
+    fn is_affected(self, previous: &Credentials, next: &Credentials) -> bool {
+        match self {
+            Self::Multicast { .. } => next.cluster.venue.bus_mbit_s != previous.cluster.venue.bus_mbit_s,
+            _ => {
+                (&next.cluster.radios, &next.cluster.trust, &next.token)
+                    != (&previous.cluster.radios, &previous.cluster.trust, &previous.token)
+            }
+        }
+    }
+}
+
 impl Driver {
     pub(super) fn open_radio(&self, options: &PhoneOptions, phone: PhoneId) -> io::Result<Option<Radio>> {
+        let Credentials { cluster, token, .. } = &*self.get_credentials();
         Ok(match options.radio {
             RadioBackEnd::None => None,
             RadioBackEnd::Bus => {
-                let radio = Radio::connect_to_bus(&options.cluster, options.token.clone(), options.ticket_cell);
+                let radio = Radio::connect_to_bus(cluster, token.clone(), options.ticket_cell);
                 Some(radio.map_err(io::Error::other)?)
             }
             RadioBackEnd::Multicast { group, interface } => {
-                let config = MulticastConfig { phone, group, interface, mbit_s: options.cluster.venue.bus_mbit_s };
+                let config = MulticastConfig { phone, group, interface, mbit_s: cluster.venue.bus_mbit_s };
                 Some(Radio::open_multicast(config, self.access_point_cell.subscribe())?)
             }
         })
@@ -40,14 +54,35 @@ impl Driver {
     pub(super) async fn run_radio(
         self: Arc<Self>,
         mut radio: Radio,
+        options: PhoneOptions,
+        phone: PhoneId,
+        mut current: Arc<Credentials>,
         mut commands: mpsc::UnboundedReceiver<RadioCommand>,
     ) {
+        let mut updates = self.credentials.subscribe();
+        updates.mark_changed();
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = updates.changed() => {
+                    let previous = std::mem::replace(&mut current, self.get_credentials());
+                    if options.radio.is_affected(&previous, &current) {
+                        self.reopen_radio(&mut radio, &options, phone);
+                    }
+                }
                 Some(command) = commands.recv() => radio.send_command(command),
                 events = radio.receive_events() => self.handle_radio_events(&events),
             }
+        }
+    }
+
+    fn reopen_radio(&self, radio: &mut Radio, options: &PhoneOptions, phone: PhoneId) {
+        match self.open_radio(options, phone) {
+            Ok(new_radio) => {
+                *radio = new_radio.expect("the back end has opened a radio before");
+                self.handle_radio_events(&EventBatch::from_event(RadioEvent::Cell(None)));
+            }
+            Err(error) => tracing::warn!(%error, "cannot open the radio with the new configuration"),
         }
     }
 

@@ -30,13 +30,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = ClusterConfig::load(&arguments.config)?;
     let secrets_path = arguments.secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&arguments.config));
+    let data_directory = (arguments.data_directory)
+        .unwrap_or_else(|| arguments.config.with_file_name(format!("coordinator-{}", arguments.index)));
     let options = CoordinatorOptions {
-        secrets: CoordinatorSecrets::load(&secrets_path, &config)?,
+        secrets: CoordinatorSecrets::load(&secrets_path, &config.load_latest(&data_directory))?,
         config,
         replica: ReplicaIndex(arguments.index),
-        data_directory: arguments
-            .data_directory
-            .unwrap_or_else(|| arguments.config.with_file_name(format!("coordinator-{}", arguments.index))),
+        data_directory,
         order_log_path: arguments.order_log,
     };
     block_on(async {

@@ -21,8 +21,9 @@ pub struct Arguments {
     /// Host of each origin.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1,127.0.0.1")]
     origins: Vec<String>,
-    /// Host of each simulated radio. The cells are divided evenly among them.
-    #[arg(long, value_name = "HOSTS", value_delimiter = ',', default_value = "127.0.0.1")]
+    /// Host of each simulated radio. The cells are divided evenly among them
+    /// [default: 127.0.0.1 if the coordinators are on loopback, and otherwise none].
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
     radios: Vec<String>,
     /// Each host's nodes take consecutive ports from this one.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
@@ -51,7 +52,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     validate_config(&setup.config)?;
     let config_path = setup.write_directory(&arguments.directory)?;
     println!("Wrote {} (public). Review its [venue] table before the first start.", config_path.display());
-    println!("Wrote {} (private). Give each host only its role's file.", arguments.directory.join("secrets").display());
+    println!(
+        "Wrote {} (private). Give each host only its role's file, and none authority.toml.",
+        arguments.directory.join("secrets").display()
+    );
     Ok(())
 }
 
@@ -69,9 +73,12 @@ fn build_topology(arguments: &Arguments) -> anyhow::Result<Topology> {
     for host in &arguments.origins {
         topology.add_origin(|| allocate_address(host))?;
     }
-    let get_first_cell =
-        |index: usize| (index as u64 * u64::from(arguments.cells) / arguments.radios.len() as u64) as u32;
-    for (index, host) in arguments.radios.iter().enumerate() {
+    let mut radio_hosts = arguments.radios.clone();
+    if radio_hosts.is_empty() && topology.coordinators.iter().all(|node| node.phone_address.is_loopback()) {
+        radio_hosts.push("127.0.0.1".to_owned());
+    }
+    let get_first_cell = |index: usize| (index as u64 * u64::from(arguments.cells) / radio_hosts.len() as u64) as u32;
+    for (index, host) in radio_hosts.iter().enumerate() {
         let cells = get_first_cell(index)..get_first_cell(index + 1);
         topology.radios.push(RadioConfig { address: allocate_address(host)?, cells });
     }

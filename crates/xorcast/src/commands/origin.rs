@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use xorcast_net::{CONFIG_FILE, ClusterConfig, OriginSecrets, SecretFile, wait_for_shutdown_signal};
+use xorcast_net::{CONFIG_FILE, OriginSecrets, SecretFile, ServerRole};
 use xorcast_origin::{DEFAULT_RETENTION, OriginOptions, OriginServer};
+
+use crate::server_command::Server;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,22 +31,28 @@ pub struct Arguments {
     retention_hours: u64,
 }
 
-#[tokio::main]
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours } = arguments;
-    let shutdown_signal = wait_for_shutdown_signal();
-    let config = ClusterConfig::load(&config_path)?;
-    let server = OriginServer::start(OriginOptions {
-        secrets: OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?,
-        config: config.clone(),
-        origin_index: index,
-        data_directory: data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}"))),
-        egress_log,
-        retention: Duration::from_hours(retention_hours),
-    })?;
-    let addresses = &config.origins[index];
-    tracing::info!(index, http = %addresses.http_address, fetch = %addresses.fetch_address, "the origin is listening");
-    shutdown_signal.await;
-    server.shut_down().await;
-    Ok(())
+    let data_directory = data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}")));
+    let server = Server { role: ServerRole::Origin, index, data_directory: Some(&data_directory.clone()) };
+    let config = server.load_config(&config_path)?;
+    let secrets = OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?;
+    server.run(config, move |config, stop_signal| {
+        secrets.check_keys(&config)?;
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let origin = OriginServer::start(OriginOptions {
+                secrets: secrets.clone(),
+                config: config.clone(),
+                origin_index: index,
+                data_directory: data_directory.clone(),
+                egress_log: egress_log.clone(),
+                retention: Duration::from_hours(retention_hours),
+            })?;
+            let addresses = &config.origins[index];
+            tracing::info!(index, http = %addresses.http_address, fetch = %addresses.fetch_address, "the origin is listening");
+            _ = stop_signal.await;
+            origin.shut_down().await;
+            Ok(())
+        })
+    })
 }

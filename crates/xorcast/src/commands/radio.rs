@@ -3,9 +3,11 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use tokio::runtime::Builder;
-use xorcast_net::{ClusterConfig, RadioSecrets, SecretFile, wait_for_shutdown_signal};
+use tokio::runtime::{Builder, Runtime};
+use xorcast_net::{ClusterConfig, RadioSecrets, SecretFile, ServerRole};
 use xorcast_radio::{BusServer, BusServerOptions};
+
+use crate::server_command::Server;
 
 /// The total bus rate that one thread simulates by default.
 const MBIT_S_PER_THREAD: f64 = 128.0;
@@ -46,20 +48,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { config, index, secrets, seed, loss_burst_frames, frame_log, sender_log, traffic_log, threads } =
         arguments;
     let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
-    let config = ClusterConfig::load(&config)?;
+    let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
+    let server = Server { role: ServerRole::Radio, index, data_directory: None };
+    server.run(server.load_config(&config)?, move |config, stop_signal| {
+        build_runtime(&config, index, threads)?.block_on(async {
+            let bus_server = BusServer::bind(config, &secrets, options.clone())?;
+            tracing::info!(index, "the radio is listening");
+            bus_server.serve(async { _ = stop_signal.await }).await;
+            Ok(())
+        })
+    })
+}
+
+fn build_runtime(config: &ClusterConfig, index: usize, threads: Option<NonZeroUsize>) -> std::io::Result<Runtime> {
     let cell_count = config.radios.get(index).map_or(0, |radio| radio.cells.len());
     let required_threads = (cell_count as f64 * config.venue.bus_mbit_s / MBIT_S_PER_THREAD).ceil() as usize;
     let default_threads = required_threads.min(MAX_DEFAULT_THREADS).min(std::thread::available_parallelism()?.get());
-    let runtime = match threads.map_or(default_threads, NonZeroUsize::get) {
-        0 | 1 => Builder::new_current_thread().enable_all().build()?,
-        thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
-    };
-    runtime.block_on(async {
-        let shutdown = wait_for_shutdown_signal();
-        let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
-        let server = BusServer::bind(config, &secrets, options)?;
-        tracing::info!(index, cell_count, "the radio is listening");
-        server.serve(shutdown).await;
-        Ok(())
-    })
+    match threads.map_or(default_threads, NonZeroUsize::get) {
+        0 | 1 => Builder::new_current_thread().enable_all().build(),
+        thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build(),
+    }
 }

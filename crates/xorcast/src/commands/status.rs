@@ -21,7 +21,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum ReplicaReport {
-    Status(Status),
+    Status(Box<Status>),
     Failure { replica: ReplicaIndex, is_ready: bool, error: String },
 }
 
@@ -30,9 +30,11 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
     let reports = api.call_api(async |client| fetch_reports(client, replica_count).await)?;
     let serving: Vec<_> = reports.iter().filter_map(get_serving_status).collect();
     api.print_result(&reports, |reports| {
-        let summary = serving.iter().max_by_key(|status| status.applied_log_index).map(|status| format_summary(status));
+        let newest = serving.iter().copied().max_by_key(|status| status.applied_log_index);
         let header = ["REPLICA", "CELLS", "CONNECTED PHONES", "LOG INDEX", "STATE"];
-        summary.unwrap_or_default() + &format_table(header, reports.iter().map(format_row))
+        let (problems, summary) = (format_problems(newest, reports), newest.map(format_summary).unwrap_or_default());
+        let replicas = format_table(header, reports.iter().map(format_row));
+        format!("{problems}{summary}{replicas}\n\n{}", format_versions(newest, reports))
     })?;
     anyhow::ensure!(
         serving.len() > replica_count / 2,
@@ -50,7 +52,7 @@ async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<Re
     let mut results = JoinSet::from_iter((0..replica_count as u8).map(ReplicaIndex).map(fetch_status)).join_all().await;
     results.sort_by_key(|(replica, _)| *replica);
     let create_report = |(replica, result)| match result {
-        Ok(status) => Ok(ReplicaReport::Status(status)),
+        Ok(status) => Ok(ReplicaReport::Status(Box::new(status))),
         Err(ApiError::Unavailable { causes }) => {
             Ok(ReplicaReport::Failure { replica, is_ready: false, error: causes.concat() })
         }
@@ -60,9 +62,34 @@ async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<Re
 }
 
 fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
-    let ReplicaReport::Status(status) = report else { return None };
+    let status = get_status(report)?;
     let reachable_count = status.replicas.iter().filter(|replica| replica.is_reachable).count();
     (status.is_ready && reachable_count > status.replicas.len() / 2).then_some(status)
+}
+
+fn get_status(report: &ReplicaReport) -> Option<&Status> {
+    if let ReplicaReport::Status(status) = report { Some(status) } else { None }
+}
+
+/// Shows the problems that `newest` knows, and those of the replicas that do not serve.
+fn format_problems(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
+    let mut problems: Vec<&Problem> = newest.iter().flat_map(|status| &status.problems).collect();
+    for status in reports.iter().filter(|report| get_serving_status(report).is_none()).filter_map(get_status) {
+        let is_new = |problem: &&Problem| problems.iter().all(|shown| shown.remedy != problem.remedy);
+        problems.extend(status.problems.iter().filter(is_new).collect::<Vec<_>>());
+    }
+    problems.iter().map(|Problem { summary, remedy }| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n")).collect()
+}
+
+fn format_versions(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
+    let replicas = reports.iter().map(|report| Some(&get_status(report)?.server_version)).enumerate();
+    let origins = newest.iter().flat_map(|status| &status.origin_versions).map(Option::as_ref).enumerate();
+    let servers = replicas.map(|server| ("replica", server)).chain(origins.map(|server| ("origin", server)));
+    let rows = servers.map(|(role, (index, server))| match server {
+        Some(server) => [format!("{role} {index}"), server.version.clone(), server.config_revision.to_string()],
+        None => [format!("{role} {index}"), "-".into(), "-".into()],
+    });
+    format_table(["SERVER", "VERSION", "CONFIGURATION"], rows)
 }
 
 fn format_summary(status: &Status) -> String {
@@ -70,11 +97,8 @@ fn format_summary(status: &Status) -> String {
     let (phase, peering) = (status.phase.as_str(), if status.is_peering_enabled { "on" } else { "off" });
     let (origin_count, alive_count) =
         (status.origins.len(), status.origins.iter().filter(|origin| origin.is_alive).count());
-    let format_problem = |Problem { summary, remedy }: &Problem| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n");
-    let problems: String = status.problems.iter().map(format_problem).collect();
     format!(
-        "{problems}\
-         Phase:            {phase}\n\
+        "Phase:            {phase}\n\
          Peering:          {peering}\n\
          Origins:          {alive_count} of {origin_count} running\n\
          Clips:            {clip_count}\n\
@@ -93,6 +117,7 @@ fn format_row(report: &ReplicaReport) -> [String; 5] {
     let state = match get_serving_status(report) {
         Some(_) if status.leader == Some(status.replica) => "leader",
         Some(_) => "follower",
+        None if status.is_clock_wrong => "has a wrong clock",
         None if status.is_ready => "reaches no majority",
         None => "waiting for the other replicas",
     };

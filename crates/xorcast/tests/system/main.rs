@@ -7,6 +7,7 @@ mod editor;
 mod faults;
 mod live_totals;
 mod match_week;
+mod operations;
 mod origin_health;
 mod phone;
 mod placement_durability;

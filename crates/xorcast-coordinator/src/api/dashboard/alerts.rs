@@ -5,7 +5,7 @@ use xorcast_control::RadioState;
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
 
-use super::monitor::{Observations, PlannerSample};
+use crate::monitor::{Observations, PlannerSample};
 
 /// An alert names at most this many cells.
 const MAX_NAMED_CELL_COUNT: usize = 8;

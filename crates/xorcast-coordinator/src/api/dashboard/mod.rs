@@ -1,8 +1,7 @@
 //! The live dashboard. It needs no majority, so it also shows an outage.
 
 mod alerts;
-mod cache;
-mod monitor;
+mod sampler;
 mod view;
 
 use axum::Json;
@@ -15,13 +14,14 @@ use xorcast_api::{DASHBOARD_PATH, Phase};
 use xorcast_dashboard::{VenueView, format_count, get_content_security_policy};
 
 use self::alerts::list_alerts;
-pub use self::monitor::{Monitor, sample_cluster};
-use self::monitor::{ReplicaStatistics, collect_own_statistics};
+use self::sampler::collect_own_statistics;
+pub use self::sampler::sample_cluster;
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
 use super::ContextState;
 use super::status::{build_status, get_cell_readiness, get_placement_progress};
+use crate::monitor::ReplicaStatistics;
 
 pub const STATISTICS_PATH: &str = "/v1/replica-statistics";
 

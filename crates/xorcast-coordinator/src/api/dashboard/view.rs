@@ -7,7 +7,7 @@ use xorcast_dashboard::{
 };
 
 use super::alerts::{CellFault, find_cell_fault};
-use super::monitor::{Observations, ReplicaStatistics};
+use crate::monitor::{Observations, ReplicaStatistics};
 
 /// A cell is ready if its sharers can rebuild the clips of this share of the forecast requests.
 const READY_REQUEST_SHARE: f64 = 0.9;

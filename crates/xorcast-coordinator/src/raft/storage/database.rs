@@ -39,7 +39,7 @@ pub struct ClusterIdentity {
 
 impl ClusterIdentity {
     pub fn new(config: &ClusterConfig) -> Self {
-        let key_hash = xorcast_coding::hash_bytes(&encode_message(&config.trust.coordinator_key));
+        let key_hash = xorcast_coding::parse_hash(&config.get_cluster_id()).expect("the configuration is valid");
         Self { key_hash, replica_count: config.coordinators.len() }
     }
 

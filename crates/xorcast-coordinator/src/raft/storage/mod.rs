@@ -24,7 +24,7 @@ use std::path::Path;
 pub use database::ClusterIdentity;
 pub use log_store::{LogPosition, LogStore};
 pub use snapshot_file::{decode_snapshot, encode_snapshot};
-pub use state_machine::{ResponseSlot, StateMachine};
+pub use state_machine::{ResponseSlot, StateMachine, restore_application};
 
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
 pub const FORMAT_VERSION: u32 = 2;

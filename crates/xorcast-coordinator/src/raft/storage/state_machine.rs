@@ -29,6 +29,12 @@ type AppliedSerials = BTreeMap<u64, u64>;
 /// Where this process's proposer waits for the responses to its batch, named by proposer ID and serial.
 pub type ResponseSlot<R> = Arc<Mutex<Option<((u64, u64), oneshot::Sender<Vec<R>>)>>>;
 
+/// Restores the state in a snapshot's `data`.
+pub fn restore_application(application: &impl Application, data: &[u8]) -> io::Result<AppliedSerials> {
+    let (serials, state, format_version) = decode_message(data).map_err(io::Error::other)?;
+    application.restore_state(format_version, state).map(|()| serials)
+}
+
 pub struct StateMachine<A: Application> {
     application: Arc<A>,
     applied: SnapshotMeta,
@@ -59,11 +65,7 @@ impl<A: Application> StateMachine<A> {
 
     async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
         let application = self.application.clone();
-        let restore_state = move || {
-            let (serials, state, format_version): (AppliedSerials, &[u8], u32) =
-                decode_message(&snapshot.snapshot).map_err(io::Error::other)?;
-            application.restore_state(format_version, state).map(|()| serials)
-        };
+        let restore_state = move || restore_application(&*application, &snapshot.snapshot);
         self.applied_serials = spawn_blocking(restore_state).await??;
         self.applied = snapshot.meta;
         // The responses to a batch that the snapshot includes are unknown. Dropping the sender notifies the proposer.

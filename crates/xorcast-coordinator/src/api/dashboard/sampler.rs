@@ -5,81 +5,19 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use parking_lot::Mutex;
 use reqwest::Client;
-use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
-use xorcast_api::{PlacementProgress, Readiness, Status};
-use xorcast_control::{CellStatistics, RadioState};
-use xorcast_dashboard::{History, PhoneCounts, RequestCounts};
+use xorcast_control::CellStatistics;
+use xorcast_dashboard::{PhoneCounts, RequestCounts};
 use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client};
-use xorcast_proto::Epoch;
 
-use super::cache::QueryCache;
 use crate::api::status::build_status;
 use crate::context::Context;
+use crate::monitor::{OriginStatistics, PlannerSample, ReplicaStatistics};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(800);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
-
-/// What replicas fetch from each other.
-#[derive(Serialize, Deserialize)]
-pub struct ReplicaStatistics {
-    pub status: Status,
-    /// Indexed by cell; present for those that the replica plans.
-    planners: Vec<Option<PlannerSample>>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct PlannerSample {
-    pub epoch: Epoch,
-    pub phones: PhoneCounts,
-    pub open_request_count: u64,
-    pub bus_mbit_s: f64,
-    pub radio: RadioState,
-}
-
-#[derive(Clone, Copy)]
-pub struct OriginStatistics {
-    capped_bytes: u64,
-    pub holds_lease: bool,
-}
-
-/// `None` if the process did not answer the last request.
-#[derive(Default)]
-pub struct Observations {
-    pub history: History,
-    pub replicas: Vec<Option<ReplicaStatistics>>,
-    pub origins: Vec<Option<OriginStatistics>>,
-}
-
-impl Observations {
-    /// Returns the planner of `cell` with the highest epoch.
-    pub fn get_planner(&self, cell: usize) -> Option<&PlannerSample> {
-        let planners = self.replicas.iter().flatten().filter_map(|replica| replica.planners.get(cell)?.as_ref());
-        planners.max_by_key(|planner| planner.epoch)
-    }
-
-    fn sum_planners(&self, get_count: fn(&PlannerSample) -> u64) -> u64 {
-        let cell_count = self.replicas.iter().flatten().map(|replica| replica.planners.len()).max().unwrap_or(0);
-        (0..cell_count).filter_map(|cell| self.get_planner(cell)).map(get_count).sum()
-    }
-}
-
-#[derive(Default)]
-pub struct Monitor {
-    pub(super) observations: Mutex<Observations>,
-    pub(super) placement: QueryCache<PlacementProgress>,
-    pub(super) readiness: QueryCache<Readiness>,
-}
-
-impl Monitor {
-    /// Counts the requests in delivery at the last sample. The replicated state drops one soon after its deadline.
-    pub fn count_planned_requests(&self) -> usize {
-        self.observations.lock().sum_planners(|planner| planner.open_request_count) as usize
-    }
-}
 
 pub fn collect_own_statistics(context: &Context) -> ReplicaStatistics {
     let planners = context.cells.iter().map(|cell| describe_planner(&cell.statistics.lock())).collect();
@@ -104,6 +42,7 @@ pub async fn sample_cluster(context: &Context) -> io::Result<Infallible> {
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
+        let config = context.get_latest_config();
         let time_s = start_time.elapsed().as_secs_f64();
         let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
         let replicas =

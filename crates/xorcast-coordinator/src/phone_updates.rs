@@ -1,0 +1,41 @@
+//! Tells phones of later configurations, and renews their tokens during a rotation of the keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_net::{Claims, ClusterConfig, MessageSender, Token, get_timestamp};
+use xorcast_proto::{ConfigUpdate, CoordinatorMessage};
+
+use crate::context::Context;
+
+/// Limits how long a token that was forged with the previous key outlasts the rotation.
+const MAX_RENEWED_LIFETIME: Duration = Duration::from_hours(30 * 24);
+
+/// Sends nothing at revision 0, which every phone has from its app.
+pub fn send_config(context: &Context, config: &ClusterConfig, claims: Claims, sender: &MessageSender) {
+    if config.revision == 0 {
+        return;
+    }
+    let token_key = &context.secrets.token_key;
+    let can_renew =
+        config.trust.is_rotating() && config.trust.token_key.without_previous_key().accepts_signer(token_key);
+    let renew_token = || {
+        let expires_at = claims.expires_at.min(get_timestamp() + MAX_RENEWED_LIFETIME);
+        Token::issue(Claims { expires_at, ..claims }, token_key).as_str().to_owned()
+    };
+    let update = ConfigUpdate { config: config.to_toml(), renewed_token: can_renew.then(renew_token) };
+    sender.send(&CoordinatorMessage::ConfigChanged(Box::new(update)));
+}
+
+pub async fn push_configs(context: Arc<Context>) {
+    let mut configs = context.latest_config.subscribe();
+    configs.mark_changed();
+    while configs.changed().await.is_ok() {
+        let (config, mut connections) = (context.get_latest_config(), Vec::new());
+        context.phones.visit_connections(|connection| connections.push((connection.claims, connection.sender.clone())));
+        for (claims, sender) in connections {
+            send_config(&context, &config, claims, &sender);
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+}

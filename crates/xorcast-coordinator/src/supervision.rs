@@ -1,0 +1,135 @@
+//! Compares this replica's configuration and clock with those of the other servers, and decides when it restarts.
+//!
+//! A restart happens within the process, after a handover (journal/configuration.md).
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_control::{Command, StoredConfig};
+use xorcast_net::{
+    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerRole, Surveyor, measure_system_clock_offset,
+    wait_for_restart_turn,
+};
+
+use crate::context::{ClockState, Context};
+
+/// A replica that has moved gets this long to hand over before the others disconnect it.
+const HANDOVER_DELAY: Duration = Duration::from_millis(700);
+
+pub enum Stop {
+    Restart { clock_step_s: f64 },
+    Exit,
+}
+
+pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -> Result<Stop, ConfigError> {
+    tokio::select! {
+        Err(error) = survey_servers(&context) => Err(error),
+        result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
+        result = wait_for_config_restart(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
+        clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
+    }
+}
+
+async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
+    let mut configs = context.latest_config.subscribe();
+    loop {
+        let config = configs.borrow_and_update().clone();
+        let mut replicas = Surveyor::spawn(&config, ServerRole::Coordinator)?;
+        let mut origins = Surveyor::spawn(&config, ServerRole::Origin)?;
+        loop {
+            tokio::select! {
+                _ = configs.changed() => break,
+                _ = origins.surveys.changed() => *context.origin_survey.lock() = origins.surveys.borrow().clone(),
+                _ = replicas.surveys.changed() => {
+                    let (mut survey, report) = (replicas.surveys.borrow().clone(), context.build_node_report());
+                    survey.0[usize::from(context.peers.own_index.0)] =
+                        Some(NodeSample { report, config: config.clone(), clock_offset_s: 0.0, clock_error_s: 0.0 });
+                    survey.check_agreement(&config)?;
+                    context.replica_survey.send_replace(survey);
+                }
+            }
+        }
+    }
+}
+
+/// Adopts each later configuration, and returns when one has moved this replica.
+/// The other replicas are a source too, because this one may be unable to get the log without their new addresses.
+async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<(), ConfigError> {
+    let (mut writes, mut surveys) = (context.venue.write_revision.subscribe(), context.replica_survey.subscribe());
+    loop {
+        tokio::select! {
+            _ = writes.changed() => {}
+            _ = surveys.changed() => {}
+        }
+        let current = context.get_latest_config();
+        let surveyed_config = surveys.borrow().find_later_config(&current);
+        let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
+            propose_missing_config(context, &current);
+            continue;
+        };
+        tracing::info!(revision = next.revision, "the cluster configuration has changed");
+        tokio::task::spawn_blocking({
+            let (next, data_directory) = (next.clone(), data_directory.clone());
+            move || next.save_latest(&data_directory)
+        })
+        .await
+        .expect("saving does not panic")?;
+        if let Err(reason) =
+            current.check_server_addresses(&next, ServerRole::Coordinator, context.peers.own_index.0.into())
+        {
+            tracing::info!("{reason}");
+            return Ok(());
+        }
+        if next.coordinators != current.coordinators {
+            tokio::time::sleep(HANDOVER_DELAY).await;
+        }
+        context.latest_config.send_replace(next);
+    }
+}
+
+/// After a restore, the replicated state can lack the configuration that the nodes have.
+fn propose_missing_config(context: &Context, config: &ClusterConfig) {
+    let is_missing = context.venue.read_state().get_config().revision < config.revision;
+    if is_missing && context.replica_view.borrow().is_ready && context.has_majority() {
+        let config = StoredConfig { revision: config.revision, text: config.to_toml() };
+        context.proposer.submit_command(&Command::SetConfig { config, needs_allocation: true }, drop);
+    }
+}
+
+async fn wait_for_config_restart(context: &Context) -> Result<(), ConfigError> {
+    drop(context.latest_config.subscribe().wait_for(|latest| context.needs_restart(latest)).await);
+    if context.replica_view.borrow().is_ready {
+        wait_for_restart_turn(&context.get_latest_config(), ServerRole::Coordinator, context.peers.own_index.0.into())
+            .await?;
+    }
+    Ok(())
+}
+
+/// Publishes whether this replica's clock is right. Returns the step of the system clock once a majority confirms it.
+async fn check_clock(context: &Context) -> f64 {
+    let mut surveys = context.replica_survey.subscribe();
+    loop {
+        _ = surveys.changed().await;
+        let (survey, step_s) = (surveys.borrow().clone(), measure_system_clock_offset());
+        let system_clocks = survey.to_system_clocks();
+        let agreeing_count =
+            system_clocks.list_samples().filter(|(_, sample)| !sample.excludes_clock_offset(step_s)).count();
+        if step_s.abs() > MAX_CLOCK_OFFSET_S && agreeing_count > survey.0.len() / 2 {
+            tracing::warn!(step_s, "the system clock has been corrected; restarting with it");
+            return step_s;
+        }
+        let Some((reference_replica, reference)) = survey.find_reference_clock() else { continue };
+        let offset_s = -reference.clock_offset_s;
+        let state =
+            if reference.excludes_clock_offset(0.0) { ClockState::Wrong { offset_s } } else { ClockState::Confirmed };
+        if !context.clock_state.send_replace(state).is_wrong() && state.is_wrong() {
+            tracing::error!(
+                offset_s,
+                reference_replica,
+                "the clock is wrong; the replica is not ready until it is corrected"
+            );
+        }
+    }
+}

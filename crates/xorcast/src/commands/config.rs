@@ -1,0 +1,139 @@
+//! `xorcast config`
+
+use anyhow::{Context, ensure};
+use xorcast_net::{Address, ClusterConfig};
+
+use crate::api_command::{ApiArguments, block_on};
+use crate::config_change::{ConfigChange, save_public_files};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Change keys of the [venue] table.
+    Set {
+        /// Such as `bus_mbit_s=1200`.
+        #[arg(value_name = "KEY=VALUE", required = true)]
+        settings: Vec<String>,
+    },
+    /// Add a cell after the last one.
+    AddCell,
+    /// Give a server another host. Its running process exits.
+    Move {
+        #[arg(ignore_case = true)]
+        role: Role,
+        index: usize,
+        host: String,
+        /// The server takes consecutive ports from this one [default: its present ports].
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_533))]
+        first_port: Option<u16>,
+    },
+    /// Commit the edits of the configuration file.
+    Apply,
+    /// Replace the configuration file with the cluster's.
+    Pull,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    #[value(alias = "coordinator")]
+    Replica,
+    Origin,
+    Radio,
+}
+
+pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+    block_on(async {
+        let change = ConfigChange::begin(&api).await?;
+        let mut config = change.committed.clone();
+        if !matches!(action, Action::Apply | Action::Pull) {
+            change.check_unedited()?;
+        }
+        match action {
+            Action::Pull => {
+                save_public_files(&config, &api.config)?;
+                return change
+                    .print_result(&config, format!("Wrote revision {} to {}.", config.revision, api.config.display()));
+            }
+            Action::Apply => {
+                let (revision, expected) = (change.local.revision, config.revision);
+                ensure!(
+                    revision == expected,
+                    "the file has revision {revision}, and the cluster {expected}; run `xorcast config pull`, and edit it again"
+                );
+                ensure!(
+                    change.local.trust == config.trust,
+                    "the file's [trust] table differs; only `xorcast keys` changes it"
+                );
+                config = change.local.clone();
+            }
+            Action::Set { settings } => {
+                settings.iter().try_for_each(|setting| set_parameter(&mut config, setting).context(setting.clone()))?;
+            }
+            Action::AddCell => config.venue.cell_count += 1,
+            Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,
+        }
+        let (cell_count, new_count) = (change.committed.venue.cell_count, config.venue.cell_count);
+        if config.radios == change.committed.radios && new_count > cell_count {
+            config
+                .radios
+                .iter_mut()
+                .filter(|radio| radio.cells.end == cell_count)
+                .take(1)
+                .for_each(|radio| radio.cells.end = new_count);
+        }
+        let (config, text) = change.commit(config).await?;
+        change.print_result(&config, text)
+    })?
+}
+
+fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()> {
+    let (key, text) = setting.split_once('=').context("expected KEY=VALUE")?;
+    let (key, text) = (key.trim().trim_start_matches("venue."), text.trim());
+    ensure!(
+        !key.contains("geometry") && !["symbol_bytes", "stripe_count"].contains(&key),
+        "the geometry cannot change, because stored pieces depend on it"
+    );
+    let mut venue = toml::Table::try_from(&config.venue)?;
+    venue.insert(key.to_owned(), text.parse().unwrap_or_else(|_| text.into()));
+    config.venue = venue.try_into()?;
+    Ok(())
+}
+
+fn move_server(
+    config: &mut ClusterConfig,
+    role: Role,
+    index: usize,
+    host: &str,
+    first_port: Option<u16>,
+) -> anyhow::Result<()> {
+    let mut servers: Vec<Vec<&mut Address>> = match role {
+        Role::Replica => config
+            .coordinators
+            .iter_mut()
+            .map(|node| vec![&mut node.api_address, &mut node.phone_address, &mut node.peer_address])
+            .collect(),
+        Role::Origin => {
+            config.origins.iter_mut().map(|node| vec![&mut node.http_address, &mut node.fetch_address]).collect()
+        }
+        Role::Radio => config.radios.iter_mut().map(|node| vec![&mut node.address]).collect(),
+    };
+    ensure!(
+        index < servers.len(),
+        "the index is {index}; the configuration has {} such servers, numbered from 0",
+        servers.len()
+    );
+    for (address, offset) in servers.swap_remove(index).into_iter().zip(0..) {
+        let port = first_port.map_or(address.port, |port| port + offset);
+        *address = format!("{host}:{port}")
+            .parse()
+            .with_context(|| format!("{host:?} is not a host name or an IP address"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! `xorcast keys`
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use xorcast_net::{
+    CONFIG_FILE, ClusterConfig, ClusterSetup, HANDSHAKE_TIMEOUT, SecretFile, ServerRole, probe_certificate,
+    replace_file,
+};
+
+use crate::api_command::{ApiArguments, block_on};
+use crate::config_change::ConfigChange;
+
+/// Holds the new keys until the cluster trusts them, so that an interrupted rotation continues with the same ones.
+const PENDING_DIRECTORY: &str = "pending-keys";
+const INSTALL_STEP: &str =
+    "Copy the configuration and its role's secrets to each server, and restart the servers one at a time.";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    api: ApiArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write new server certificates, for the present hosts, into the secret files.
+    Reissue,
+    /// Write a new authority, certificates and signing keys into the secret files. The cluster trusts both generations.
+    Rotate,
+    /// Stop trusting the previous generation, once every server has the new one.
+    Retire,
+}
+
+pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+    block_on(async {
+        let change = ConfigChange::begin(&api).await?;
+        change.check_unedited()?;
+        let (config, text) = match action {
+            Action::Reissue => reissue_certificates(&change, &api.config)?,
+            Action::Rotate => rotate_keys(&change, &api.config).await?,
+            Action::Retire => retire_keys(&change, &api.config).await?,
+        };
+        change.print_result(&config, text)
+    })?
+}
+
+fn load_current_secrets(change: &ConfigChange, config_path: &Path) -> anyhow::Result<ClusterSetup> {
+    let setup = ClusterSetup { config: change.committed.clone(), ..ClusterSetup::load(config_path)? };
+    let is_current = setup.origin.signing_key.verifying_key() == setup.config.trust.origin_key.without_previous_key();
+    ensure!(is_current, "the secret files are not those of the last `xorcast keys rotate`");
+    Ok(setup)
+}
+
+fn reissue_certificates(change: &ConfigChange, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {
+    let mut setup = load_current_secrets(change, config_path)?;
+    let authority = setup.authority.take().with_context(|| {
+        let path = SecretFile::Authority.get_path(config_path);
+        format!("{} does not exist; `xorcast keys rotate` creates a new authority", path.display())
+    })?;
+    ensure!(
+        setup.config.trust.ca_certificate.starts_with(&authority.certificate),
+        "the authority in the secret files is not the cluster's"
+    );
+    setup.reissue_certificates(&authority, config_path)?;
+    Ok((setup.config, format!("Wrote new certificates. {INSTALL_STEP}")))
+}
+
+async fn rotate_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {
+    let (committed, pending_directory) = (&change.committed, config_path.with_file_name(PENDING_DIRECTORY));
+    let pending_path = pending_directory.join(CONFIG_FILE);
+    let trust = match ClusterSetup::load(&pending_path) {
+        Ok(pending) if pending.config.trust == committed.trust => pending.config.trust,
+        _ => {
+            ensure!(!committed.trust.is_rotating(), "a rotation is in progress; finish it with `xorcast keys retire`");
+            if pending_directory.exists() {
+                fs::remove_dir_all(&pending_directory)?;
+            }
+            let setup = ClusterSetup::generate_successor(committed)?;
+            setup.write_directory(&pending_directory)?;
+            setup.config.trust
+        }
+    };
+    let (config, text) = change.commit(ClusterConfig { trust, ..committed.clone() }).await?;
+    for file in SecretFile::ALL {
+        let path = file.get_path(config_path);
+        fs::create_dir_all(path.with_file_name(""))?;
+        replace_file(&path, &fs::read_to_string(file.get_path(&pending_path))?, 0o600)?;
+    }
+    fs::remove_dir_all(&pending_directory)?;
+    Ok((config, format!("{text}\nWrote new keys and tokens. {INSTALL_STEP}\nThen run `xorcast keys retire`.")))
+}
+
+async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {
+    let setup = load_current_secrets(change, config_path)?;
+    let config = ClusterConfig { trust: setup.config.trust.without_previous_keys(), ..setup.config.clone() };
+    // A server's certificate and its signing keys are in one file.
+    for (role, name) in
+        [(ServerRole::Coordinator, "replica"), (ServerRole::Origin, "origin"), (ServerRole::Radio, "radio")]
+    {
+        for (index, address) in (0..).map_while(|index| Some((index, *config.list_addresses(role, index).first()?))) {
+            let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe_certificate(&config.trust, role, address)).await;
+            ensure!(!matches!(result, Ok(Ok(false))), "{name} {index} still uses the previous keys. {INSTALL_STEP}");
+        }
+    }
+    let mut manifests = change.client.list_manifests().await?;
+    for (_, signed) in &mut manifests {
+        *signed = setup.origin.signing_key.sign(setup.config.trust.origin_key.verify(signed)?.clone());
+    }
+    change.client.replace_signatures(&manifests).await?;
+    let (config, text) = change.commit(config).await?;
+    Ok((config, format!("{text}\nThe previous keys, and the tokens that they signed, are no longer accepted.")))
+}

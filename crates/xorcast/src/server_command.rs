@@ -1,0 +1,118 @@
+//! Runs an origin or a radio, and starts it again within the process when the cluster's configuration changes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use xorcast_net::{
+    ClusterConfig, ConfigError, ServerRole, Survey, Surveyor, step_clock, wait_for_restart_turn,
+    wait_for_shutdown_signal,
+};
+
+use crate::api_command::block_on;
+
+/// An origin waits this long for the replicas' time before it starts with its own.
+const FIRST_SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Server<'a> {
+    pub role: ServerRole,
+    pub index: usize,
+    /// Keeps the latest configuration across restarts of the process.
+    pub data_directory: Option<&'a Path>,
+}
+
+enum Stop {
+    Restart { config: Arc<ClusterConfig>, clock_step_s: f64 },
+    Exit,
+}
+
+impl Server<'_> {
+    pub fn load_config(&self, path: &Path) -> Result<ClusterConfig, ConfigError> {
+        let file_config = ClusterConfig::load(path)?;
+        let config =
+            self.data_directory.map_or_else(|| file_config.clone(), |directory| file_config.load_latest(directory));
+        file_config.check_server_addresses(&config, self.role, self.index).map(|()| config)
+    }
+
+    /// Calls `serve` on another thread for each configuration. It must return after its receiver completes.
+    pub fn run(
+        &self,
+        config: ClusterConfig,
+        serve: impl Fn(ClusterConfig, oneshot::Receiver<()>) -> anyhow::Result<()> + Send + Sync + 'static,
+    ) -> anyhow::Result<()> {
+        let (serve, mut config) = (Arc::new(serve), Arc::new(config));
+        block_on(async {
+            let mut shutdown = std::pin::pin!(wait_for_shutdown_signal());
+            let mut clock_step_s = self.fetch_first_clock_step(&config).await?.unwrap_or(0.0);
+            loop {
+                if clock_step_s != 0.0 {
+                    tracing::warn!(clock_step_s, "the clock differs from the replicas'; using their time");
+                    step_clock(clock_step_s);
+                }
+                let ((stop_sender, stop_receiver), serve, server_config) =
+                    (oneshot::channel(), serve.clone(), config.clone());
+                let mut task = tokio::task::spawn_blocking(move || serve((*server_config).clone(), stop_receiver));
+                let stop = tokio::select! {
+                    result = &mut task => return result?,
+                    () = &mut shutdown => Ok(Stop::Exit),
+                    stop = self.follow_cluster(&config) => stop,
+                };
+                drop(stop_sender);
+                task.await??;
+                let Stop::Restart { config: next, clock_step_s: next_step_s } = stop? else { return Ok(()) };
+                (config, clock_step_s) = (next, next_step_s);
+            }
+        })?
+    }
+
+    fn is_affected(&self, config: &ClusterConfig, next: &ClusterConfig) -> bool {
+        self.role != ServerRole::Radio
+            || next.radios != config.radios
+            || next.describe_differences(config, "").is_some()
+    }
+
+    /// An origin interprets the replicas' timestamps, so it takes their time if its own differs.
+    fn find_clock_step(&self, survey: &Survey) -> Option<f64> {
+        let (_, reference) = survey.find_reference_clock().filter(|_| self.role == ServerRole::Origin)?;
+        reference.excludes_clock_offset(0.0).then_some(reference.clock_offset_s)
+    }
+
+    async fn fetch_first_clock_step(&self, config: &ClusterConfig) -> Result<Option<f64>, ConfigError> {
+        if self.role != ServerRole::Origin {
+            return Ok(None);
+        }
+        let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
+        let first_survey = surveyor.surveys.wait_for(|survey| survey.find_reference_clock().is_some());
+        drop(tokio::time::timeout(FIRST_SURVEY_TIMEOUT, first_survey).await);
+        Ok(self.find_clock_step(&surveyor.surveys.borrow()))
+    }
+
+    async fn follow_cluster(&self, config: &Arc<ClusterConfig>) -> Result<Stop, ConfigError> {
+        let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
+        let next = loop {
+            _ = surveyor.surveys.changed().await;
+            let survey = surveyor.surveys.borrow();
+            // A simulated radio may differ on purpose, as a real one does from its forecast.
+            if self.role != ServerRole::Radio {
+                survey.check_agreement(config)?;
+            }
+            if let Some(next) = survey.find_later_config(config).filter(|next| self.is_affected(config, next)) {
+                break next;
+            } else if let Some(clock_step_s) = self.find_clock_step(&survey) {
+                return Ok(Stop::Restart { config: config.clone(), clock_step_s });
+            }
+        };
+        tracing::info!(revision = next.revision, "the cluster configuration has changed");
+        if let Some(Err(error)) = self.data_directory.map(|directory| next.save_latest(directory)) {
+            tracing::error!(%error, "cannot store the configuration");
+        }
+        if let Err(reason) = config.check_server_addresses(&next, self.role, self.index) {
+            tracing::info!("{reason}");
+            return Ok(Stop::Exit);
+        }
+        wait_for_restart_turn(&next, self.role, self.index)
+            .await
+            .map(|()| Stop::Restart { config: next, clock_step_s: 0.0 })
+    }
+}
