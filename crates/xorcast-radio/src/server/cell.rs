@@ -17,6 +17,10 @@ const MIN_SLEEP: Duration = Duration::from_micros(200);
 /// Each receiver's frames are written at this interval, or when they fill [`CHUNK_BYTES`]. The planner expects
 /// receivers to have a round's frames 60 ms after its end.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(40);
+/// A real radio does not delay frames, and a delay adds to the startup time. A receiver that has changed its
+/// subscriptions within [`STARTUP_PERIOD`] therefore gets its frames at this interval.
+const STARTUP_FLUSH_INTERVAL: Duration = Duration::from_millis(4);
+const STARTUP_PERIOD: Duration = Duration::from_millis(1000);
 /// At high rates the timer also wakes after this many bits of airtime, so that chunks are written while in cache.
 const MAX_BITS_PER_WAKEUP: f64 = 4e6;
 const CHUNK_BYTES: usize = 120 << 10;
@@ -58,6 +62,8 @@ struct Outboxes {
     by_phone: FxHashMap<PhoneId, Outbox>,
     /// Includes every phone whose outbox is not empty.
     unflushed_phones: Vec<PhoneId>,
+    /// The end of each [`STARTUP_PERIOD`], for each phone that is in one.
+    starting_phones: Vec<(Timestamp, PhoneId)>,
     statistics: CellStatistics,
     traffic: TrafficCounters,
     logs: Arc<Logs>,
@@ -101,8 +107,13 @@ impl Outboxes {
         }
     }
 
-    fn flush_outboxes(&mut self) {
-        for phone in self.unflushed_phones.drain(..) {
+    /// Flushes the starting phones' outboxes, or all of them.
+    fn flush_outboxes(&mut self, now: Timestamp, includes_all: bool) {
+        self.starting_phones.retain(|&(end, _)| end > now);
+        let other_count = if includes_all { self.unflushed_phones.len() } else { 0 };
+        for phone in
+            self.starting_phones.iter().map(|&(_, phone)| phone).chain(self.unflushed_phones.drain(..other_count))
+        {
             if let Some(outbox) = self.by_phone.get_mut(&phone).filter(|outbox| !outbox.records.is_empty()) {
                 outbox.flush_records(&mut self.statistics);
             }
@@ -130,6 +141,7 @@ impl Cell {
         let outboxes = Outboxes {
             by_phone: FxHashMap::default(),
             unflushed_phones: Vec::new(),
+            starting_phones: Vec::new(),
             statistics,
             traffic: TrafficCounters::default(),
             logs,
@@ -156,14 +168,19 @@ impl Cell {
         loop {
             let timeout = {
                 let (mut state, now) = self.lock_current_state();
-                if now >= next_flush_at {
-                    state.outboxes.flush_outboxes();
+                let is_flush_due = now >= next_flush_at;
+                state.outboxes.flush_outboxes(now, is_flush_due);
+                if is_flush_due {
                     next_flush_at = now + FLUSH_INTERVAL;
                 }
+                let interval =
+                    if state.outboxes.starting_phones.is_empty() { FLUSH_INTERVAL } else { STARTUP_FLUSH_INTERVAL };
                 state.is_bus_idle = state.bus.next_timeout().is_none();
                 let has_work = !state.is_bus_idle || !state.outboxes.unflushed_phones.is_empty();
                 let confirmation_at = state.bus.estimate_next_confirmation().unwrap_or(next_flush_at);
-                has_work.then(|| confirmation_at.min(next_flush_at).min(now + self.max_sleep).max(now + MIN_SLEEP))
+                has_work.then(|| {
+                    confirmation_at.min(next_flush_at).min(now + self.max_sleep.min(interval)).max(now + MIN_SLEEP)
+                })
             };
             tokio::select! {
                 () = sleep_until(timeout) => {}
@@ -179,6 +196,11 @@ impl Cell {
     }
 
     pub fn handle_command(&self, phone: PhoneId, command: RadioCommand) {
+        if matches!(&command, RadioCommand::Subscribe(contents) if !contents.is_empty()) {
+            let starting_phones = &mut self.lock_state().outboxes.starting_phones;
+            starting_phones.retain(|&(_, other)| other != phone);
+            starting_phones.push((get_timestamp() + STARTUP_PERIOD, phone));
+        }
         let RadioCommand::Transmit { confirmation, .. } = command else {
             return self.update_bus(|bus, now| bus.handle_command(now, phone, command));
         };
