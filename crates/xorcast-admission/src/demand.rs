@@ -34,6 +34,8 @@ pub struct Demand {
     pub is_reachable: bool,
     /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.
     pub receiver_count: f64,
+    /// Expected transmissions per piece for a sole requester in a loaded cell.
+    pub airtime_price: f64,
     /// Expected requests for the clip that are open in any one other cell.
     pub foreign_request_count: f64,
 }

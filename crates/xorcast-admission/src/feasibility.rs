@@ -5,7 +5,7 @@
 
 use xorcast_proto::CellId;
 
-use crate::{Assessment, Booking, CellLoad, Envelope, OriginLedger, Scenario};
+use crate::{Assessment, Booking, CellLoad, Envelope, HEADROOM, OriginLedger, Scenario};
 
 /// A load is reported when a rate differs from the committed one by this share of the cell's equal part of its limit.
 const REPORTED_DIFFERENCE: f64 = 0.1;
@@ -15,8 +15,10 @@ const REPORTED_DIFFERENCE: f64 = 0.1;
 pub struct Limits {
     /// Limit on the venue's need with the request.
     pub total_share: f64,
-    /// Limit on the venue's need without the request, if the request needs the origin without any fault.
+    /// Limit on the venue's need without the request.
     pub prior_share: f64,
+    /// Replaces `prior_share` if the request needs the origin without any fault.
+    pub prior_origin_share: f64,
     /// Whether a running origin holds the request's clip.
     pub has_origin: bool,
 }
@@ -52,10 +54,23 @@ impl Envelope {
                 continue;
             }
             let mut limit = limits.total_share * self.get_cap() - reserve;
-            if needs_origin {
-                let [old_rate, rate] = [before, after].map(|side| side.load.scenarios[scenario as usize].summed_rate);
-                limit =
-                    limit.min(limits.prior_share * self.get_cap() - old_reserve + rate.saturating_sub(old_rate) as f64);
+            let [old_rate, rate] = [before, after].map(|side| side.load.scenarios[scenario as usize].summed_rate);
+            let prior_share = if needs_origin { limits.prior_origin_share } else { limits.prior_share };
+            limit = limit.min(prior_share * self.get_cap() - old_reserve + rate.saturating_sub(old_rate) as f64);
+            if std::env::var("WHY").is_ok() {
+                let sum: f64 = new_loads.iter().map(|load| load.scenarios[scenario as usize].summed_rate as f64).sum();
+                if sum > limit {
+                    eprintln!(
+                        "WHY {scenario:?} origin={needs_origin} sum {:.2} reserve {:.2} prior {:.2} total {:.2} t {:.1} cell {}",
+                        sum / self.get_cap(),
+                        reserve / self.get_cap(),
+                        limits.prior_share,
+                        limits.total_share,
+                        after.load.measured_at.0 as f64 * 1e-6 % 1000.0,
+                        after.load.cell
+                    );
+                    return None;
+                }
             }
             booking.limits[scenario as usize] = Some((limit >= 0.0).then_some(limit as u64)?);
         }
@@ -63,10 +78,16 @@ impl Envelope {
     }
 
     /// Returns the share of the cap that the venue needs in `scenario`, with `load` as its cell's.
-    pub fn measure_utilization(&self, ledger: &OriginLedger, load: CellLoad, scenario: Scenario) -> f64 {
+    fn measure_utilization(&self, ledger: &OriginLedger, load: CellLoad, scenario: Scenario) -> f64 {
         let loads = self.list_loads(ledger, load);
         let summed_rate: f64 = loads.iter().map(|load| load.scenarios[scenario as usize].summed_rate as f64).sum();
         (summed_rate + self.compute_reserve(&loads, scenario)) / self.get_cap().max(1.0)
+    }
+
+    /// Returns the pieces per second that the origin has within its headroom, beyond what deadlines need now.
+    pub fn get_free_rate(&self, ledger: &OriginLedger, load: CellLoad) -> f64 {
+        (HEADROOM - self.measure_utilization(ledger, load, Scenario::Nominal)).max(0.0) * self.get_cap()
+            / self.piece_bytes
     }
 
     /// Returns the origin rate in pieces per second up to which the cell of `load` can let its need in `scenario` grow:

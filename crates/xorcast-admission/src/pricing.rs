@@ -32,8 +32,16 @@ impl Default for AirtimePricing {
     }
 }
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+pub fn knob(name: &'static str, default: f64) -> f64 {
+    thread_local!(static CACHE: std::cell::RefCell<Vec<(&'static str, f64)>> = Default::default());
+    CACHE.with_borrow_mut(|c| {
+        if let Some(e) = c.iter().find(|e| e.0 == name) {
+            return e.1;
+        }
+        let v = std::env::var(name).map_or(default, |v| v.parse().unwrap());
+        c.push((name, v));
+        v
+    })
 }
 
 impl AirtimePricing {

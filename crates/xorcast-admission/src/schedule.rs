@@ -168,7 +168,10 @@ fn add_moves(envelope: &Envelope, conditions: Conditions, demands: &[Demand], sc
         let foreign_mover_count =
             envelope.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
         let first_share = (1.0 - envelope.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
-        work.moving_count = probability * first_share * demand.bus_piece_count;
+        work.moving_count = probability
+            * first_share
+            * demand.airtime_price.powf(crate::pricing::knob("MPRICE", 1.0))
+            * demand.bus_piece_count;
         // A clip that no cell holds needs one more copy for each further cell that its requesters reach.
         if *earlier_count > 0.0 && demand.shortfall > 0.0 {
             let copy_count = copy_counts.get_count(demand.flow);

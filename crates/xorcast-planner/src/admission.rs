@@ -1,21 +1,22 @@
 //! Applies the admission model and the airtime price to a cell's measured state.
 
-use xorcast_admission::{AirtimePricing, Booking, CellLoad, CellState, Demand, HEADROOM, Limits, RateMeter, Scenario};
+use xorcast_admission::{AirtimePricing, Booking, CellLoad, CellState, Demand, HEADROOM, Limits, RateMeter};
 use xorcast_proto::timing::MIN_SUSPENSION;
 use xorcast_proto::{CellId, Rendition, Timestamp};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
+use crate::demands::list_playback_demands;
 use crate::guard::GUARDED_SCENARIOS;
 use crate::request::RequestSlot;
-use crate::segments::Part;
-use crate::weights::estimate_price;
 use crate::{PlacementView, RequestSpec};
 
 /// Time constant of the rate at which requests with a low rendition arrive.
 const LOW_RATE_MEMORY_S: f64 = 3.0;
 /// Time constant of the measured movement. A walk shows a third of its rate after one second.
 const MOVEMENT_MEMORY_S: f64 = 2.5;
+/// At plain multicast. XORs about halve it.
+const MAX_PLAYBACK_DELAY_S: f64 = 7.0;
 
 /// The request would break the invariant, or costs too much for the cell's load.
 pub struct Overloaded;
@@ -25,8 +26,8 @@ pub struct Overloaded;
 pub struct OriginAllowance {
     /// For each of [`GUARDED_SCENARIOS`], in pieces per second.
     pub rates: [f64; GUARDED_SCENARIOS.len()],
-    /// Whether the origin can serve playback times first without making any request late.
-    pub has_slack: bool,
+    /// The rate that no deadline in the venue needs, with which the origin can serve playback times first.
+    pub free_rate: f64,
 }
 
 #[derive(Debug)]
@@ -46,7 +47,7 @@ impl Admission {
             cell_id,
             pricing: AirtimePricing::default(),
             net_departures: RateMeter::new(MOVEMENT_MEMORY_S),
-            allowance: OriginAllowance { rates: [f64::INFINITY; _], has_slack: true },
+            allowance: OriginAllowance { rates: [f64::INFINITY; _], free_rate: 0.0 },
             low_pieces: RateMeter::new(LOW_RATE_MEMORY_S),
         }
     }
@@ -69,25 +70,46 @@ impl Admission {
         }
         let (position, demands) = list_demands(now, cell, clock, slot);
         // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
-        let prior_share = match spec.rendition {
-            Rendition::Original => self.get_occupancy_limit(now, (cell, clock), &demands, slot, spec),
-            Rendition::Low => f64::INFINITY,
+        let (price_limit, low_limit) = match spec.rendition {
+            Rendition::Original => self.get_occupancy_limits(now, (cell, clock), &demands, slot, spec),
+            Rendition::Low => (f64::INFINITY, 1.0),
         };
         let state = self.get_cell_state(now, cell, clock);
         let others = remove_work(&demands, |other| other == slot);
-        if cell.envelope.measure_bus_occupancy(state.conditions, &others, position)
-            > prior_share * cell.tuning.bus_credit
-        {
+        let mut occupancy = cell.envelope.measure_bus_occupancy(state.conditions, &others, position);
+        if occupancy > crate::knob!("PLAYMIN", 0.4) {
+            let conditions = clock.get_conditions(crate::knob!("PLAYTOL", 3.0));
+            let playback_occupancy =
+                cell.envelope.measure_bus_occupancy(conditions, &list_playback_demands(&others), 0);
+            occupancy = occupancy.max(playback_occupancy * crate::knob!("PLAYK", 1.0));
+        }
+        if occupancy > price_limit * low_limit * cell.tuning.bus_credit {
             let window_count = state.conditions.bus_rate * cell.parameters.deadline_s;
             self.pricing.record_refusal(now, cell.requests[slot].sum_remaining() / window_count);
             return Err(Overloaded);
         }
         let limits = Limits {
             total_share: HEADROOM,
-            prior_share: HEADROOM * prior_share,
+            prior_share: HEADROOM
+                * (1.0 - crate::knob!("LPRICE", 0.4) * (1.0 - price_limit))
+                * low_limit.max(crate::knob!("LOWMIN", 0.5)),
+            prior_origin_share: HEADROOM
+                * (1.0 - crate::knob!("OPRICE", 0.6) * (1.0 - price_limit))
+                * low_limit.max(crate::knob!("LOWMIN", 0.5)),
             has_origin: view.has_origin(spec.content),
         };
         self.check_feasibility(view, cell, state, &demands, slot, limits).map(Some).ok_or(Overloaded)
+    }
+
+    /// Gives up the playback times of `slot` if the bus would miss them by more than [`MAX_PLAYBACK_DELAY_S`].
+    /// Trying would cost the cell its XORs and the other requests their playback times.
+    pub fn check_playback(now: Timestamp, (cell, clock): (&mut Cell, &BusClock), slot: RequestSlot) {
+        let demands = list_playback_demands(&cell.list_demands(clock, now));
+        let Some(position) = demands.iter().position(|demand| demand.request == slot) else { return };
+        let conditions = clock.get_conditions(crate::knob!("MAXDELAY", MAX_PLAYBACK_DELAY_S));
+        if cell.envelope.measure_bus_occupancy(conditions, &demands, position) > 1.0 {
+            cell.requests[slot].segments.iter_mut().for_each(|segment| segment.start_time = None);
+        }
     }
 
     /// Returns whether an admitted request still fits after the time that its commit took. It may use the headroom.
@@ -105,7 +127,7 @@ impl Admission {
         let mut state = self.get_cell_state(now, cell, clock);
         // A slow commit is one of the takeovers that the admission has reserved time for.
         state.conditions.extra_time_s = xorcast_admission::time_budget::FAULT_GAP_S;
-        let limits = Limits { total_share: 1.0, prior_share: 1.0, has_origin: true };
+        let limits = Limits { total_share: 1.0, prior_share: 1.0, prior_origin_share: 1.0, has_origin: true };
         self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
     }
 
@@ -126,7 +148,8 @@ impl Admission {
         }
         let (position, demands) = list_demands(now, cell, clock, slot);
         let state = self.get_cell_state(now, cell, clock);
-        let limits = Limits { total_share: HEADROOM, prior_share: HEADROOM, has_origin: true };
+        let limits =
+            Limits { total_share: HEADROOM, prior_share: HEADROOM, prior_origin_share: HEADROOM, has_origin: true };
         cell.envelope.measure_bus_occupancy(state.conditions, &demands, position) <= 1.0
             && self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
     }
@@ -144,7 +167,7 @@ impl Admission {
         let load = envelope.assess_demands(self.get_cell_state(now, cell, clock), &demands).load;
         self.allowance = OriginAllowance {
             rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
-            has_slack: envelope.measure_utilization(ledger, load, Scenario::Nominal) < HEADROOM,
+            free_rate: envelope.get_free_rate(ledger, load),
         };
         envelope.is_report_due(ledger, &load).then_some(load)
     }
@@ -172,35 +195,39 @@ impl Admission {
     }
 
     /// Returns the occupancy above which `slot` is refused in its original rendition.
-    fn get_occupancy_limit(
+    fn get_occupancy_limits(
         &mut self,
         now: Timestamp,
         (cell, clock): (&Cell, &BusClock),
         demands: &[Demand],
         slot: RequestSlot,
         spec: &RequestSpec,
-    ) -> f64 {
+    ) -> (f64, f64) {
         let clip = &cell.clips[cell.requests[slot].clip];
-        let parts = (0..spec.segments.len()).map(|segment| Part { request: slot, segment });
-        let piece_count: f64 = parts.map(|part| cell.count_unshared_pieces(part)).sum();
-        let cost = piece_count * estimate_price(cell, clip) / (1.0 + clip.expected_overlap);
+        // Only the requests that arrive before a segment is due can share it.
+        let estimate_cost = |demand: &Demand| {
+            let overlap =
+                clip.expected_overlap * (demand.due_in_s / demand.time_left_s).powf(crate::knob!("OVEXP", 1.0));
+            cell.count_unshared_pieces(demand.into()) * demand.airtime_price / (1.0 + overlap)
+        };
+        let cost = demands.iter().filter(|demand| demand.request == slot).map(estimate_cost).sum();
         if cell.requests.len() == 1 {
             self.pricing.start_burst(now, std::time::Duration::from_secs_f64(cell.parameters.forecast_burst_s));
         }
         // What found XORs add to the window is also kept for cheap requests, so that it does not lengthen the backlog.
         let sum = |count: fn(&Demand) -> f64| demands.iter().map(count).sum::<f64>();
         let riding_share = sum(|demand| demand.riding_count) / sum(|demand| demand.bus_piece_count).max(1.0);
-        let reserved_share = cell.tuning.reserved_share + crate::knob!("RK", 1.0) * riding_share;
+        let reserved_share = cell.tuning.reserved_share + crate::knob!("RK", 1.5) * riding_share;
         let limit = self.pricing.get_occupancy_limit(now, cost, reserved_share);
 
         let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
         self.low_pieces.add_amount(now, low_count);
         if cost <= low_count / (1.0 + clip.expected_overlap) {
-            return limit;
+            return (limit, 1.0);
         }
         // Originals leave the end of the window to low renditions, the more so the more of the bus those would take.
         let low_share = self.low_pieces.get_rate(now) / (clock.get_transmission_rate() * cell.delivery_ratio);
-        limit * (1.0 - cell.tuning.low_reserve * low_share.powi(2)).max(0.0)
+        (limit, (1.0 - cell.tuning.low_reserve * low_share.powf(crate::knob!("LOWEXP", 2.0))).max(0.0))
     }
 }
 

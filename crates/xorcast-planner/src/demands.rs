@@ -10,7 +10,7 @@ use crate::cell::Cell;
 use crate::clip::Clip;
 use crate::flow::Flow;
 use crate::request::Request;
-use crate::weights::estimate_receiver_count;
+use crate::weights::{estimate_price, estimate_receiver_count};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
 const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
@@ -55,6 +55,7 @@ impl Cell {
                     shortfall_after_loss: piece_count,
                     fetches_per_piece: 1.0,
                     is_reachable: false,
+                    airtime_price: estimate_price(self, clip),
                     receiver_count: estimate_receiver_count(self, clip),
                     foreign_request_count: f64::from(self.is_multicast())
                         * clip.request_share

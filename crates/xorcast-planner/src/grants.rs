@@ -42,7 +42,7 @@ const PLAYBACK_TOLERANCE_S: f64 = 1.1;
 const MAX_CACHED_SUPPLY_OF_RELAYED_CLIP: f64 = 0.25;
 
 #[derive(Debug)]
-struct OpenGrant {
+pub struct OpenGrant {
     serial: GrantSerial,
     phone: PhoneSlot,
     clip: ClipSlot,
@@ -87,7 +87,7 @@ impl GrantLedger {
         self.count_open_pieces(cell, demand.into(), |grant| !is_urgent && now - grant.issued_at < EXCLUSIVE_TIME)
     }
 
-    fn count_open_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+    pub fn count_open_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
         let count = self.count_pieces(|grant| grant.is_fetched_for(part) && is_counted(grant));
         (count - f64::from(cell.requests[part.request].segments[part.segment].open_fetch_piece_count)).max(0.0)
     }
@@ -131,40 +131,45 @@ impl GrantLedger {
         }
     }
 
-    /// Grants what the bus cannot deliver by the deadlines and, if the origin `has_slack`, by the playback times.
+    /// Grants what the bus cannot deliver by the deadlines. One second of `free_rate` goes out by playback times.
     /// Returns `demands` without the overflow that it is safe to leave to the origin.
     pub fn issue_rescue_grants(
         &mut self,
         now: Timestamp,
         (cell, clock): (&mut Cell, &BusClock),
         demands: &[Demand],
-        has_slack: bool,
+        free_rate: f64,
         outputs: &mut Vec<PlannerOutput>,
     ) -> Vec<Demand> {
         // A relay that has used half of the requester's time is replaced.
         self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
         // The guard keeps all of the fault reserve, so the origin starts only when a fault has used a part of it.
-        let compute = |demands, extra_time_s| {
-            compute_schedule(&cell.envelope, clock.get_conditions(extra_time_s), Scenario::Nominal, demands)
-        };
-        let early_demands = if has_slack { list_playback_demands(demands) } else { Vec::new() };
-        let (schedule, early_schedule) = (compute(demands, FAULT_GAP_S), compute(&early_demands, PLAYBACK_TOLERANCE_S));
-        let stalling = early_demands.iter().zip(early_schedule).filter(|(_, work)| work.overflow_count > 0.0);
-        let stalling: Vec<_> = stalling.map(|(demand, work)| (Part::from(demand), work.overflow_count)).collect();
+        let schedule = compute_schedule(
+            &cell.envelope,
+            clock.get_conditions(crate::knob!("RESC", FAULT_GAP_S / 2.0)),
+            Scenario::Nominal,
+            demands,
+        );
+        let is_early =
+            |grant: &OpenGrant| grant.priority == Priority::Rescue && grant.deadline < grant.request_deadline;
+        let mut early_count = free_rate * RESCUE_WINDOW_S - self.count_pieces(is_early);
         let (mut relayed_flows, mut relayed_airtime_s) = (FlowMaxima::default(), 0.0);
         let mut bus_demands = demands.to_vec();
         for ((demand, work), bus_demand) in demands.iter().zip(schedule).zip(&mut bus_demands) {
             let request = &cell.requests[demand.request];
-            let stalling_count = stalling.iter().find(|(part, _)| *part == demand.into()).map_or(0.0, |entry| entry.1);
-            let overflow = work.overflow_count.max(stalling_count);
+            let overflow = work.overflow_count;
             if !request.is_reporting(now) || overflow + demand.shortfall <= 0.0 {
                 continue;
             }
             if demand.time_left_s > EXCLUSIVE_TIME.as_secs_f64() {
                 bus_demand.bus_piece_count = (demand.bus_piece_count - work.overflow_count).max(0.0);
             }
-            // A first segment is so small that the headroom covers it.
-            let time_left_s = if has_slack || demand.segment == 0 { demand.due_in_s } else { demand.time_left_s };
+            let window = (overflow + demand.shortfall) * RESCUE_WINDOW_S / demand.due_in_s.max(RESCUE_WINDOW_S);
+            let added_count = (window - self.count_open_pieces(cell, demand.into(), is_early)).max(0.0);
+            let time_left_s = if added_count <= early_count { demand.due_in_s } else { demand.time_left_s };
+            if time_left_s < demand.time_left_s {
+                early_count -= added_count;
+            }
             let deadline = request.deadline - Duration::from_secs_f64(demand.time_left_s - time_left_s);
             let direct = RescueNeed { piece_count: overflow, is_relayed: false, deadline, time_left_s };
             if demand.is_reachable
@@ -265,6 +270,34 @@ impl GrantLedger {
             return Fetcher::SharingRequester(other);
         }
         self.relays.reclaim_relay(cell, clip, piece_count).map_or(Fetcher::SharingRequester(slot), Fetcher::Relay)
+    }
+
+    /// Spends idle origin capacity on the segments that the bus would deliver too late for their players.
+    pub fn issue_playback_grants(
+        &mut self,
+        now: Timestamp,
+        (cell, clock): (&mut Cell, &BusClock),
+        demands: &[Demand],
+        outputs: &mut Vec<PlannerOutput>,
+    ) {
+        let demands = list_playback_demands(demands);
+        let conditions = clock.get_conditions(PLAYBACK_TOLERANCE_S);
+        let schedule = compute_schedule(&cell.envelope, conditions, Scenario::Nominal, &demands);
+        let is_open = |grant: &OpenGrant| {
+            grant.priority == Priority::Spare
+                && grant.deadline - grant.issued_at < SPARE_LIFETIME
+                && now < grant.deadline + SPARE_LIFETIME
+        };
+        let mut free_count = 2.0 * cell.envelope.origin_share_rate * SPARE_WINDOW_S - self.count_pieces(is_open);
+        for (demand, work) in demands.iter().zip(schedule).filter(|(_, work)| work.overflow_count >= 1.0) {
+            let count = (work.overflow_count - self.count_open_pieces(cell, demand.into(), |_| true)).min(free_count);
+            if count >= work.overflow_count.min(8.0) && cell.requests[demand.request].is_reporting(now) {
+                free_count -= count;
+                // The earlier expiry also ranks it before the other spare grants.
+                let amount = (count as usize, Priority::Spare, now + SPARE_LIFETIME / 2);
+                self.issue_grant(now, cell, demand.into(), Fetcher::Requester, amount, outputs);
+            }
+        }
     }
 
     pub fn issue_spare_grants(

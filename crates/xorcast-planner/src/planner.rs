@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_admission::{Booking, CellLoad, Demand, Scenario, compute_schedule};
 use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
-    Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters,
+    Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters, fits_phone_size_limit,
 };
 
 use crate::admission::{Admission, Overloaded};
@@ -170,8 +170,10 @@ impl Planner {
     ) -> Result<Option<Booking>, Refusal> {
         self.close_request(spec.id);
         let phone = self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
-        if self.cell.requests.iter().filter(|(_, request)| request.phone == phone).count()
-            >= MAX_OPEN_REQUESTS_PER_PHONE
+        let own_requests = self.cell.requests.iter().filter(|(_, request)| request.phone == phone);
+        let piece_counts = own_requests.map(|(_, request)| self.cell.clips[request.clip].source_piece_count);
+        if piece_counts.clone().count() >= MAX_OPEN_REQUESTS_PER_PHONE
+            || !fits_phone_size_limit(piece_counts.chain([spec.count_source_pieces()]))
         {
             return Err(self.refuse(RefusalReason::TooManyRequests));
         }
@@ -206,6 +208,7 @@ impl Planner {
             }
             self.cell.requests[slot].stage = Stage::Activated;
             self.cell.requests[slot].reported_at = now;
+            Admission::check_playback(now, (&mut self.cell, &self.clock), slot);
         }
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let cached_supply = clip.cached_fraction * self.cell.phones.count_sharers() as f64;
@@ -328,6 +331,44 @@ impl Planner {
         let demands = self.cell.list_demands(&self.clock, now);
         let backlog_share = self.measure_backlog_share(&demands);
         let bus_demands = self.issue_grants(now, &demands, backlog_share, outputs);
+        if crate::knob!("TRACE", -1.0) == f64::from(self.cell_id.0)
+            && now.0 / 50_000 % crate::knob!("EVERY", 20.0) as u64 == 0
+        {
+            let schedule =
+                compute_schedule(&self.cell.envelope, self.clock.get_conditions(0.0), Scenario::Nominal, &demands);
+            eprintln!(
+                "TRACE {:.2} rate {:.0} ratio {:.2} sharers {} {:.0?}",
+                now.0 as f64 * 1e-6 % 1000.0,
+                self.clock.get_transmission_rate(),
+                self.cell.delivery_ratio,
+                self.cell.phones.count_sharers(),
+                self.admission.allowance
+            );
+            for (d, w) in demands.iter().zip(schedule) {
+                let r = &self.cell.requests[d.request];
+                eprintln!(
+                    "  ph {} c{} s{} left {:.1} due {:.1} n {:.0} bus {:.0} ride {:.0} short {:.0}/{:.0} tx {:.0} slack {:.0} over {:.0} open {:.0} allow {}/{} ratio {:.2} rel {}",
+                    r.id.phone,
+                    self.cell.clips[r.clip].content,
+                    d.segment,
+                    d.time_left_s,
+                    d.due_in_s,
+                    d.piece_count,
+                    d.bus_piece_count,
+                    d.riding_count,
+                    d.shortfall,
+                    d.shortfall_after_loss,
+                    w.transmission_count,
+                    w.bus_slack,
+                    w.overflow_count,
+                    self.ledger.count_open_pieces(&self.cell, d.into(), |_| true),
+                    r.airtime_allowance,
+                    r.grant_allowance,
+                    d.delivery_ratio,
+                    self.cell.clips[r.clip].is_relayed
+                );
+            }
+        }
         self.next_round_at = now + ROUND_DURATION;
         if now >= self.clock.get_next_round_time() {
             self.search_groups();
@@ -434,9 +475,12 @@ impl Planner {
         backlog_share: f64,
         outputs: &mut Vec<PlannerOutput>,
     ) -> Vec<Demand> {
-        let (first_output, has_slack) = (outputs.len(), self.admission.allowance.has_slack);
+        let (first_output, free_rate) = (outputs.len(), self.admission.allowance.free_rate);
         let bus_demands =
-            self.ledger.issue_rescue_grants(now, (&mut self.cell, &self.clock), demands, has_slack, outputs);
+            self.ledger.issue_rescue_grants(now, (&mut self.cell, &self.clock), demands, free_rate, outputs);
+        if self.cell.tuning.uses_spare_origin {
+            self.ledger.issue_playback_grants(now, (&mut self.cell, &self.clock), demands, outputs);
+        }
         if backlog_share > crate::knob!("SPAREB", SPARE_BACKLOG_SHARE) && self.cell.tuning.uses_spare_origin {
             self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
         }

@@ -36,7 +36,7 @@ const TURNAROUND_COST: f64 = 2.0;
 /// Candidates per term when transmissions are taken from a group.
 const CANDIDATE_LIMIT: usize = 96;
 /// The part of the phone's final fetch margin that playback times may take from a deadline.
-const PLAYBACK_PRIORITY_S: f64 = 0.4;
+const PLAYBACK_PRIORITY_S: f64 = 0.5;
 /// Added to the usable time before a playback time. What remains of the fault reserve repairs one loss.
 const PLAYBACK_EXTRA_TIME_S: f64 = 0.25;
 
@@ -108,7 +108,7 @@ impl<'a> RoundPlanner<'a> {
                 let usable_count = self.weights.count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
                 demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
             }
-            let Some(obligation) = self.find_obligation(&demands) else { break };
+            let Some(obligation) = self.find_obligation(&demands, allowance.free_rate > 0.0) else { break };
             if !self.add_transmissions(Some(&obligation)) {
                 // No sharer can serve these demands, which leaves them to the origin.
                 let is_leader = |demand: &Demand| {
@@ -130,12 +130,14 @@ impl<'a> RoundPlanner<'a> {
 
     /// Playback times come first. Once a deadline has lost [`PLAYBACK_PRIORITY_S`] of its slack, that holds only among
     /// the demands whose transmissions also serve that deadline.
-    fn find_obligation(&self, demands: &[Demand]) -> Option<Obligation> {
+    fn find_obligation(&self, demands: &[Demand], has_free_origin: bool) -> Option<Obligation> {
         let find = |demands: &[Demand], extra_time_s| {
             find_bus_obligation(&self.cell.envelope, self.clock.get_conditions(extra_time_s), demands)
         };
         let obligation = find(demands, 0.0);
-        let urgent = obligation.as_ref().and_then(|_| find(demands, knob!("PPRIO", PLAYBACK_PRIORITY_S)));
+        let urgent = obligation
+            .as_ref()
+            .and_then(|_| find(demands, f64::from(has_free_origin) * knob!("PPRIO", PLAYBACK_PRIORITY_S)));
         let last_leader = urgent.as_ref().and_then(|obligation| obligation.leaders.last());
         let time_left_s = last_leader.map_or(f64::INFINITY, |(leader, _)| leader.time_left_s);
         let early =

@@ -14,7 +14,7 @@ pub(crate) const MAX_MBIT_S: f64 = 1e9;
 /// Limits on a decoding rate, in MB/s.
 pub(crate) const DECODE_MB_S_RANGE: (f64, f64) = (0.001, 1e9);
 pub(crate) const DEFAULT_CLIP_MBIT_S: f64 = 20.0;
-pub(crate) const DEFAULT_SEGMENTED_DELIVERY: bool = false;
+pub(crate) const DEFAULT_SEGMENTED_DELIVERY: bool = true;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
