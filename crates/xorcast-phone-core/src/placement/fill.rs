@@ -91,18 +91,14 @@ impl FillPlan {
         plan.reserve_space(config, 0, 0, inventory, evictions);
 
         let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
-        let limited_count: u32 = entries.iter().filter(|entry| is_limited(entry)).map(|entry| entry.piece_count).sum();
-        let mut fraction_budget = (f64::from(limited_count) * config.fill_fraction).round() as u64;
-        // A top-up lowers the target by `fill_fraction` of the surplus. The rest of the surplus must not count as a gap.
-        let surplus_count: u32 =
-            plan.surplus.iter().map(|&(content, length)| inventory.get_prefix_length(content) - length).sum();
-        let stored_count = inventory.count_stored_pieces_before(first_live_content.unwrap_or(ContentId(u32::MAX)));
-        if is_live
-            && stored_count as f64 - config.fill_fraction * f64::from(surplus_count)
-                >= FINISHED_FILL_SHARE * fraction_budget as f64
-        {
-            fraction_budget = 0;
-        }
+        let limited_entries = entries.iter().filter(|entry| is_limited(entry));
+        let limited_count = f64::from(limited_entries.clone().map(|entry| entry.piece_count).sum::<u32>());
+        let count_stored =
+            |entry: &AssignmentEntry| inventory.get_prefix_length(entry.layout.content).min(entry.piece_count);
+        let is_finished =
+            f64::from(limited_entries.map(count_stored).sum::<u32>()) >= FINISHED_FILL_SHARE * limited_count;
+        let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
+        let mut fraction_budget = if is_stopped { 0 } else { (limited_count * config.fill_fraction).round() as u64 };
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);

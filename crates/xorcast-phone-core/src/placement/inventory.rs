@@ -91,16 +91,7 @@ impl Inventory {
 
     /// Includes the retracted pieces, which use storage too.
     pub fn count_stored_pieces(&self) -> u64 {
-        self.count_stored_pieces_before(ContentId(u32::MAX))
-    }
-
-    /// Like [`Self::count_stored_pieces`], for the versions below `end`.
-    pub fn count_stored_pieces_before(&self, end: ContentId) -> u64 {
-        self.prefix_lengths
-            .iter()
-            .take_while(|&&(content, _)| content < end)
-            .map(|&(_, length)| u64::from(length))
-            .sum()
+        self.prefix_lengths.iter().map(|&(_, length)| u64::from(length)).sum()
     }
 
     /// Returns the number of intact pieces.

@@ -42,7 +42,8 @@ pub struct PlacementConfig {
     pub piece_bytes: u64,
     /// The geometry of the payloads that this phone handles.
     pub payload_geometry: Geometry,
-    /// The share of its assignment that the phone stores, from 0 to 1, apart from clips published during the match.
+    /// The share of its assignment that the phone downloads before a match, from 0 to 1. With less than 1, it adds
+    /// only newly published clips during the match.
     pub fill_fraction: f64,
     /// Seeds the choice of replicas and the jitter of retries.
     pub seed: u64,
