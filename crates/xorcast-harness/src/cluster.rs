@@ -152,10 +152,19 @@ impl LocalCluster {
 
     /// Waits until every server of the cluster is ready.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
+        self.wait_for_nodes(&ProcessKind::ALL).await
+    }
+
+    /// Unlike the origins, the replicas become ready even if the catalog names clips that were never uploaded.
+    pub async fn wait_for_replicas(&mut self) -> Result<()> {
+        self.wait_for_nodes(&[ProcessKind::Coordinator]).await
+    }
+
+    async fn wait_for_nodes(&mut self, kinds: &[ProcessKind]) -> Result<()> {
         let (setup, api) = (self.setup.clone(), self.operator.api.clone());
         let origin_client = build_https_client(&setup.config, ServerRole::Origin, None)?;
         self.supervise_nodes(async {
-            for (id, address) in NodeId::list_nodes(&setup.config) {
+            for (id, address) in NodeId::list_nodes(&setup.config).filter(|(id, _)| kinds.contains(&id.get_kind())) {
                 wait_until(&format!("{id} at {address}"), STARTUP_TIMEOUT, || async {
                     match id {
                         NodeId::Coordinator(index) => {

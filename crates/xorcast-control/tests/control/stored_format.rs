@@ -1,10 +1,10 @@
 //! Pins the encoding and the effect of commands, which logs, snapshots and backups store.
 //!
-//! Once a format is released, a change to it needs a new `FORMAT_VERSION` in `xorcast-coordinator`. To recreate the fixture:
+//! A change to a released format needs a new `FORMAT_VERSION` in `xorcast-coordinator`. To recreate the fixture:
 //! `cargo test -p xorcast-control -- --ignored write_fixture`.
 
 use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
-use xorcast_control::{AnonymousReport, Command, Forecast, Phase, Response, VenueState};
+use xorcast_control::{AnonymousReport, Command, Forecast, Phase, Response, StoredConfig, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::*;
 
@@ -92,5 +92,13 @@ fn list_commands() -> Vec<Command> {
             is_alive: true,
             missing_contents: [xorcast_proto::ContentId(1)].into(),
         }]),
+        Command::SetConfig {
+            config: StoredConfig { revision: 2, text: "revision = 2".into() },
+            needs_allocation: true,
+        },
+        Command::ReplaceSignatures(vec![(
+            content,
+            Signed { signature: [[7; 32]; 2], ..create_publication("a", 0, None).manifest },
+        )]),
     ]
 }

@@ -165,7 +165,7 @@ impl MetricWriter<'_> {
         histogram: &DurationHistogram,
         limits_s: impl IntoIterator<Item = f64>,
     ) -> fmt::Result {
-        let mut buckets: Vec<_> = limits_s.into_iter().chain([f64::MAX]).map(|limit_s| (limit_s, 0)).collect();
+        let mut buckets: Vec<_> = limits_s.into_iter().chain([f64::INFINITY]).map(|limit_s| (limit_s, 0)).collect();
         for (duration, count) in histogram.list_buckets() {
             let index = buckets.partition_point(|&(limit_s, _)| limit_s < duration.as_millis() as f64 / 1000.0);
             buckets[index].1 += count;

@@ -104,7 +104,7 @@ async fn measure_restarts(cluster: &mut LocalCluster) -> Result<()> {
             }
             let start_time = Instant::now();
             cluster.recover_nodes(ProcessKind::Coordinator, is_wiped).await?;
-            cluster.wait_until_ready().await?;
+            cluster.wait_for_replicas().await?;
             let mut phone = ScriptedPhone::connect(&cluster.setup, 0, PhoneId(0)).await?;
             assert!(phone.request_assignment(CellId(0)).await?.report_sequence > 0);
             durations.push(start_time.elapsed());
@@ -131,7 +131,7 @@ async fn measure_failovers(cluster: &mut LocalCluster) -> Result<()> {
             phone.report_placement(sequence, Vec::new()).await?;
             durations.push(start_time.elapsed());
             cluster.recover_node(NodeId::Coordinator(leader)).await?;
-            cluster.wait_until_ready().await?;
+            cluster.wait_for_replicas().await?;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
         println!("commit after {signal} of the leader: {durations:.2?}");

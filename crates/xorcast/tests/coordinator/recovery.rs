@@ -74,7 +74,7 @@ async fn start_replicas(cluster: &mut LocalCluster, replicas: impl IntoIterator<
 
 async fn recover_cluster(cluster: &mut LocalCluster, is_wiped: bool) -> Result<()> {
     cluster.recover_nodes(ProcessKind::Coordinator, is_wiped).await?;
-    cluster.wait_until_ready().await
+    cluster.wait_for_replicas().await
 }
 
 #[tokio::test]
@@ -254,7 +254,7 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
         command.arg("--data-directory").arg(cluster.get_data_directory(NodeId::Coordinator(replica)));
         exits.spawn(command.kill_on_drop(true).output());
     }
-    cluster.wait_until_ready().await?;
+    cluster.wait_for_replicas().await?;
     let reporter = tokio::spawn(send_reports(ScriptedPhone::connect(&cluster.setup, 0, PHONE).await?, 1000, 55_000));
     for _ in 0..2 {
         let output = timeout(TIMEOUT, exits.join_next()).await?.unwrap()??;
