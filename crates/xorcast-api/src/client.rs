@@ -162,6 +162,15 @@ impl ApiClient {
         self.get_json("/v1/readiness").await
     }
 
+    /// Returns the statuses of the replicas that answer, ready or not.
+    pub async fn list_replica_statuses(&self) -> Vec<Status> {
+        let mut statuses = Vec::new();
+        for replica in (0..self.base_urls.len() as u8).map(ReplicaIndex) {
+            statuses.extend(self.get_replica_status(replica).await);
+        }
+        statuses
+    }
+
     /// Returns the dashboard's HTML, after one attempt at each replica.
     pub async fn get_dashboard_page(&self) -> Result<String, ApiError> {
         let client = self.clone().with_retry_timeout(Duration::ZERO);

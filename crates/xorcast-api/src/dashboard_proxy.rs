@@ -13,10 +13,10 @@ use axum::response::Html;
 use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use xorcast_dashboard::render_message_page;
+use xorcast_dashboard::{Alert, Severity, render_message_page};
 use xorcast_net::{generate_random_bytes, serve_http};
 
-use crate::ApiClient;
+use crate::{ApiClient, Problem, merge_problems};
 
 /// The path of the page on a replica.
 pub const DASHBOARD_PATH: &str = "/dashboard";
@@ -44,9 +44,20 @@ impl DashboardProxy {
     }
 }
 
+impl From<&Problem> for Alert {
+    fn from(Problem { summary, remedy }: &Problem) -> Self {
+        Self::new(Severity::Critical, summary, format!("{remedy}."))
+    }
+}
+
 async fn forward_page(State(client): State<ApiClient>) -> (StatusCode, Html<String>) {
     match client.get_dashboard_page().await {
         Ok(page) => (StatusCode::OK, Html(page)),
-        Err(error) => (StatusCode::BAD_GATEWAY, Html(render_message_page(&error.to_string()))),
+        Err(error) => {
+            // A replica that is not ready has no page, but knows what it waits for.
+            let statuses = client.list_replica_statuses().await;
+            let causes: Vec<_> = merge_problems(&statuses).into_iter().map(Alert::from).collect();
+            (StatusCode::BAD_GATEWAY, Html(render_message_page(&error.to_string(), &causes)))
+        }
     }
 }

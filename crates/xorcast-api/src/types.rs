@@ -79,6 +79,16 @@ pub struct Problem {
     pub remedy: String,
 }
 
+/// Lists the problems of all `statuses`. Replicas can word one problem differently, but give it the same remedy.
+pub fn merge_problems<'a>(statuses: impl IntoIterator<Item = &'a Status>) -> Vec<&'a Problem> {
+    let mut problems: Vec<&Problem> = Vec::new();
+    for status in statuses {
+        let is_new = |problem: &&Problem| problems.iter().all(|listed| listed.remedy != problem.remedy);
+        problems.extend(status.problems.iter().filter(is_new).collect::<Vec<_>>());
+    }
+    problems
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica: ReplicaIndex,

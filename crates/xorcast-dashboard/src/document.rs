@@ -11,8 +11,8 @@ use crate::{Alert, Severity};
 const SCRIPT: &str = include_str!("refresh.js");
 /// For a browser without scripts.
 const RELOAD_INTERVAL_S: u32 = 2;
-const NO_DATA_REMEDY: &str =
-    "Run `xorcast status`, and check that `xorcast dashboard` is running. The page keeps trying.";
+const NO_SERVER_REMEDY: &str = "The server does not answer. Check that `xorcast dashboard` or the replica is running.";
+const NO_DATA_REMEDY: &str = "Start the replicas, or run `xorcast status`. The page keeps trying.";
 
 /// Allows a page only its inline style and script, its empty icon, and requests to its own server.
 pub fn get_content_security_policy() -> &'static str {
@@ -25,9 +25,9 @@ pub fn get_content_security_policy() -> &'static str {
     &POLICY
 }
 
-/// Returns a page that shows `message` in place of the live dashboard, and keeps trying.
-pub fn render_message_page(message: &str) -> String {
-    let alerts = [Alert::new(Severity::Critical, message, NO_DATA_REMEDY)];
+/// Returns a page that shows `message` and `causes` in place of the live dashboard, and keeps trying.
+pub fn render_message_page(message: &str, causes: &[Alert]) -> String {
+    let alerts = [causes, &[Alert::new(Severity::Critical, message, NO_DATA_REMEDY)]].concat();
     render_document("No live data", &[], true, &alerts, &html! {})
 }
 
@@ -55,8 +55,8 @@ pub(crate) fn render_document(
             body {
                 @if is_live {
                     p #stale.alert.critical role="alert" hidden {
-                        strong { "These figures are out of date: " span #stale-cause {} }
-                        (render_remedy(NO_DATA_REMEDY))
+                        strong { "These figures are out of date. Last update: " span #stale-time {} }
+                        span #stale-cause { (render_remedy(NO_SERVER_REMEDY)) }
                     }
                 }
                 main {

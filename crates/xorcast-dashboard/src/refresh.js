@@ -8,7 +8,8 @@ const FETCH_TIMEOUT_MS = 15000;
 const OPEN_KEY_PREFIX = "open ";
 
 let updatedAt = new Date();
-let failureCause = "";
+/** The latest response has alerts that explain why it has no figures. */
+let hasCause = false;
 let isPointerDown = false;
 
 /** @returns {void} */
@@ -16,9 +17,10 @@ function showAge() {
   const ageMs = Date.now() - updatedAt.getTime();
   const isStale = ageMs > STALE_AGE_MS;
   setText("updated", `updated ${updatedAt.toLocaleTimeString()}, ${Math.round(ageMs / 1000)} s ago`);
-  setText("stale-cause", `${failureCause || "the server does not answer"}. Last update: ${updatedAt.toLocaleTimeString()}`);
+  setText("stale-time", updatedAt.toLocaleTimeString());
   document.body.classList.toggle("stale", isStale);
   document.querySelectorAll("#stale").forEach((banner) => banner.toggleAttribute("hidden", !isStale));
+  document.querySelectorAll("#stale-cause").forEach((cause) => cause.toggleAttribute("hidden", hasCause));
 }
 
 /**
@@ -72,15 +74,16 @@ async function refreshPage() {
   try {
     const response = await fetch(location.origin + location.pathname, { cache: "no-store", signal: controller.signal });
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    const content = page.querySelector("main");
-    if (!response.ok || !content) {
-      failureCause = (page.querySelector("#alerts strong") || page.body).textContent || `status ${response.status}`;
-    } else if (!isPointerDown) {
+    const [content, alerts] = [page.querySelector("main"), page.getElementById("alerts")];
+    hasCause = !response.ok && alerts !== null;
+    if (hasCause && alerts) {
+      document.querySelectorAll("#alerts").forEach((element) => element.replaceWith(alerts));
+    } else if (content && !isPointerDown) {
       replaceContent(content);
-      [document.title, updatedAt, failureCause] = [page.title, new Date(), ""];
+      [document.title, updatedAt] = [page.title, new Date()];
     }
   } catch (error) {
-    failureCause = "";
+    hasCause = false;
   }
   showAge();
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);

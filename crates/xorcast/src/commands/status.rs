@@ -73,11 +73,11 @@ fn get_status(report: &ReplicaReport) -> Option<&Status> {
 
 /// Shows the problems that `newest` knows, and those of the replicas that do not serve.
 fn format_problems(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
-    let mut problems: Vec<&Problem> = newest.iter().flat_map(|status| &status.problems).collect();
-    for status in reports.iter().filter(|report| get_serving_status(report).is_none()).filter_map(get_status) {
-        let is_new = |problem: &&Problem| problems.iter().all(|shown| shown.remedy != problem.remedy);
-        problems.extend(status.problems.iter().filter(is_new).collect::<Vec<_>>());
-    }
+    let problems = xorcast_api::merge_problems(
+        newest
+            .into_iter()
+            .chain(reports.iter().filter(|report| get_serving_status(report).is_none()).filter_map(get_status)),
+    );
     problems.iter().map(|Problem { summary, remedy }| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n")).collect()
 }
 

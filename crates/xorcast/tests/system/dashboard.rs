@@ -110,7 +110,10 @@ async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result
     assert!(!browser.read_text().await?.contains("out of date"));
 
     cluster.kill_node(NodeId::Coordinator(2)).await;
-    browser.wait_for_texts(&["out of date: no coordinator replica answered", "Last update", totals]).await?;
+    browser.wait_for_texts(&["out of date. Last update", "no coordinator replica answered", totals]).await?;
+    std::fs::remove_dir_all(cluster.get_data_directory(NodeId::Coordinator(0)))?;
+    cluster.recover_node(NodeId::Coordinator(0)).await?;
+    browser.wait_for_texts(&["out of date", "cannot vote until replica 1 answers", "Start replica 1", totals]).await?;
 
     for kind in [ProcessKind::Coordinator, ProcessKind::Origin, ProcessKind::Radio] {
         cluster.recover_nodes(kind, false).await?;
@@ -119,7 +122,7 @@ async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result
     assert!(!browser.read_text().await?.contains("out of date"));
 
     proxy.kill().await?;
-    browser.wait_for_texts(&["out of date: the server does not answer", totals]).await
+    browser.wait_for_texts(&["out of date", "The server does not answer", totals]).await
 }
 
 fn issue_token(cluster: &LocalCluster, scope: Scope) -> Token {

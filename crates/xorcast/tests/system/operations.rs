@@ -223,6 +223,7 @@ END
         wait_for_status '^0 .*has a wrong clock'
         wait_for_status 'Problem: The clock of replica 0 is (9.9|10.0|10.1) s behind'
         wait_for_status 'Problem: The clock of origin 0 is 7[12]...[0-9] s ahead'
+        wait_until "call_api ${replica_urls[2]}/dashboard | grep -o 'clock of replica 0 is.*Correct the system clock of origin 0'"
         call_api ${replica_urls[0]}/readyz 2>&1 | grep 503
 
         # The phone is in 1970, and in a cell of replica 0.

@@ -1,6 +1,8 @@
 //! What is wrong with the venue, each with its remedy.
 
-use xorcast_api::{Phase, Problem, Status};
+use std::collections::BTreeSet;
+
+use xorcast_api::{Phase, Status, merge_problems};
 use xorcast_control::RadioState;
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
@@ -13,13 +15,13 @@ const MAX_NAMED_CELL_COUNT: usize = 8;
 /// `status` is that of the replica that renders the page.
 pub fn list_alerts(status: &Status, observations: &Observations, cells: &[CellView]) -> Vec<Alert> {
     let mut alerts = list_replica_alerts(status, observations);
-    let others = observations.replicas.iter().flatten().map(|sample| &sample.status);
-    for Problem { summary, remedy } in
-        others.filter(|other| other.replica != status.replica).chain([status]).flat_map(|status| &status.problems)
-    {
-        if alerts.iter().all(|alert| alert.summary != *summary) {
-            alerts.push(Alert::new(Critical, summary, format!("{remedy}.")));
-        }
+    let statuses = [status].into_iter().chain(observations.replicas.iter().flatten().map(|sample| &sample.status));
+    alerts.extend(merge_problems(statuses.clone()).into_iter().map(Alert::from));
+    let servers = statuses.map(|status| &status.server_version).chain(status.origin_versions.iter().flatten());
+    let versions = Vec::from_iter(servers.map(|server| server.version.as_str()).collect::<BTreeSet<_>>());
+    if versions.len() > 1 {
+        let summary = format!("The servers run different versions: {}", versions.join(", "));
+        alerts.push(Alert::new(Warning, summary, "Finish the upgrade. `xorcast status` lists each server's version."));
     }
     alerts.extend(list_origin_alerts(status, observations));
     alerts.extend(list_cell_alerts(status, observations, cells));
@@ -61,10 +63,9 @@ fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Aler
                 "is down or cut off",
                 format!("Check its machine, network and log, and start it: `xorcast coordinator --index {index}`."),
             ),
-            Some(other) if !other.is_ready => (
-                "is not ready",
-                "It is catching up or shutting down. `xorcast status` shows what it waits for.".to_owned(),
-            ),
+            Some(other) if !other.is_ready => {
+                ("is not ready", "Unless another alert names a cause, it is catching up or shutting down.".to_owned())
+            }
             Some(_) if !has_heartbeats => (
                 "exchanges no heartbeats with this replica",
                 format!("Check the network between its `peer_address` and that of replica {}.", status.replica),
