@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import socket
 import subprocess
 import tempfile
@@ -58,12 +59,14 @@ def wait_for_listener(address: str) -> None:
 
 
 @contextmanager
-def start_cluster() -> Iterator[LocalCluster]:
+def start_cluster(origin_mbit_s: float = 10_000) -> Iterator[LocalCluster]:
     """Start a one-cell venue. Operator commands retry until it has a leader."""
     with ExitStack() as stack:
         cluster = LocalCluster(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         options = ["--cells=1", "--origins=127.0.0.1", "--typical-clip-bytes=3000000"]
         cluster.run_command("init", f"--first-port={find_free_ports()}", *options)
+        config_text = re.sub("(?m)^origin_mbit_s = .*", f"origin_mbit_s = {origin_mbit_s:.1f}", cluster.read_config())
+        (cluster.directory / "cluster.toml").write_text(config_text, encoding="utf-8")
         for kind, index in NODES:
             command = [EXECUTABLE, kind, f"--index={index}", "--log=error"]
             stack.callback(stack.enter_context(subprocess.Popen(command, cwd=cluster.directory)).kill)

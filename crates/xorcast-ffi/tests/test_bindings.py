@@ -77,6 +77,17 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(clip.get_url()) as response:
             self.assertEqual(response.read(), CONTENT)
 
+    async def test_stream_is_readable_until_it_is_released(self) -> None:
+        phone = await self.start_phone(self.build_options())
+        stream = await phone.open_stream(CLIP_ID, allows_low_rendition=True)
+        self.assertEqual(stream.get_rendition(), xorcast.Rendition.ORIGINAL)
+        self.assertEqual(await stream.read_bytes(1000, 10), CONTENT[1000:1010])
+        stream.release()
+        with self.assertRaises(PhoneError.Cancelled):
+            stream.get_url()
+        with self.assertRaisesRegex(PhoneError.InvalidOptions, "expected SCHEME://HOST"):
+            phone.allow_web_origin("*")
+
     async def test_phone_enforces_its_upload_budget(self) -> None:
         sharer = await self.start_sharer(upload_budget_bytes=100_000)
         clip = await (await self.start_phone(self.build_options())).fetch_clip(CLIP_ID, RETRY_TIMEOUT)
