@@ -103,7 +103,7 @@ async function playClip(clip, signal) {
 function createCard(clip) {
   const card = document.createElement("button");
   const poster = clip.poster_url
-    ? Object.assign(new Image(), { loading: "lazy", alt: "", src: `${gatewayUrl}/${clip.poster_url}` })
+    ? Object.assign(new Image(), { loading: "lazy", alt: "", src: clip.poster_url })
     : Object.assign(document.createElement("span"), { className: "placeholder" });
   const details = document.createElement("small");
   const duration = clip.duration_s ? `${Math.round(clip.duration_s)} s · ` : "";
@@ -149,7 +149,7 @@ if (gatewayUrl) {
     }
   };
   const catalogEvents = new EventSource(`${gatewayUrl}/catalog/events`);
-  for (const name of ["open", "error", "published", "replaced", "updated", "taken_down"]) {
+  for (const name of ["open", "error", "message"]) {
     catalogEvents.addEventListener(name, queueRender);
   }
 } else {

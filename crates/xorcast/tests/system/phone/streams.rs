@@ -4,7 +4,6 @@ use xorcast_harness::{NodeId, PhoneOptions, wait_until};
 use xorcast_net::build_loopback_client;
 use xorcast_phone::console::Command;
 use xorcast_phone::{Phone, damage_cache};
-use xorcast_proto::MAX_OPEN_REQUESTS_PER_PHONE;
 
 use super::*;
 
@@ -49,7 +48,8 @@ async fn stream_pins_its_version_through_a_replacement_and_a_takedown() -> Resul
 #[tokio::test]
 async fn swiping_through_a_feed_never_reaches_the_limit_on_open_requests() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let clip_count = MAX_OPEN_REQUESTS_PER_PHONE as u64 + 3;
+    // A phone can have 8 clips of this size open.
+    let clip_count = 12;
     let cluster = start_cluster(clip_count).await?;
     let phone = start_app(&cluster, 0).await?;
     cluster.operator.start_match().await?;
