@@ -60,7 +60,7 @@ pub enum PhoneMessage {
     /// To the planner, periodically for each accepted request until `Close`.
     Progress(Progress),
     /// To the planner: the request is complete, cancelled, or unknown to the phone.
-    Close { serial: RequestSerial, outcome: CloseOutcome },
+    Close { serial: RequestSerial },
     /// To the issuer of an order that has `is_result_requested`.
     OrderResult { round: RoundTag, outcome: OrderOutcome },
     /// To the planner, when the fetch of a grant ends. The phone holds the first `fetched_count` of its pieces.
@@ -242,12 +242,6 @@ impl Progress {
     pub fn sum_deficits(&self) -> u32 {
         self.segments.iter().fold(0, |sum, segment| sum.saturating_add(segment.deficit))
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CloseOutcome {
-    Completed(SourceBytes),
-    Cancelled,
 }
 
 /// Useful symbol bytes of one request, by source. Padding is not useful, so they add up to the clip's size.

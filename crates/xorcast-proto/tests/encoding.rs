@@ -47,7 +47,7 @@ fn phone_messages_match_their_vectors() {
         },
         "04 04 02c3a9 01 0102 00",
     );
-    assert_encoding(PhoneMessage::Close { serial: SERIAL, outcome: CloseOutcome::Cancelled }, "07 04 01");
+    assert_encoding(PhoneMessage::Close { serial: SERIAL }, "07 04");
     assert_encoding(PhoneMessage::Superseded { cell: CELL, epoch: EPOCH }, "0c 03 0902");
     assert_encoding(PieceSet::from_iter([0, 9]), "02 0102");
 }

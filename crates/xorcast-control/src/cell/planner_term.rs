@@ -169,7 +169,7 @@ impl PlannerTerm {
             PhoneMessage::Resume { acceptance, progress, was_suspended } => {
                 self.handle_resume(context, phone, *acceptance, &progress, was_suspended);
             }
-            PhoneMessage::Close { serial, .. } => self.handle_close(RequestId { phone, serial }),
+            PhoneMessage::Close { serial } => self.handle_close(RequestId { phone, serial }),
             PhoneMessage::Progress(ref progress) => {
                 match self.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {
                     Some(request) => {

@@ -106,7 +106,7 @@ fn clip_that_is_taken_down_stays_assigned_until_its_requests_end() {
         Vec::from_iter(ranges.into_iter().flat_map(|range| range.start.0..range.end.0))
     };
     assert!(list_retired(&cluster).is_empty());
-    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1), outcome: CloseOutcome::Cancelled });
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
     cluster.advance_ms(3000);
     assert_eq!(cluster.state.get_layout(ContentId(20)), None);
     assert_eq!(list_retired(&cluster), [20]);

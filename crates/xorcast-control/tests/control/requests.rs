@@ -80,8 +80,7 @@ fn closed_and_orphaned_requests_leave_the_replicated_state() {
     let mut cluster = Cluster::start();
     let serial = request_clip(&mut cluster, 0, "clip-20").unwrap().payload.request.serial;
     request_clip(&mut cluster, 1, "clip-20").unwrap();
-    let bytes = SourceBytes::default();
-    cluster.send_to_planner(0, PhoneMessage::Close { serial, outcome: CloseOutcome::Completed(bytes) });
+    cluster.send_to_planner(0, PhoneMessage::Close { serial });
     for is_log_available in [false, true] {
         cluster.is_log_available = is_log_available;
         cluster.advance_ms(1200);
@@ -149,10 +148,7 @@ fn phone_that_requests_and_cancels_in_a_loop_is_rate_limited() {
     let mut cluster = Cluster::start();
     for serial in 0..150 {
         cluster.send_request(0, serial, "clip-20");
-        cluster.send_to_planner(
-            0,
-            PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled },
-        );
+        cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(serial) });
     }
     cluster.advance_ms(100);
     assert_eq!(cluster.list_decisions(0), vec![Err(RefusalReason::TooManyRequests); 50]);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{FALLBACK_TIMEOUT, PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    CellId, CloseOutcome, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus,
-    ReplicaIndex, RequestSerial, Timestamp,
+    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus, ReplicaIndex,
+    RequestSerial, Timestamp,
 };
 
 use super::Phone;
@@ -21,7 +21,6 @@ struct Silence {
 /// A `Close` that no planner may have received.
 struct RecentClose {
     serial: RequestSerial,
-    outcome: CloseOutcome,
     sent_at: Option<Timestamp>,
 }
 
@@ -57,24 +56,18 @@ impl PlannerLink {
     }
 
     /// Sends `Close`, and repeats it to a new planner if the current one fails at about this time.
-    pub fn send_close(
-        &mut self,
-        now: Timestamp,
-        serial: RequestSerial,
-        outcome: CloseOutcome,
-        outputs: &mut Vec<Output>,
-    ) {
-        let is_sent = self.send_to_planner(PhoneMessage::Close { serial, outcome }, outputs);
+    pub fn send_close(&mut self, now: Timestamp, serial: RequestSerial, outputs: &mut Vec<Output>) {
+        let is_sent = self.send_to_planner(PhoneMessage::Close { serial }, outputs);
         if self.recent_closes.len() == MAX_OPEN_REQUESTS_PER_PHONE {
             self.recent_closes.remove(0);
         }
-        self.recent_closes.push(RecentClose { serial, outcome, sent_at: is_sent.then_some(now) });
+        self.recent_closes.push(RecentClose { serial, sent_at: is_sent.then_some(now) });
     }
 
     fn repeat_closes(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        for RecentClose { serial, outcome, sent_at } in std::mem::take(&mut self.recent_closes) {
+        for RecentClose { serial, sent_at } in std::mem::take(&mut self.recent_closes) {
             if sent_at.is_none_or(|sent_at| now - sent_at <= FALLBACK_TIMEOUT) {
-                self.send_to_planner(PhoneMessage::Close { serial, outcome }, outputs);
+                self.send_to_planner(PhoneMessage::Close { serial }, outputs);
             }
         }
     }

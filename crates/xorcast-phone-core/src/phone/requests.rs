@@ -8,8 +8,8 @@ use std::time::Duration;
 use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
-    Acceptance, Accepted, CloseOutcome, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    MediaType, PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp, fits_phone_size_limit,
+    Acceptance, Accepted, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, MediaType,
+    PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp, fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -120,7 +120,7 @@ impl Phone {
         if was_open {
             self.reporter.record_cancellation(now, serial);
             self.remove_unrequested_downloads(now, outputs);
-            self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
+            self.link.send_close(now, serial, outputs);
         }
         was_open
     }
@@ -209,7 +209,7 @@ impl Phone {
                 Some(index) if is_from_planner => self.send_resume(now, index, outputs),
                 Some(_) => {}
                 None => {
-                    let message = PhoneMessage::Close { serial, outcome: CloseOutcome::Cancelled };
+                    let message = PhoneMessage::Close { serial };
                     self.link.send_to_replica(replica, message, outputs);
                 }
             }
@@ -217,7 +217,7 @@ impl Phone {
         };
         if let Some(reason) = self.find_refusal_reason(&accepted) {
             self.refuse_locally(now, serial, reason, outputs);
-            return self.link.send_close(now, serial, CloseOutcome::Cancelled, outputs);
+            return self.link.send_close(now, serial, outputs);
         }
         let deadline = undecided.requested_at + self.config.deadline;
         let was_suspended = now > undecided.get_timeout();
@@ -392,12 +392,8 @@ impl Phone {
         self.remove_unrequested_downloads(now, outputs);
         for request in requests {
             let event = build_event(&request);
-            let outcome = match &event {
-                RequestEvent::Completed(clip) => CloseOutcome::Completed(clip.source_bytes),
-                _ => CloseOutcome::Cancelled,
-            };
             self.emit_event(now, request.serial, event, outputs);
-            self.link.send_close(now, request.serial, outcome, outputs);
+            self.link.send_close(now, request.serial, outputs);
         }
     }
 }

@@ -106,7 +106,7 @@ fn close_that_a_crashed_planner_missed_reaches_its_successor() {
     fixture.cancel_request(1);
     fixture.advance_time(REPLICA_TIMEOUT);
     fixture.announce_epoch(CELL, NEXT_EPOCH);
-    assert!(fixture.has_sent_cancellation(1, 1));
+    assert!(fixture.has_sent_close(1, 1));
 }
 
 #[test]

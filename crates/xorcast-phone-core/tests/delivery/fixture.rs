@@ -502,8 +502,8 @@ impl Fixture {
         self.log.messages.contains(&(replica, message))
     }
 
-    pub fn has_sent_cancellation(&self, replica: u8, serial: u64) -> bool {
-        self.has_sent(replica, PhoneMessage::Close { serial: RequestSerial(serial), outcome: CloseOutcome::Cancelled })
+    pub fn has_sent_close(&self, replica: u8, serial: u64) -> bool {
+        self.has_sent(replica, PhoneMessage::Close { serial: RequestSerial(serial) })
     }
 
     pub fn list_reported_senders(&self) -> Vec<PhoneId> {

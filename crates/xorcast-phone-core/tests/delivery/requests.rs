@@ -24,7 +24,7 @@ fn undecided_request_is_refused_at_the_timeout_and_a_late_acceptance_is_closed()
     fixture.advance_time(MICROSECOND);
     fixture.send_accepted(2, Clip::new(1, 4).build_accepted(1));
     assert_eq!(get_refusal(&fixture, 1), Some(RefusalReason::Unavailable));
-    assert!(fixture.has_sent_cancellation(0, 1) && fixture.has_sent_cancellation(2, 1));
+    assert!(fixture.has_sent_close(0, 1) && fixture.has_sent_close(2, 1));
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn cancellation_releases_fetches_subscriptions_and_timers() {
     fixture.start_download(1, &clip);
     fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, vec![1, 2]));
     assert!(fixture.cancel_request(1) && !fixture.cancel_request(1));
-    assert!(fixture.has_sent_cancellation(0, 1));
+    assert!(fixture.has_sent_close(0, 1));
     assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 0 }));
     assert_eq!(fixture.log.radio_commands.last(), Some(&RadioCommand::Subscribe(Vec::new())));
     fixture.send_message(0, CoordinatorMessage::RequestsRecorded { sequence: 2 });
@@ -107,7 +107,7 @@ fn altered_manifest_and_full_disk_fail_without_an_acceptance() {
     fixture.start_download(2, &clip);
     use {DownloadError::*, RequestEvent::Failed};
     assert!(matches!(fixture.log.events[..], [(1, Failed(InvalidManifest(_))), (2, Failed(Storage(_)))]));
-    assert!(fixture.has_sent_cancellation(0, 1) && fixture.has_sent_cancellation(0, 2));
+    assert!(fixture.has_sent_close(0, 1) && fixture.has_sent_close(0, 2));
 }
 
 #[test]

@@ -194,8 +194,7 @@ impl CellModel {
             downloads.retain_mut(|Download { phone_index, deadline, progress, .. }| {
                 let sender = &self.phones[*phone_index].sender;
                 if progress.segments[0].deficit == 0 {
-                    let outcome = CloseOutcome::Completed(SourceBytes::default());
-                    sender.send(&PhoneMessage::Close { serial: SERIAL, outcome });
+                    sender.send(&PhoneMessage::Close { serial: SERIAL });
                     if xorcast_net::get_timestamp() > *deadline {
                         let (clip_id, stage) = (String::new(), RequestStage::Late);
                         let reports = vec![RequestReport { serial: SERIAL, clip_id, cell: CellId(0), stage }];
