@@ -1,5 +1,7 @@
 //! Conversion of one field's text to a value.
 
+const GROUP_SEPARATORS: [char; 5] = [',', '.', ' ', '\u{a0}', '\u{202f}'];
+
 /// A type that [`Row::parse_field`](crate::Row::parse_field) can return.
 pub trait Field: Sized {
     /// Completes the message "expected ...".
@@ -31,18 +33,33 @@ impl Field for bool {
     }
 }
 
-/// Accepts a percentage: `7.39%` is 0.0739.
+/// Accepts a percentage: `7.39%` is 0.0739. Accepts digit grouping that cannot be a decimal mark.
 impl Field for f64 {
     const EXPECTED: &'static str = "a finite number without digit grouping";
     const IS_DECIMAL: bool = true;
 
     fn parse_text(text: &str, allows_decimal_comma: bool) -> Option<Self> {
         if let Some(percentage) = text.strip_suffix('%') {
-            return Self::parse_text(&format!("{}e-2", percentage.trim_end()), allows_decimal_comma);
+            // Dividing by 100 would round twice.
+            let percentage =
+                Self::parse_text(percentage.trim_end(), allows_decimal_comma).filter(|_| !percentage.ends_with('%'))?;
+            return format!("{percentage}e-2").parse().ok();
         }
-        let value: Self = if allows_decimal_comma { text.replace(',', ".").parse() } else { text.parse() }.ok()?;
+        let value = if allows_decimal_comma { text.replace(',', ".").parse() } else { text.parse() };
+        let value: Self = value.ok().or_else(|| remove_grouping(text)?.parse().ok())?;
         value.is_finite().then_some(value)
     }
+}
+
+/// Converts `1,240.5`, `1.240,5` or `1 240,5` to `1240.5`. Returns `None` for `1,240`, which is ambiguous.
+fn remove_grouping(text: &str) -> Option<String> {
+    let separator = text.chars().find(|character| GROUP_SEPARATORS.contains(character))?;
+    let decimal_mark = |character: char| character != separator && matches!(character, '.' | ',');
+    let (integer, fraction) = text.split_once(decimal_mark).map_or((text, None), |(head, tail)| (head, Some(tail)));
+    let groups: Vec<_> = integer.split(separator).collect();
+    let is_ambiguous = groups.len() == 2 && fraction.is_none() && !separator.is_whitespace();
+    let is_grouped = groups[1..].iter().all(|group| group.len() == 3) && !is_ambiguous;
+    is_grouped.then(|| groups.concat() + &fraction.map(|digits| format!(".{digits}")).unwrap_or_default())
 }
 
 /// Accepts the suffix `.0`, which data frame libraries add in columns that have empty fields.
@@ -55,7 +72,7 @@ impl Field for u64 {
         if let Ok(value) = text.parse() {
             return Some(value);
         }
-        for separator in [',', '.', ' ', '\u{a0}', '\u{202f}'] {
+        for separator in GROUP_SEPARATORS {
             let groups = text.split(separator).skip(1);
             if groups.clone().count() >= 2 && groups.map(str::len).all(|length| length == 3) {
                 return text.replace(separator, "").parse().ok();

@@ -27,6 +27,7 @@ use totals::TotalsCheck;
 /// The header must end within this many bytes of the start of the file.
 pub const MAX_PREAMBLE_BYTES: u64 = 64 * 1024;
 const ENCODING_ADVICE: &str = "in a spreadsheet, save it as \"CSV UTF-8\"";
+const DECIMAL_MARKS: [char; 2] = ['.', ','];
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
 #[derive(Debug, thiserror::Error)]
@@ -58,10 +59,10 @@ pub struct Row {
     line: u64,
     header: StringRecord,
     record: StringRecord,
-    /// The file's first number with a decimal comma.
-    comma_number: OnceCell<String>,
-    /// The file's first number whose point can be a thousands separator, such as `4.000`.
-    ambiguous_number: OnceCell<String>,
+    /// For each of [`DECIMAL_MARKS`], the file's first number that shows it to be a thousands separator.
+    grouping_numbers: [OnceCell<String>; 2],
+    /// For each, the file's first number in which it can be either, such as `4.000`.
+    ambiguous_numbers: [OnceCell<String>; 2],
 }
 
 impl CsvReader<File> {
@@ -151,27 +152,34 @@ impl Row {
     /// Parses the field of `column`. Only an `Option` accepts an empty field.
     pub fn parse_field<T: Field>(&self, column: &str) -> Result<T, CsvError> {
         let text = self.get_text(column);
-        if T::IS_DECIMAL && self.separator == b';' {
+        if T::IS_DECIMAL {
             self.check_decimal_mark(text)?;
         }
         T::parse_text(text, self.separator == b';')
             .ok_or_else(|| self.make_error(format!("{column} is {text:?}; expected {}", T::EXPECTED)))
     }
 
-    /// Rejects a file in which decimal commas suggest that `4.000` means 4000.
+    /// Rejects a file in which another number, such as `2,5` or `1.200.000`, suggests that `4.000` means 4000.
     fn check_decimal_mark(&self, text: &str) -> Result<(), CsvError> {
-        let is_grouped = |(head, tail): (&str, &str)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3;
-        if text.contains(',') {
-            self.comma_number.get_or_init(|| text.to_owned());
-        } else if text.split_once('.').is_some_and(is_grouped) {
-            self.ambiguous_number.get_or_init(|| text.to_owned());
+        let is_group = |(head, tail): (&str, &str)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3;
+        for (index, mark) in DECIMAL_MARKS.into_iter().enumerate() {
+            let tail = text.split_once(mark).map(|(_, tail)| tail);
+            let has_decimal_comma =
+                mark == '.' && self.separator == b';' && tail.is_none() && text.matches(',').count() == 1;
+            if has_decimal_comma || tail.is_some_and(|tail| tail.contains(DECIMAL_MARKS)) {
+                self.grouping_numbers[index].get_or_init(|| text.to_owned());
+            } else if text.split_once(mark).is_some_and(is_group) {
+                self.ambiguous_numbers[index].get_or_init(|| text.to_owned());
+            }
+            if let Some((grouping, ambiguous)) =
+                self.grouping_numbers[index].get().zip(self.ambiguous_numbers[index].get())
+            {
+                return Err(self.make_error(format!(
+                    "the file has both {grouping:?} and {ambiguous:?}; expected one decimal mark and no digit grouping"
+                )));
+            }
         }
-        match (self.comma_number.get(), self.ambiguous_number.get()) {
-            (Some(comma), Some(point)) => Err(self.make_error(format!(
-                "the file has both {comma:?} and {point:?}; expected one decimal mark and no digit grouping"
-            ))),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     /// Deserializes the row by column name. Use it for files that programs write: values must have Rust's syntax,

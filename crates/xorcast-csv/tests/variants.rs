@@ -60,6 +60,9 @@ fn thousands_point_beside_a_decimal_comma_is_rejected() {
     };
     let message = read_weights("id;weight\na;4.000\nb;2,5\n").unwrap_err().to_string();
     assert!(message.starts_with(r#"f, line 3: the file has both "2,5" and "4.000""#), "{message}");
+    for rows in ["id,weight\na,1.200.000\nb,4.000", "id;weight\na;4,000\nb;1,200.5"] {
+        assert!(read_weights(rows).unwrap_err().to_string().contains("the file has both"), "{rows}");
+    }
     assert_eq!(read_weights("id;weight\na;4.125\nb;2.5\n").unwrap(), [4.125, 2.5]);
 }
 
@@ -110,4 +113,12 @@ fn escaped_text_starts_no_formula_and_reads_back() {
 fn signed_numbers_and_names_are_not_formulas() {
     assert_eq!(["=a", " =1", "+1+1", "-2-3", "@SUM(A1)", "-cmd|x!A0"].map(is_formula), [true; 6]);
     assert_eq!(["-7", "+1.5", "-dQw4_9W", "@club/goal", "'=1", "a=b"].map(is_formula), [false; 6]);
+}
+
+#[test]
+fn decimals_accept_only_unambiguous_grouping() {
+    let parse = |text| <f64 as xorcast_csv::Field>::parse_text(text, false);
+    assert_eq!(["1,240.5", "1.240,5", "1\u{a0}240,5", "124,050.00%"].map(parse), [Some(1240.5); 4]);
+    assert_eq!(["1,240,000", "1.240.000", "1 240 000"].map(parse), [Some(1_240_000.0); 3]);
+    assert_eq!(["1,240", "1,240%", "1,24.5", "1,240.5.0", "12 5", "1.5%%"].map(parse), [None; 6]);
 }

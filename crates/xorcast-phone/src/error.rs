@@ -16,6 +16,8 @@ pub enum StartError {
     Token(TokenError),
     #[error("ticket_cell is {ticket_cell}; expected a number below the venue's cell_count of {cell_count}")]
     InvalidTicketCell { ticket_cell: CellId, cell_count: u32 },
+    #[error("fill_origin is {index}; expected a number below the origin count of {origin_count}")]
+    InvalidFillOrigin { index: usize, origin_count: usize },
     #[error("fill_fraction is {0}; expected a number from 0 to 1")]
     InvalidFillFraction(f64),
     #[error("cannot open the data directory {}: {cause}", path.display())]

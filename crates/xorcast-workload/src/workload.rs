@@ -78,6 +78,9 @@ impl Workload {
                 return Err(row.make_error(format!("clip_id {:?} appears twice", clip.id)));
             }
             clip_count += 1;
+            if clip_count > xorcast_proto::MAX_CLIP_COUNT {
+                return Err(row.make_error(format!("the limit is {} clips", xorcast_proto::MAX_CLIP_COUNT)));
+            }
             Ok(clip)
         })?;
         let mut phone_labels = PhoneLabels::default();

@@ -18,7 +18,7 @@ pub struct HarnessArguments {
     #[arg(long, value_name = "DIRECTORY", default_value_os_t = xorcast_harness::get_default_work_directory())]
     work_directory: PathBuf,
     /// The --log option of the started processes. Their logs are in the output directory.
-    #[arg(long, value_name = "FILTER")]
+    #[arg(long, value_name = "FILTER", value_parser = crate::logging::validate_filter)]
     node_log: Option<String>,
 }
 

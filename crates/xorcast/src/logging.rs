@@ -2,7 +2,7 @@
 
 use std::io::IsTerminal;
 
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{ParseError, Targets};
 use tracing_subscriber::prelude::*;
 
 #[derive(clap::Args)]
@@ -15,6 +15,11 @@ pub struct Arguments {
     /// Write each log record as one line of JSON.
     #[arg(long, global = true)]
     log_json: bool,
+}
+
+/// Returns `text` if it is a valid value of `--log`.
+pub fn validate_filter(text: &str) -> Result<String, ParseError> {
+    text.parse::<Targets>().map(|_| text.to_owned())
 }
 
 pub fn install_subscriber(arguments: Arguments) {

@@ -143,6 +143,10 @@ fn validate_options(options: &PhoneOptions) -> Result<PhoneId, StartError> {
     if ticket_cell.0 >= cell_count {
         return Err(StartError::InvalidTicketCell { ticket_cell, cell_count });
     }
+    let origin_count = options.cluster.origins.len();
+    if let Some(index) = options.fill_origin.filter(|&index| index >= origin_count) {
+        return Err(StartError::InvalidFillOrigin { index, origin_count });
+    }
     if !(0.0..=1.0).contains(&options.fill_fraction) {
         return Err(StartError::InvalidFillFraction(options.fill_fraction));
     }

@@ -64,14 +64,19 @@ fn format_origin(url: &Url) -> Option<String> {
     url.has_host().then(|| format!("{}://{}", url.scheme(), &url[Position::BeforeHost..Position::AfterPort]))
 }
 
+/// Checks and normalizes an app's web origin.
+pub fn parse_origin(origin: &str) -> Result<String, InvalidOrigin> {
+    let url = Url::parse(origin).ok().filter(|url| matches!(&url[Position::BeforePath..], "" | "/"));
+    url.as_ref().and_then(format_origin).ok_or_else(|| InvalidOrigin(origin.to_owned()))
+}
+
 /// The origins whose pages can use the gateway.
 #[derive(Default)]
 pub(super) struct AllowedOrigins(RwLock<BTreeSet<String>>);
 
 impl AllowedOrigins {
     pub fn insert_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {
-        let url = Url::parse(origin).ok().filter(|url| matches!(&url[Position::BeforePath..], "" | "/"));
-        self.0.write().insert(url.as_ref().and_then(format_origin).ok_or_else(|| InvalidOrigin(origin.to_owned()))?);
+        self.0.write().insert(parse_origin(origin)?);
         Ok(())
     }
 

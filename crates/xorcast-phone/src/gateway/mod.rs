@@ -34,6 +34,7 @@ use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
 use xorcast_coding::parse_hash;
 
+pub use self::access::parse_origin;
 use self::access::{AllowedOrigins, Secret, add_cors_headers, build_preflight_response};
 use self::body::Content;
 pub(crate) use self::catalog::format_url;

@@ -364,7 +364,7 @@ impl GeneratorOptions {
             ("--cells", self.cell_count.into(), 1.0, 4096.0),
             ("the phone count of --cells with --cell-size or --cell-sizes", self.count_phones(), 1.0, MAX_PHONE_COUNT),
             ("--cell-size-sigma", self.cell_size_sigma, 0.0, 3.0),
-            ("--clips", self.clip_count.into(), 1.0, 1e5),
+            ("--clips", self.clip_count.into(), 1.0, xorcast_proto::MAX_CLIP_COUNT as f64),
             ("--min-clip-mb", self.min_clip_mb, 1e-6, 1e5),
             ("--max-clip-mb", self.max_clip_mb, self.min_clip_mb, 1e5),
             ("--zipf", self.zipf_exponent, 0.0, 10.0),

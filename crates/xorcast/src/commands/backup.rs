@@ -18,6 +18,12 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { file, api }: Arguments) -> anyhow::Result<()> {
+    anyhow::ensure!(!file.exists(), "cannot create {}: the file exists", file.display());
+    anyhow::ensure!(
+        file.with_file_name(".").is_dir(),
+        "cannot create {}: its directory does not exist",
+        file.display()
+    );
     let backup = api.call_api(async |client| client.download_backup().await)?;
     let (path, byte_count) = (file.display().to_string(), backup.len());
     write_new_file(&file, &backup).with_context(|| format!("cannot create {path}"))?;

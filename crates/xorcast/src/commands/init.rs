@@ -7,6 +7,9 @@ use anyhow::Context;
 use xorcast_net::{Address, ClusterSetup, RadioConfig, Topology, validate_config};
 use xorcast_proto::{Geometry, VenueParameters};
 
+/// With the largest pieces, a clip of this size has the most pieces that the code allows.
+const MAX_TYPICAL_CLIP_BYTES: u64 = 45_000_000_000;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Directory for the configuration and the secrets. No file in it is overwritten.
@@ -35,7 +38,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1000)]
     phones_per_cell: u32,
     /// Size of a typical clip. It sets the piece size, which cannot change once clips are published.
-    #[arg(long, default_value_t = 150_000_000)]
+    #[arg(long, default_value_t = 150_000_000, value_parser = clap::value_parser!(u64).range(1..=MAX_TYPICAL_CLIP_BYTES))]
     typical_clip_bytes: u64,
 }
 

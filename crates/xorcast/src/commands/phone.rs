@@ -50,7 +50,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     gateway_port: u16,
     /// Let the web pages of this origin use the gateway, such as http://127.0.0.1:8000. Repeatable.
-    #[arg(long, value_name = "ORIGIN")]
+    #[arg(long, value_name = "ORIGIN", value_parser = xorcast_phone::gateway::parse_origin)]
     allow_web_origin: Vec<String>,
     /// Run without a radio; the origin serves all requests.
     #[arg(long, conflicts_with = "multicast_group")]

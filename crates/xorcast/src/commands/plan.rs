@@ -40,6 +40,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(directory) => Workload::load(&directory, &overrides, 1)?,
         None => generate_workload(&GeneratorOptions::from_preset(Preset::Reference))?,
     };
+    anyhow::ensure!(
+        (0.0..=1.0).contains(&partial_fill_share),
+        "--partial-fill-share is {partial_fill_share}; expected a value from 0 to 1"
+    );
+    venue.clone().apply_scale(scale)?;
     std::fs::create_dir_all(&output).with_context(|| format!("cannot create {}", output.display()))?;
     let style = indicatif::ProgressStyle::with_template("{pos} simulations in {elapsed}")?;
     let progress = indicatif::ProgressBar::no_length().with_style(style);

@@ -1,6 +1,5 @@
 //! `xorcast radio`.
 
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use tokio::runtime::{Builder, Runtime};
@@ -40,8 +39,8 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     traffic_log: Option<PathBuf>,
     /// Worker threads [default: by the total rate of the server's cells].
-    #[arg(long, value_name = "COUNT")]
-    threads: Option<NonZeroUsize>,
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -60,11 +59,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-fn build_runtime(config: &ClusterConfig, index: usize, threads: Option<NonZeroUsize>) -> std::io::Result<Runtime> {
+fn build_runtime(config: &ClusterConfig, index: usize, threads: Option<u16>) -> std::io::Result<Runtime> {
     let cell_count = config.radios.get(index).map_or(0, |radio| radio.cells.len());
     let required_threads = (cell_count as f64 * config.venue.bus_mbit_s / MBIT_S_PER_THREAD).ceil() as usize;
     let default_threads = required_threads.min(MAX_DEFAULT_THREADS).min(std::thread::available_parallelism()?.get());
-    match threads.map_or(default_threads, NonZeroUsize::get) {
+    match threads.map_or(default_threads, usize::from) {
         0 | 1 => Builder::new_current_thread().enable_all().build(),
         thread_count => Builder::new_multi_thread().worker_threads(thread_count).enable_all().build(),
     }

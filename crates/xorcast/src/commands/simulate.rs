@@ -22,6 +22,9 @@ pub fn run(Arguments { replay, traced_phones }: Arguments) -> anyhow::Result<()>
         allocation: None,
     };
     let workload = replay.load_workload()?;
+    if let Some(&id) = options.traced_phones.iter().find(|&&id| workload.phones.iter().all(|phone| phone.id != id)) {
+        anyhow::bail!("--trace-phone is {id}; expected a phone_id of phones.csv");
+    }
     // A window has one task for each cell and one for the origins. Further threads would only spin.
     let thread_count = rayon::current_num_threads().min(workload.scenario.cell_count as usize + 1);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;

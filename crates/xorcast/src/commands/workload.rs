@@ -31,7 +31,7 @@ enum Command {
     /// Simulate seeded random fault schedules in a small venue, and list the ones that break a promise.
     Stress {
         /// The number of schedules. Their seeds are consecutive, from --seed or 1.
-        #[arg(long, default_value_t = 1000)]
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
         count: u32,
         /// The preset that each seed draws from.
         #[arg(long, default_value = "random", conflicts_with_all = ["beyond_envelope", "phone_pauses"])]
@@ -127,7 +127,7 @@ fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &ArgMatc
     let results = seeds.map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
     progress.finish_and_clear();
     let compute_mean = |get_share: fn(&Figures) -> f64| {
-        100.0 * results.iter().map(|(_, figures)| get_share(figures)).sum::<f64>() / f64::from(count.max(1))
+        100.0 * results.iter().map(|(_, figures)| get_share(figures)).sum::<f64>() / f64::from(count)
     };
     println!(
         "Mean shares: {:.2}% served, {:.2}% played, {:.2}% started within 1 s",

@@ -8,6 +8,7 @@ mod faults;
 mod live_totals;
 mod match_week;
 mod operations;
+mod options;
 mod origin_health;
 mod phone;
 mod placement_durability;
