@@ -1,0 +1,46 @@
+# Learned demand
+
+Pricing, spare grants and top-ups used only the editor's forecast. A highlight published at the catalog's lowest weight
+was hardly placed, and was priced as if nobody else would want it, so the most requested clips were refused most.
+
+## Counting
+
+The counts come from the phones' reports (dashboard.md), so refusals count, also those of a phone without a planner.
+A phone must count once per clip and match, and the batches must name no phone.
+
+| Option | Result |
+| --- | --- |
+| Each planner remembers its phones | Rejected on paper: a move or a takeover counts the phone again |
+| The phone marks a request as a repeat | Rejected on paper: it needs the match number and a file on the phone, and a phone that lies can move the estimate at will |
+| The replica replaces the ID by a keyed hash of phone, clip and match, and the state keeps the hashes until the match ends | Chosen. 9 bytes per viewer, for at most 2^20 viewers. Rotating the signing key during a match counts a phone once more |
+
+## Estimate
+
+Applying a batch adds integers, and halves the recent counts every 30 s. The estimate is computed on reading.
+
+- The forecast is a gamma prior that weighs as much as 1.5 viewers, which is the variance of a log-normal error of 0.7.
+  Alone it learns too slowly: by calculation, a clip forecast at 0.03% that has 20 of 300 requests gets 0.4%. The observed
+  share less 1.5 standard deviations therefore overrides it, and gives 4.4%.
+- A Dirichlet prior would learn as fast, but after 3,000 requests it gives a clip that has none a tenth of its forecast,
+  and a top-up would evict it. It was not built.
+- A clip that is first published during a match has a prior of at least 5%, and only later requests count against it.
+
+No constant was tuned.
+
+## What each part gains
+
+`xorcast workload generate --preset unforecast --cells 8 --seed N`, simulated with whole-clip delivery. Each entry is
+the served share, then that of the ten most requested clips, in percent. No promise was broken.
+
+| Estimate | Seed 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| The forecast alone | 78.3, 88.3 | | | 71.6, 65.6 | |
+| With counts | 79.9, 97.1 | | | 72.2, 72.4 | |
+| With the prior for new clips | 83.3, 100 | 81.4, 100 | 83.1, 100 | 76.8, 97.9 | 79.1, 98.2 |
+| With both, as built | 83.3, 100 | 81.2, 100 | 83.3, 100 | 75.5, 95.9 | 79.3, 98.8 |
+| Both, and `--highlight-weight exact` | 83.1, 100 | 81.1, 100 | 83.1, 100 | 76.9, 98.3 | 79.2, 98.8 |
+
+The expectation was that the counts would matter most. They gain 0.6 to 1.6 points alone, and nothing on top of the prior;
+on seed 4 they lose 1.3 points, for a reason that was not found. The prior gains 5 points because it acts before the burst,
+when a highlight can still be placed: the coded share rises from 45% to 55 to 63%, and the counts leave it at 44%. This preset has no
+requests before halftime, and every new clip in it is popular. The counts are for the days on which that is not so.
