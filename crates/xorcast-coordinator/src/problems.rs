@@ -1,7 +1,7 @@
 //! The faults of servers that only an operator can repair, each with its remedy.
 
 use xorcast_api::{Problem, ServerVersion};
-use xorcast_net::{NodeReport, Survey};
+use xorcast_net::{NodeReport, SampleError, Survey};
 
 use crate::context::{ClockState, Context};
 
@@ -23,6 +23,8 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         summary: format!("Replica {own_index} refuses a replica with another configuration: {difference}"),
         remedy: "Give every server the same cluster.toml, and restart those that had another".to_owned(),
     }));
+    problems
+        .extend(list_incompatible_servers("replica", &replicas).chain(list_incompatible_servers("origin", &origins)));
     match *context.clock_state.borrow() {
         ClockState::Unknown => {}
         ClockState::Wrong { offset_s } => problems.push(describe_clock(&format!("replica {own_index}"), offset_s)),
@@ -31,6 +33,14 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         }
     }
     problems
+}
+
+fn list_incompatible_servers(role: &str, survey: &Survey) -> impl Iterator<Item = Problem> {
+    let indexes = (0..survey.0.len()).filter(|&index| matches!(survey.0[index], Err(SampleError::Incompatible)));
+    indexes.map(move |index| Problem {
+        summary: format!("The release of {role} {index} has another protocol, so it takes no part in the cluster"),
+        remedy: format!("Install the same release on {role} {index} as on the other servers"),
+    })
 }
 
 fn list_wrong_clocks(role: &str, survey: &Survey) -> impl Iterator<Item = Problem> {
@@ -51,7 +61,7 @@ fn describe_clock(server: &str, offset_s: f64) -> Problem {
 
 /// Indexed by origin; `None` if the origin does not answer.
 pub fn list_origin_versions(context: &Context) -> Vec<Option<ServerVersion>> {
-    context.origin_survey.lock().0.iter().map(|sample| Some(describe_version(&sample.as_ref()?.report))).collect()
+    context.origin_survey.lock().0.iter().map(|sample| Some(describe_version(&sample.as_ref().ok()?.report))).collect()
 }
 
 pub fn describe_version(report: &NodeReport) -> ServerVersion {

@@ -45,7 +45,7 @@ async fn survey_servers(context: &Context) -> Result<Infallible, ConfigError> {
                 _ = replicas.surveys.changed() => {
                     let (mut survey, report) = (replicas.surveys.borrow().clone(), context.build_node_report());
                     survey.0[usize::from(context.peers.own_index.0)] =
-                        Some(NodeSample { report, config: config.clone(), clock_offset_s: 0.0, clock_error_s: 0.0 });
+                        Ok(NodeSample { report, config: config.clone(), clock_offset_s: 0.0, clock_error_s: 0.0 });
                     survey.check_agreement(&config)?;
                     context.replica_survey.send_replace(survey);
                 }

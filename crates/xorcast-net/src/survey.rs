@@ -66,14 +66,23 @@ pub struct NodeSample {
     pub clock_error_s: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SampleError {
+    Unreachable,
+    /// The server answers with something other than this release's report.
+    Incompatible,
+}
+
 impl NodeSample {
-    pub async fn fetch(client: &Client, address: &Address) -> Option<Self> {
+    pub async fn fetch(client: &Client, address: &Address) -> Result<Self, SampleError> {
         let sent_at = get_timestamp();
-        let response = client.get(address.format_url(NODE_REPORT_PATH)).timeout(REQUEST_TIMEOUT).send().await.ok()?;
+        let request = client.get(address.format_url(NODE_REPORT_PATH)).timeout(REQUEST_TIMEOUT);
+        let response = request.send().await.map_err(|_| SampleError::Unreachable)?;
         let clock_error_s = get_timestamp().seconds_since(sent_at) / 2.0;
-        let report: NodeReport = response.json().await.ok()?;
-        let config = Arc::new(ClusterConfig::parse(&report.latest_config).ok()?);
-        Some(Self {
+        let body = response.bytes().await.map_err(|_| SampleError::Unreachable)?;
+        let report: NodeReport = serde_json::from_slice(&body).map_err(|_| SampleError::Incompatible)?;
+        let config = Arc::new(ClusterConfig::parse(&report.latest_config).map_err(|_| SampleError::Incompatible)?);
+        Ok(Self {
             clock_offset_s: report.timestamp.seconds_since(sent_at) - clock_error_s,
             clock_error_s,
             config,
@@ -87,13 +96,13 @@ impl NodeSample {
     }
 }
 
-/// The latest sample of each server of one role. `None` if the server did not answer.
+/// The latest sample of each server of one role.
 #[derive(Clone, Debug, Default)]
-pub struct Survey(pub Vec<Option<NodeSample>>);
+pub struct Survey(pub Vec<Result<NodeSample, SampleError>>);
 
 impl Survey {
     pub fn list_samples(&self) -> impl Iterator<Item = (usize, &NodeSample)> + Clone {
-        self.0.iter().enumerate().filter_map(|(index, sample)| Some((index, sample.as_ref()?)))
+        self.0.iter().enumerate().filter_map(|(index, sample)| Some((index, sample.as_ref().ok()?)))
     }
 
     pub fn find_later_config(&self, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
@@ -149,13 +158,14 @@ pub struct Surveyor {
 impl Surveyor {
     pub fn spawn(config: &ClusterConfig, role: ServerRole) -> Result<Self, ConfigError> {
         let (client, addresses) = (build_https_client(config, role, None)?, config.list_http_addresses(role));
-        let (sender, surveys) = watch::channel(Survey(vec![None; addresses.len()]));
+        let (sender, surveys) = watch::channel(Survey(vec![Err(SampleError::Unreachable); addresses.len()]));
         let sample_server = |(index, address): (usize, &Address)| {
             let (client, address, sender) = (client.clone(), address.clone(), sender.clone());
             async move {
                 loop {
                     let sample = NodeSample::fetch(&client, &address).await;
-                    let interval = if sample.is_some() { SAMPLE_INTERVAL } else { RETRY_INTERVAL };
+                    let interval =
+                        if matches!(sample, Err(SampleError::Unreachable)) { RETRY_INTERVAL } else { SAMPLE_INTERVAL };
                     sender.send_modify(|survey| survey.0[index] = sample);
                     sleep(interval).await;
                 }
@@ -169,7 +179,7 @@ impl Surveyor {
 pub async fn wait_for_server(client: &Client, address: &Address, config_revision: u64) -> bool {
     let (start_time, mut answer_time) = (Instant::now(), Instant::now());
     while answer_time.elapsed() < RESTART_TIMEOUT && start_time.elapsed() < READINESS_TIMEOUT {
-        if let Some(sample) = NodeSample::fetch(client, address).await {
+        if let Ok(sample) = NodeSample::fetch(client, address).await {
             answer_time = Instant::now();
             let readiness = client.get(address.format_url("/readyz")).timeout(REQUEST_TIMEOUT).send();
             if sample.report.config_revision >= config_revision
@@ -218,7 +228,9 @@ mod tests {
             let report = NodeReport { is_clock_confirmed, ..NodeReport::new(0, &config) };
             NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 }
         };
-        Survey(clocks.map(|clock| clock.map(create_sample)).into()).find_reference_clock().map(|(index, _)| index)
+        Survey(clocks.map(|clock| clock.map(create_sample).ok_or(SampleError::Unreachable)).into())
+            .find_reference_clock()
+            .map(|(index, _)| index)
     }
 
     #[test]

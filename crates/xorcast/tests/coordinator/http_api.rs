@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use xorcast_api::{ApiError, ErrorBody, Forecast, Phase, Publication};
 use xorcast_harness::{LocalCluster, NodeId, wait_until};
-use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Claims, HttpsListener, Scope, ServerRole, Token, build_https_client, serve_http};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::scripted_phone::{ScriptedPhone, create_publication};
@@ -145,6 +145,21 @@ async fn rejected_catalog_change_changes_nothing() -> Result<()> {
         assert_eq!((clips[0].version, clips[0].clip_hash), (1, valid.manifest.payload.clip_hash));
     }
     Ok(())
+}
+
+/// Like release 0.1.0, the mock has the origins' certificate and answers 404 to a request for its report.
+#[tokio::test]
+async fn status_names_a_server_of_an_earlier_release() -> Result<()> {
+    let mut cluster = start_cluster(1).await?;
+    cluster.stop_node(NodeId::Origin(0)).await;
+    let listener =
+        HttpsListener::new(cluster.setup.config.origins[0].http_address.listen()?, &cluster.setup.origin.tls)?;
+    tokio::spawn(serve_http(listener, Default::default(), drop, std::future::pending()));
+    let is_named = || async {
+        let problems = cluster.operator.api.get_status().await?.problems;
+        Ok(problems.iter().any(|problem| problem.remedy.contains("same release on origin 0")))
+    };
+    wait_until("the problem", TIMEOUT, is_named).await
 }
 
 #[tokio::test]

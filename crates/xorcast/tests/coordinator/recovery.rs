@@ -255,7 +255,13 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
         exits.spawn(command.kill_on_drop(true).output());
     }
     cluster.wait_for_replicas().await?;
-    let reporter = tokio::spawn(send_reports(ScriptedPhone::connect(&cluster.setup, 0, PHONE).await?, 1000, 55_000));
+    // Each replica has a phone, so the writes continue whichever replica stops first.
+    let mut reporters = Vec::new();
+    for (replica, phone) in (0..3).zip((1..).map(PhoneId)) {
+        reporters.push((phone, ScriptedPhone::connect(&cluster.setup, replica, phone).await?));
+    }
+    let send_all = |(phone, connection)| async move { (phone, send_reports(connection, 1000, 55_000).await) };
+    let reporters = JoinSet::from_iter(reporters.into_iter().map(send_all));
     for _ in 0..2 {
         let output = timeout(TIMEOUT, exits.join_next()).await?.unwrap()??;
         let last_line = str::from_utf8(&output.stderr)?.lines().last().unwrap();
@@ -266,14 +272,16 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
         );
     }
     exits.shutdown().await;
-    let acknowledged_count = reporter.await?;
-    assert!((1..1000).contains(&acknowledged_count));
+    let acknowledged_counts = reporters.join_all().await;
+    assert!(acknowledged_counts.iter().all(|(_, count)| (1..1000).contains(count)), "{acknowledged_counts:?}");
 
     for coordinator in &cluster.setup.config.coordinators {
         wait_until("the exit", TIMEOUT, || async { Ok(coordinator.api_address.connect().await.is_err()) }).await?;
     }
     recover_cluster(&mut cluster, false).await?;
-    assert!(count_recorded_reports(&cluster.operator.api, PHONE).await? >= acknowledged_count);
+    for (phone, acknowledged_count) in acknowledged_counts {
+        assert!(count_recorded_reports(&cluster.operator.api, phone).await? >= acknowledged_count);
+    }
     Ok(())
 }
 
