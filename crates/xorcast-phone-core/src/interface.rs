@@ -101,7 +101,7 @@ pub enum RequestEvent {
         retry_after: Duration,
     },
     Completed(CompletedClip),
-    /// Replaces `Accepted` if the download cannot start. No failure of a peer, a replica, an origin or the network causes it.
+    /// Can also replace `Accepted`. No failure of a peer, a replica, an origin or the network causes it.
     Failed(DownloadError),
 }
 

@@ -194,7 +194,7 @@ impl SegmentDownload {
         None
     }
 
-    /// Returns the first stripe if suspects have supplied some of its symbols, unless a stripe has already been verified.
+    /// Returns the first stripe if suspects have supplied some of its symbols, unless a stripe is already verified.
     fn find_suspect_stripe(&self, auditor: &Auditor) -> Option<StripeIndex> {
         let is_undecoded = self.undecoded_stripes.len() == self.store.list_stripes().len();
         (is_undecoded && auditor.count_suspect_symbols(&self.store, 0) > 0).then_some(0)

@@ -1,7 +1,8 @@
 //! Chooses the senders that a repair withholds when a stripe has too many wrong symbols to locate.
 //!
-//! Other holders then send the same pieces. Of two senders whose copies differ, at least one is malicious, so those are a
-//! vertex cover of the conflicts. Every choice is only a guess: the stripe's hash tests it, and nobody is reported for it.
+//! Other holders then send the same pieces. Of two senders whose copies differ, at least one is malicious, so the
+//! malicious ones are a vertex cover of the conflicts. Every choice is only a guess: the stripe's hash tests it, and
+//! nobody is reported for it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};

@@ -89,7 +89,7 @@ impl Fetch {
         &self.query.pieces()[self.received_count..]
     }
 
-    /// Returns the pieces of a chunk of `length` items, or `None` if the chunk is not the next one or has a wrong length.
+    /// Returns the pieces of a chunk of `length` items, or `None` if it is out of order or has a wrong length.
     fn list_chunk_pieces(&self, offset: u32, length: usize, piece_length: usize) -> Option<&[PieceIndex]> {
         let is_valid =
             self.attempt_offset + offset as usize == self.received_count && length.is_multiple_of(piece_length);

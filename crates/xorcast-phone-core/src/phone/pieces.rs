@@ -108,7 +108,7 @@ impl RetainedPieces {
 
 /// Applies a phone's limits to `clips`, whose last element is new and stays. Returns whether it has removed one.
 ///
-/// Too many clips lose the smallest, so that a stream of small files evicts no large one. Too many bytes lose the oldest.
+/// The byte limit evicts the oldest. The count limit evicts the smallest, so that small files evict no large one.
 fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> bool {
     let previous_count = clips.len();
     while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {

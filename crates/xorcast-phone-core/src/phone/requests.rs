@@ -278,7 +278,7 @@ impl Phone {
         }
     }
 
-    /// Announces each unconfirmed acceptance for `content`, or repeats the request if the phone lacks more than admitted.
+    /// Announces each unconfirmed acceptance for `content`, or repeats a request that lacks more than admitted.
     fn confirm_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
         let mut index = 0;
         while let Some(request) = self.accepted_requests.get_mut(index) {
