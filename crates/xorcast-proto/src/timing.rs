@@ -8,7 +8,7 @@ pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
 /// A phone reports each accepted request's progress at this interval.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// The same interval while a segment that a player needs within about a second is incomplete.
+/// The same interval while a segment that a player needs within 0.5 s is incomplete.
 pub const URGENT_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// A phone that has waited this long for any reply of its planner tells the other replicas.
 pub const PLANNER_TIMEOUT: Duration = Duration::from_millis(500);

@@ -78,7 +78,7 @@ fn reports_are_frequent_only_while_a_player_is_about_to_need_an_incomplete_segme
     };
     assert_eq!(count_reports(&mut fixture, Duration::from_secs(1)), 20);
     fixture.deliver_pieces(PEER, &clip, clip.list_pieces(0, 0..4));
-    assert_eq!(count_reports(&mut fixture, SEGMENT_DURATION - Duration::from_secs(1)), 15);
+    assert_eq!(count_reports(&mut fixture, SEGMENT_DURATION - 2 * PROGRESS_INTERVAL), 18);
     assert_eq!(count_reports(&mut fixture, Duration::from_secs(1)), 20);
 }
 
