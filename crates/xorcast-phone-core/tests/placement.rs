@@ -63,7 +63,7 @@ impl Model {
             piece_bytes: PIECE_BYTES,
             payload_geometry: GEOMETRY,
             fill_fraction,
-            seed: 1,
+            random_state: 1,
         };
         let mut model = Self {
             now: Timestamp(1_000_000),

@@ -42,11 +42,11 @@ pub struct PlacementConfig {
     pub piece_bytes: u64,
     /// The geometry of the payloads that this phone handles.
     pub payload_geometry: Geometry,
-    /// The share of its assignment that the phone downloads before a match, from 0 to 1. With less than 1, it adds
+    /// The fraction of its assignment that the phone downloads before a match, from 0 to 1. With less than 1, it adds
     /// only newly published clips during the match.
     pub fill_fraction: f64,
-    /// Seeds the choice of replicas and the jitter of retries.
-    pub seed: u64,
+    /// Determines the choice of replicas and the jitter of retries.
+    pub random_state: u64,
 }
 
 /// The driver executes outputs in order.
@@ -134,7 +134,7 @@ impl Placement {
             config,
             create_buffer,
             radio: RadioFill::default(),
-            random: fastrand::Rng::with_seed(config.seed),
+            random: fastrand::Rng::with_seed(config.random_state),
             inventory: holdings.into_iter().collect(),
             exchange: Exchange::default(),
             plan: FillPlan::default(),

@@ -42,7 +42,7 @@ impl PlacementState {
             piece_bytes: options.cluster.venue.geometry.piece_bytes(),
             payload_geometry: options.cluster.venue.geometry,
             fill_fraction: options.fill_fraction,
-            seed: u64::from_le_bytes(generate_random_bytes()),
+            random_state: u64::from_le_bytes(generate_random_bytes()),
         };
         let holdings = storage.cache.list_holdings();
         let mut machine =

@@ -74,7 +74,7 @@ impl PlacementDriver {
         context: &Context,
         phone: &xorcast_workload::Phone,
         assignment: Assignment,
-        seed: u64,
+        random_state: u64,
     ) -> (Self, Vec<Command>) {
         let config = PlacementConfig {
             ticket_cell: phone.ticket_cell,
@@ -82,7 +82,7 @@ impl PlacementDriver {
             piece_bytes: context.parameters.geometry.piece_bytes(),
             payload_geometry: context.payload_geometry,
             fill_fraction: phone.fill_fraction,
-            seed,
+            random_state,
         };
         let mut driver = Self {
             config,
