@@ -4,7 +4,7 @@ use xorcast_proto::{AssignmentEntry, Role};
 
 use crate::permutation::derive_key;
 use crate::piece_list::RolePosition;
-use crate::{Allocation, MILLIPIECES_PER_PIECE};
+use crate::{Allocation, ClipAllocation, MILLIPIECES_PER_PIECE};
 
 /// Cache bytes that each stored piece uses in addition to its payload.
 pub const PIECE_OVERHEAD_BYTES: u64 = 8;
@@ -29,6 +29,14 @@ pub(crate) fn count_entry_bytes(piece_bytes: u64, piece_count: u32) -> u64 {
     u64::from(piece_count) * (piece_bytes + PIECE_OVERHEAD_BYTES) + u64::from(piece_count > 0) * ENTRY_OVERHEAD_BYTES
 }
 
+/// Returns a pseudo-random number, divided by the cube of the clip's stored fraction (journal/allocation.md).
+fn get_download_key(role_key: u64, clip: &ClipAllocation) -> u128 {
+    let source_millipieces = u128::from(clip.layout.source_piece_count) * u128::from(MILLIPIECES_PER_PIECE);
+    // A fixed-point number with 4 fractional bits, below 2^30.
+    let inverse_fraction = (16 * source_millipieces / u128::from(clip.millipiece_count.max(1))).min(1 << 30);
+    u128::from(derive_key(role_key, clip.layout.content.0.into()) >> 32) * inverse_fraction.pow(3)
+}
+
 /// A clip of which the phone stores a fraction.
 struct PartialClip {
     clip_index: usize,
@@ -47,8 +55,8 @@ impl Allocation {
     /// Returns the entries of `role` in download order. No entry is empty.
     ///
     /// The entries fill `quota_bytes` to within one entry of one piece, unless every clip fits whole or a
-    /// download limit applies. Whole clips come first, by priority. The order of the others differs between roles, so
-    /// partial fills leave no common gap.
+    /// download limit applies. Whole clips come first, by priority. The others tend to follow by descending stored
+    /// fraction, because those give the most XOR partners. Their order differs between roles.
     pub fn build_assignment(&self, role: Role, quota_bytes: u64) -> Vec<AssignmentEntry> {
         let piece_counts = self.count_pieces_per_clip(role, quota_bytes);
         let role_key = derive_key(u64::MAX, role.0.into());
@@ -56,11 +64,11 @@ impl Allocation {
             .filter(|&(index, _)| piece_counts[index] > 0)
             .map(|(index, clip)| {
                 let is_whole = piece_counts[index] == clip.layout.source_piece_count;
-                (if is_whole { 0 } else { derive_key(role_key, clip.layout.content.0.into()) }, index)
+                (if is_whole { 0 } else { get_download_key(role_key, clip) }, index)
             })
             .collect();
         order.sort_unstable();
-        let build_entry = |(_, index): (u64, usize)| AssignmentEntry {
+        let build_entry = |(_, index): (u128, usize)| AssignmentEntry {
             layout: self.clips[index].layout,
             encoding_hash: self.clips[index].encoding_hash,
             piece_count: piece_counts[index],

@@ -13,7 +13,7 @@ pub struct Calibration {
     pub drain_share: f64,
     /// Share of the concurrent requesters of a clip that one plain transmission also serves.
     pub multicast_efficiency: f64,
-    /// Share of the possible two-term XORs that the planner can use.
+    /// Share of the possible two-term XORs that the planner can use. Early segments have few partners.
     pub pair_efficiency: f64,
     /// Share of the possible three-term XORs that the planner can use.
     pub triple_efficiency: f64,
@@ -51,7 +51,7 @@ impl Calibration {
         origin_efficiency: 0.539,
         drain_share: 0.415,
         multicast_efficiency: 0.985,
-        pair_efficiency: 0.843,
+        pair_efficiency: 0.45,
         triple_efficiency: 0.434,
         pair_gain: 1.048,
         triple_gain: 0.192,

@@ -28,7 +28,7 @@ pub(crate) struct ClipClass {
     pub priority: f64,
 }
 
-/// The originals by descending priority.
+/// Clips of one rendition, by descending priority.
 #[derive(Clone, Debug)]
 pub struct RankedCatalog {
     pub(crate) clips: Vec<ClipForecast>,
@@ -37,7 +37,12 @@ pub struct RankedCatalog {
 }
 
 impl RankedCatalog {
+    /// Ranks the originals among `clips`.
     pub fn new(clips: &[ClipForecast]) -> Self {
+        Self::for_rendition(clips, Rendition::Original)
+    }
+
+    pub(crate) fn for_rendition(clips: &[ClipForecast], rendition: Rendition) -> Self {
         let read_weight =
             |clip: &ClipForecast| if clip.forecast_weight.is_finite() { clip.forecast_weight } else { 0.0 };
         let max_weight = clips.iter().map(read_weight).fold(f64::MIN_POSITIVE, f64::max);
@@ -46,8 +51,7 @@ impl RankedCatalog {
             let piece_count = f64::from(clip.source_piece_count.max(1));
             (*clip, [weight, weight * piece_count, piece_count, weight / piece_count.powf(SIZE_EXPONENT)])
         };
-        let mut rows: Vec<_> =
-            clips.iter().filter(|clip| clip.rendition == Rendition::Original).map(build_row).collect();
+        let mut rows: Vec<_> = clips.iter().filter(|clip| clip.rendition == rendition).map(build_row).collect();
         rows.sort_by(|(left, [.., left_priority]), (right, [.., right_priority])| {
             right_priority.total_cmp(left_priority).then(left.content.cmp(&right.content))
         });

@@ -1,12 +1,21 @@
 //! The storage of the low renditions, which is set aside before the originals divide the rest.
 
-use xorcast_proto::{Layout, Rendition, Scheme, SubsetFamily, VenueParameters};
+use xorcast_proto::{Rendition, Scheme, VenueParameters};
 
 use crate::assignment::count_entry_bytes;
-use crate::policy::{count_placed_pieces, count_spread_copies};
-use crate::{ClipAllocation, ClipForecast, MILLIPIECES_PER_PIECE};
+use crate::policy::{count_spread_copies, uses_xor};
+use crate::{
+    AllocationPolicy, CACHE_OVERHEAD_BYTES, ClipAllocation, ClipForecast, ENTRY_OVERHEAD_BYTES, RankedCatalog,
+};
 
-/// Limit on the low renditions' share of the typical quota.
+/// The share of the typical quota that makes popular low renditions coded, or whole in the schemes without XOR. They
+/// take most of the airtime of an overloaded cell (journal/allocation.md).
+const POPULAR_QUOTA_SHARE: f64 = 0.03;
+/// One in this many low renditions is coded.
+const CODED_RANK_DIVISOR: usize = 3;
+const PRIORITY_EXPONENT: f64 = 0.7;
+const CODE_EXPANSION: f64 = 1.6;
+/// Limit on all low renditions' share of the typical quota.
 const MAX_QUOTA_SHARE: f64 = 0.3;
 
 /// Returns the allocation of the low renditions among `clips`, and the bytes that it uses on a typical phone.
@@ -17,31 +26,25 @@ pub(crate) fn allocate_low_renditions(
     parameters: &VenueParameters,
     clips: &[ClipForecast],
 ) -> (Vec<ClipAllocation>, u64) {
-    let mut clips: Vec<_> = clips.iter().filter(|clip| clip.rendition == Rendition::Low).collect();
-    clips.sort_by(|left, right| right.forecast_weight.total_cmp(&left.forecast_weight));
-    let (role_count, piece_bytes) = (parameters.phones_per_cell.max(1), parameters.geometry.piece_bytes());
-    let total_bytes =
-        clips.iter().map(|clip| count_entry_bytes(piece_bytes, clip.source_piece_count)).sum::<u64>() as f64;
-    let max_fraction = (MAX_QUOTA_SHARE * parameters.typical_quota_bytes as f64 / total_bytes.max(1.0)).min(1.0);
+    let catalog = RankedCatalog::for_rendition(clips, Rendition::Low);
+    let (clip_count, quota_bytes) = (catalog.clips.len(), parameters.typical_quota_bytes as f64);
     let copy_count = if parameters.scheme == Scheme::Origin { 0.0 } else { count_spread_copies(parameters) };
-    let fraction = (copy_count / f64::from(role_count)).min(max_fraction);
-    let (expansion, family) = match parameters.scheme {
-        Scheme::Random => (1.0, SubsetFamily::Random),
-        _ => ((fraction * f64::from(role_count)).max(1.0), SubsetFamily::Balanced { role_count }),
+    let policy = AllocationPolicy {
+        whole_rank_limit: 0,
+        coded_rank_limit: if uses_xor(parameters.scheme) { clip_count.div_ceil(CODED_RANK_DIVISOR) } else { 0 },
+        tail_start_rank: clip_count,
+        priority_exponent: PRIORITY_EXPONENT,
+        code_expansion: CODE_EXPANSION,
+        copies_per_cell: copy_count,
+        tail_copies_per_cell: copy_count,
     };
-    let allocate_clip = |&&ClipForecast { content, encoding_hash, source_piece_count, .. }: &&ClipForecast| {
-        let placed_piece_count = count_placed_pieces(source_piece_count, expansion);
-        ClipAllocation {
-            layout: Layout { content, source_piece_count, placed_piece_count, family },
-            encoding_hash,
-            millipiece_count: (fraction * f64::from(source_piece_count * MILLIPIECES_PER_PIECE)) as u32,
-        }
-    };
-    let allocations: Vec<_> = clips.iter().map(allocate_clip).collect();
-    let count_bytes = |clip: &ClipAllocation| {
-        let piece_count = clip.get_mean_piece_count();
-        count_entry_bytes(piece_bytes, piece_count.ceil() as u32) as f64 * piece_count / piece_count.ceil().max(1.0)
-    };
-    let used_bytes = allocations.iter().map(count_bytes).sum::<f64>() as u64;
-    (allocations, used_bytes)
+    let count_bytes =
+        |clip: &ClipForecast| count_entry_bytes(parameters.geometry.piece_bytes(), clip.source_piece_count);
+    let whole_bytes = catalog.clips.iter().map(count_bytes).sum::<u64>() as f64;
+    let spread_bytes = whole_bytes * copy_count / f64::from(parameters.phones_per_cell.max(1))
+        + (clip_count as u64 * ENTRY_OVERHEAD_BYTES) as f64;
+    let used_bytes =
+        (spread_bytes + POPULAR_QUOTA_SHARE * quota_bytes).min(MAX_QUOTA_SHARE * quota_bytes).min(whole_bytes) as u64;
+    let parameters = VenueParameters { typical_quota_bytes: used_bytes + CACHE_OVERHEAD_BYTES, ..parameters.clone() };
+    (policy.build_allocation(&parameters, &catalog).clips, used_bytes)
 }

@@ -111,7 +111,7 @@ fn catalog_that_fits_the_quota_is_stored_as_source_pieces() {
 }
 
 #[test]
-fn half_filled_phones_store_half_of_every_partial_clip() {
+fn half_filled_phones_store_the_clips_with_the_largest_fractions_first() {
     let (parameters, _, allocation) = build_reference(Scheme::Coded);
     let mut piece_counts = BTreeMap::<_, [f64; 2]>::new();
     for role in 0..1000 {
@@ -125,7 +125,13 @@ fn half_filled_phones_store_half_of_every_partial_clip() {
         let [first_half, second_half] = piece_counts[&clip.layout.content];
         let expected_count = 1000.0 * clip.get_mean_piece_count();
         assert!(((first_half + second_half) / expected_count - 1.0).abs() < 0.01, "{clip:?}");
-        assert!((first_half / expected_count - 0.5).abs() < 0.08, "{clip:?}");
+        let early_share = first_half / expected_count;
+        match allocation.clips.iter().position(|other| other == clip).unwrap() {
+            ..100 => assert!(early_share > 0.99, "{clip:?}"),
+            // The tail clips are equal, so none is missing from all partial fills.
+            500.. => assert!((0.05..0.5).contains(&early_share), "{early_share} of {clip:?}"),
+            _ => {}
+        }
     }
 }
 
@@ -243,7 +249,7 @@ fn cell_can_rebuild_every_low_rendition_after_the_tolerated_sharer_loss() {
             .flat_map(|role| allocation.build_assignment(Role(role), parameters.typical_quota_bytes))
             .collect();
         for content in [1001, 1300, 1600] {
-            assert!(find_clip(&allocation, content).estimate_available_pieces(1000, 0.77) > 280.0, "{scheme}");
+            assert!(find_clip(&allocation, content).estimate_available_pieces(1000, 0.77) >= 280.0, "{scheme}");
             let stored = entries.iter().filter(|entry| entry.layout.content == ContentId(content));
             let copy_count = f64::from(stored.map(|entry| entry.piece_count).sum::<u32>()) / 280.0;
             assert!(copy_count > 4.4, "{scheme} stores {copy_count} copies of {content}");
