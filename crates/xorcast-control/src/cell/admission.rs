@@ -14,8 +14,8 @@ use xorcast_proto::{
     RefusalReason, Rendition, RequestId, Timestamp,
 };
 
+use super::context::{Context, TICK_INTERVAL};
 use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
-use super::{Context, TICK_INTERVAL};
 use crate::{ClipVersion, Command, Phase, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.

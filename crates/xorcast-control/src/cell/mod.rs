@@ -2,6 +2,7 @@
 
 mod admission;
 mod broadcast;
+mod context;
 mod fill;
 mod ownership;
 mod planner_term;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use broadcast::{Broadcast, FIRST_BATCH_SIZE};
+use context::{Context, Shared, TICK_INTERVAL};
 use ownership::{Decision, Ownership};
 use planner_term::PlannerTerm;
 use radio_monitor::RadioMonitor;
@@ -22,12 +24,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use statistics::*;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Timestamp};
 
-use crate::{
-    CellInput, Command, ControlConfig, Output, PlannerSummary, ProposalId, ReplicaInput, SessionId, VenueState,
-};
+use crate::{CellInput, ControlConfig, Output, PlannerSummary, ReplicaInput, SessionId, VenueState};
 
-/// Resolution of the controller's own timeouts.
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A planner that has not run for this long is discarded: its queued input would renew leases that have expired.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -47,38 +45,6 @@ pub struct CellController {
     last_call_at: Timestamp,
     search_effort: f64,
     retired_totals: PlannerTotals,
-}
-
-/// What a [`PlannerTerm`] uses but outlives it.
-struct Shared {
-    config: Arc<ControlConfig>,
-    cell: CellId,
-    counters: CellCounters,
-    last_proposal_serial: u64,
-    random: fastrand::Rng,
-}
-
-/// The arguments of one call into a [`PlannerTerm`].
-struct Context<'a> {
-    now: Timestamp,
-    state: &'a VenueState,
-    outputs: &'a mut Vec<Output>,
-    shared: &'a mut Shared,
-}
-
-impl Context<'_> {
-    fn send_message(&mut self, phone: PhoneId, message: CoordinatorMessage) {
-        self.outputs.push(Output::Phone { phone, message });
-    }
-
-    fn allocate_proposal_serial(&mut self) -> u64 {
-        self.shared.last_proposal_serial += 1;
-        self.shared.last_proposal_serial
-    }
-
-    fn propose_command(&mut self, serial: u64, command: Command) {
-        self.outputs.push(Output::Propose { id: ProposalId { cell: Some(self.shared.cell), serial }, command });
-    }
 }
 
 impl CellController {

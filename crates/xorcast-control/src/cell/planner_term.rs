@@ -14,8 +14,8 @@ use xorcast_proto::{
     Timestamp, VenueParameters,
 };
 
-use super::Context;
 use super::admission::PendingRequest;
+use super::context::Context;
 use super::fill::FillScheduler;
 use super::resumption::{ACCEPTANCE_GRACE_PERIOD, ResumptionCount};
 use super::warm_up::WarmUp;

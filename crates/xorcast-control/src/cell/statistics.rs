@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_planner::PlannerStatistics;
 use xorcast_proto::{CellId, Epoch, MAX_TERMS};
 
-use super::RadioState;
+use super::radio_monitor::RadioState;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CellStatistics {

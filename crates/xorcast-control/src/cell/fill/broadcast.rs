@@ -8,10 +8,11 @@ use xorcast_placement::list_pieces;
 use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, CoordinatorMessage, FillCommand, Layout, PhoneId, PieceIndex, Timestamp};
 
+use super::demands::Demands;
 use super::pacer::{Pacer, RoundIndex};
 use super::relays::Relays;
 use super::sharers::Sharers;
-use super::{Context, Demands};
+use crate::cell::context::Context;
 
 /// A phone that has not answered a poll within this time, after one round trip, is left out until its next demand.
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);

@@ -4,6 +4,7 @@
 //! through one relay, so the origin's cost does not depend on the number of phones that store it. All state is soft.
 
 mod broadcast;
+mod demands;
 mod pacer;
 mod relays;
 mod sharers;
@@ -19,10 +20,11 @@ use xorcast_proto::{
 };
 
 use self::broadcast::{Broadcast, Outcome};
+use self::demands::Demands;
 use self::pacer::{Pacer, ROUND_INTERVAL};
 use self::relays::Relays;
 use self::sharers::Sharers;
-use super::Context;
+use super::context::Context;
 use crate::Phase;
 
 /// Clip versions that are broadcast at once, so that one uses the bus while others wait for phones or the origin.
@@ -34,34 +36,6 @@ const SELECTION_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay between two broadcasts of one version doubles from the first value to the second. It bounds the
 /// transmissions that a phone can cause by never completing.
 const BACKOFF_RANGE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(64));
-
-/// For each phone, the clip versions of which it lacks pieces, in ascending order. No list is empty.
-#[derive(Default)]
-struct Demands(FxHashMap<PhoneId, Vec<ContentId>>);
-
-impl Demands {
-    fn list_phones(&self, content: ContentId) -> impl Iterator<Item = PhoneId> {
-        self.0.iter().filter(move |(_, contents)| contents.binary_search(&content).is_ok()).map(|(&phone, _)| phone)
-    }
-
-    fn set_contents(&mut self, phone: PhoneId, mut contents: Vec<ContentId>) {
-        contents.sort_unstable();
-        contents.dedup();
-        if contents.is_empty() {
-            self.0.remove(&phone);
-        } else {
-            self.0.insert(phone, contents);
-        }
-    }
-
-    fn remove_content(&mut self, phone: PhoneId, content: ContentId) {
-        let Some(contents) = self.0.get_mut(&phone) else { return };
-        contents.retain(|&other| other != content);
-        if contents.is_empty() {
-            self.0.remove(&phone);
-        }
-    }
-}
 
 #[derive(Clone, Copy)]
 struct Backoff {

@@ -9,8 +9,8 @@ use xorcast_proto::{
     ContentId, CoordinatorMessage, FILL_RELAY_PIECES, Grant, GrantSerial, PhoneId, PieceIndex, Priority, Timestamp,
 };
 
-use super::Context;
 use super::sharers::Sharers;
+use crate::cell::context::Context;
 
 /// Separates these grants from the planner's.
 const FILL_SERIAL_FLAG: u64 = 1 << 63;

@@ -1,0 +1,44 @@
+//! What the parts of a planner's term receive from their controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, Timestamp};
+
+use super::statistics::CellCounters;
+use crate::{Command, ControlConfig, Output, ProposalId, VenueState};
+
+/// Resolution of the controller's own timeouts.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a planner's term uses but outlives it.
+pub(super) struct Shared {
+    pub(super) config: Arc<ControlConfig>,
+    pub(super) cell: CellId,
+    pub(super) counters: CellCounters,
+    pub(super) last_proposal_serial: u64,
+    pub(super) random: fastrand::Rng,
+}
+
+/// The arguments of one call into a planner's term.
+pub(super) struct Context<'a> {
+    pub(super) now: Timestamp,
+    pub(super) state: &'a VenueState,
+    pub(super) outputs: &'a mut Vec<Output>,
+    pub(super) shared: &'a mut Shared,
+}
+
+impl Context<'_> {
+    pub(super) fn send_message(&mut self, phone: PhoneId, message: CoordinatorMessage) {
+        self.outputs.push(Output::Phone { phone, message });
+    }
+
+    pub(super) fn allocate_proposal_serial(&mut self) -> u64 {
+        self.shared.last_proposal_serial += 1;
+        self.shared.last_proposal_serial
+    }
+
+    pub(super) fn propose_command(&mut self, serial: u64, command: Command) {
+        self.outputs.push(Output::Propose { id: ProposalId { cell: Some(self.shared.cell), serial }, command });
+    }
+}
