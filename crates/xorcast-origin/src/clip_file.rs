@@ -7,17 +7,20 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use xorcast_coding::{ManifestError, Signable, get_stripe_range, hash_bytes, hash_encoding};
 use xorcast_coding::{validate_clip_size, validate_manifest};
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, count_code_pieces};
 
 use crate::region::Region;
 use crate::store::Damage;
-use crate::stripes::{Workspace, count_group_stripes, locate_rows, process_groups, visit_stripes};
+use crate::stripes::{StripeGroup, list_groups};
 
 const LENGTH_BYTES: u64 = 4;
 /// Five segments of 1,024 stripes have 164 kB of hashes.
 const MAX_HEADER_BYTES: u32 = 16 << 20;
+/// A download holds this much of the clip, unless one stripe is larger.
+const CHUNK_BYTES: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct ClipFile {
@@ -88,27 +91,24 @@ impl ClipFile {
     /// Returns the segment's stripe hashes.
     fn write_segment(&self, segment: usize, content: &Region) -> io::Result<Vec<Hash>> {
         let (codeword, output) = self.locate_segment(segment);
-        let (piece_count, symbol_bytes) = (codeword.source_piece_count, codeword.geometry.symbol_bytes as usize);
+        let (geometry, piece_count) = (codeword.geometry, codeword.source_piece_count);
         let start = self.manifest.get_segment_range(segment).start;
-        let hashes = process_groups(&codeword, piece_count, |workspace, hashes: &mut Vec<Hash>, stripes| {
-            let (Workspace { coder, output_rows, stripe_bytes, .. }, rows) =
-                (workspace, locate_rows(&codeword, &stripes));
-            output_rows.resize(piece_count as usize * rows.row_bytes, 0);
-            for (stripe, offset) in stripes.zip((0..).step_by(symbol_bytes)) {
-                let range = get_stripe_range(&codeword, stripe);
-                stripe_bytes.resize(range.len(), 0);
-                let mut unread = &mut stripe_bytes[..];
-                for part in self.manifest.list_file_ranges(start + range.start as u64..start + range.end as u64) {
-                    let target = unread.split_off_mut(..(part.end - part.start) as usize);
-                    content.read_bytes(part.start, target.expect("the parts add up to the stripe"))?;
-                }
-                hashes.push(hash_bytes(stripe_bytes));
-                let symbols = &mut output_rows[offset..];
-                coder.encode_stripe_into(&codeword, stripe_bytes, 0..piece_count, symbols, rows.row_bytes);
+        let read_stripe = |(stripe, symbols): (_, &mut [u8])| {
+            let (range, mut unread) = (get_stripe_range(&codeword, stripe), &mut *symbols);
+            for part in self.manifest.list_file_ranges(start + range.start as u64..start + range.end as u64) {
+                let target = unread.split_off_mut(..(part.end - part.start) as usize);
+                content.read_bytes(part.start, target.expect("the parts fit the stripe"))?;
             }
-            output.write_rows(rows, output_rows)
-        });
-        Ok(hashes?.concat())
+            unread.fill(0);
+            Ok(hash_bytes(&symbols[..range.len()]))
+        };
+        let (mut group, mut hashes) = (StripeGroup::new(geometry, piece_count), Vec::new());
+        for stripes in list_groups(geometry, piece_count) {
+            group.select_stripes(stripes);
+            hashes.extend(group.iterate_stripes().map(read_stripe).collect::<io::Result<Vec<_>>>()?);
+            group.write_pieces(&output)?;
+        }
+        Ok(hashes)
     }
 
     /// Returns the manifest of the segment's codeword, and its source pieces.
@@ -125,7 +125,6 @@ pub struct ContentReader {
     unread: Vec<Range<u64>>,
     /// The latest group of stripes, with its offset in the stream.
     group: (u64, Bytes),
-    workspace: Workspace,
 }
 
 impl ContentReader {
@@ -140,7 +139,7 @@ impl ContentReader {
             Vec::from_iter(file.manifest.list_file_ranges(0..file.manifest.size_bytes).into_iter().map(locate_extent));
         extents.sort_by_key(|&(file_offset, _)| std::cmp::Reverse(file_offset));
         let unread = extents.into_iter().map(|(_, range)| range).collect();
-        Self { file, unread, group: Default::default(), workspace: Workspace::default() }
+        Self { file, unread, group: Default::default() }
     }
 
     /// Returns `None` at the end of the file.
@@ -156,18 +155,17 @@ impl ContentReader {
     }
 
     /// Reads a group of stripes whose first one holds the byte at `offset` of the stream.
-    fn read_group(&mut self, offset: u64) -> Result<(u64, Bytes), Damage> {
+    fn read_group(&self, offset: u64) -> Result<(u64, Bytes), Damage> {
         let ranges = (0..).map(|segment| (segment, self.file.manifest.get_segment_range(segment)));
         let (segment, range) = { ranges }.find(|(_, range)| offset < range.end).expect("the offset is in the stream");
         let (codeword, source) = self.file.locate_segment(segment);
         let stripe_bytes = u64::from(codeword.source_piece_count) * u64::from(codeword.geometry.symbol_bytes);
         let first = ((offset - range.start) / stripe_bytes) as u16;
-        let length = count_group_stripes(&codeword, codeword.source_piece_count);
-        let stripes = first..first.saturating_add(length).min(codeword.geometry.stripe_count);
-        let mut bytes = Vec::with_capacity(stripes.len() * stripe_bytes as usize);
-        visit_stripes(&codeword, &source, stripes, &mut self.workspace, |stripe, _, _, _| {
-            bytes.extend_from_slice(stripe)
-        })?;
+        let end = (u64::from(first) + (CHUNK_BYTES / stripe_bytes).max(1)).min(codeword.geometry.stripe_count.into());
+        let mut group = StripeGroup::new(codeword.geometry, codeword.source_piece_count);
+        group.read_source(&codeword, &source, first..end as u16)?;
+        let mut bytes = group.into_bytes();
+        bytes.truncate((codeword.size_bytes - u64::from(first) * stripe_bytes) as usize);
         Ok((range.start + u64::from(first) * stripe_bytes, bytes.into()))
     }
 }

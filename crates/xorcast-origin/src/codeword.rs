@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
-use xorcast_coding::digest_piece;
+use xorcast_coding::{Coder, digest_piece, get_stripe_range};
 use xorcast_proto::{Hash, Manifest, PieceIndex};
 
 use crate::region::Region;
 use crate::store::{Damage, StoreError};
-use crate::stripes::{PartialChecksums, locate_rows, process_groups, visit_stripes};
+use crate::stripes::{StripeGroup, list_groups};
 
 /// Pieces that one read takes for hashing.
 const DIGEST_GROUP_LENGTH: usize = 16;
@@ -122,44 +122,30 @@ impl Codeword {
 
     /// Verifies the source pieces, and writes the recovery pieces of `output`, which are whole blocks.
     fn run_pass(&self, output: Option<(Region, Range<u32>)>) -> Result<(), StoreError> {
-        let (manifest, needs_source) = (&self.manifest, self.blocks[0].get().is_none());
-        let output_count = output.as_ref().map_or(0, |(_, pieces)| pieces.len());
-        let buffered_count = manifest.source_piece_count + output_count as u32;
-        let parts = process_groups(manifest, buffered_count, |workspace, checksums, stripes| {
-            let (source_checksums, output_checksums): &mut (PartialChecksums, PartialChecksums) = checksums;
-            let rows = locate_rows(manifest, &stripes);
-            workspace.output_rows.resize(output_count * rows.row_bytes, 0);
-            let visit =
-                visit_stripes(manifest, &self.source, stripes, workspace, |bytes, coder, output_rows, offset| {
-                    if let Some((_, pieces)) = &output {
-                        coder.encode_stripe_into(
-                            manifest,
-                            bytes,
-                            pieces.clone(),
-                            &mut output_rows[offset..],
-                            rows.row_bytes,
-                        );
-                    }
-                });
-            visit.map_err(|cause| StoreError::Damaged(self.encoding_hash, cause))?;
-            if needs_source {
-                source_checksums.append_rows(&workspace.source_rows, rows.row_bytes);
-            }
-            let Some((region, _)) = &output else { return Ok(()) };
-            output_checksums.append_rows(&workspace.output_rows, rows.row_bytes);
-            region.write_rows(rows, &workspace.output_rows).map_err(StoreError::Scratch)
-        })?;
-        let (source_parts, output_parts) = parts.into_iter().unzip();
+        let (manifest, geometry) = (&self.manifest, self.manifest.geometry);
+        let output_count = output.as_ref().map_or(0, |(_, pieces)| pieces.len() as u32);
+        let [mut source, mut recovery] =
+            [manifest.source_piece_count, output_count].map(|count| StripeGroup::new(geometry, count));
+        for stripes in list_groups(geometry, manifest.source_piece_count + output_count) {
+            let read = source.read_source(manifest, &self.source, stripes.clone());
+            read.map_err(|cause| StoreError::Damaged(self.encoding_hash, cause))?;
+            let Some((region, pieces)) = &output else { continue };
+            recovery.select_stripes(stripes);
+            let stripes = source.iterate_stripes().zip(recovery.split_stripes());
+            stripes.for_each_init(Coder::default, |coder, ((stripe, symbols), output)| {
+                let bytes = &symbols[..get_stripe_range(manifest, stripe).len()];
+                coder.encode_stripe_into(manifest, bytes, pieces.clone(), output, geometry.symbol_bytes as usize);
+            });
+            recovery.write_pieces(region).map_err(StoreError::Scratch)?;
+        }
         let insert_block = |block: usize, region, checksums| {
             self.blocks[block].get_or_init(|| Block { region, checksums, digests: OnceLock::new() });
         };
-        if needs_source {
-            insert_block(0, self.source.clone(), PartialChecksums::combine_parts(source_parts));
-        }
+        insert_block(0, self.source.clone(), source.into_checksums());
         if let Some((region, pieces)) = output {
             let (first_block, _) = self.locate_piece(pieces.start as PieceIndex);
             let block_length = self.count_recovery_block_pieces() as usize;
-            for (index, checksums) in PartialChecksums::combine_parts(output_parts).chunks(block_length).enumerate() {
+            for (index, checksums) in recovery.into_checksums().chunks(block_length).enumerate() {
                 let offset = index * block_length * self.piece_bytes();
                 insert_block(first_block + index, region.skip_bytes(offset as u64), checksums.to_vec());
             }
