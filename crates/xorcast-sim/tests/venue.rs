@@ -177,6 +177,9 @@ fn original_workload_of_seed_363_passes() {
 #[test]
 fn stored_overloaded_workloads_pass() {
     let cases = [
+        ("crowds-seed-368", 0.55),
+        ("mixed-seed-1740", 0.15),
+        ("unplaced-seed-20886", 0.25),
         ("crowd-with-large-caches", 0.4),
         ("damaged-own-cache", 0.8),
         ("full-relay-buffers", 0.8),

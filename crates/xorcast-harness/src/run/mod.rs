@@ -177,7 +177,8 @@ impl Run {
         if let Some(report) = &report {
             show_report(report);
         }
-        let description = format!("the results were written, but {} process(es) failed; the first", exits.len());
+        let description =
+            format!("the results were written, but {} error(s) of processes occurred; the first", exits.len());
         exits.into_iter().next().map_or(Ok(report), |error| Err(error.context(description)))
     }
 
