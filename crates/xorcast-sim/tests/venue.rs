@@ -177,9 +177,6 @@ fn original_workload_of_seed_363_passes() {
 #[test]
 fn stored_overloaded_workloads_pass() {
     let cases = [
-        ("crowds-seed-368", 0.55),
-        ("mixed-seed-1740", 0.15),
-        ("unplaced-seed-20886", 0.25),
         ("crowd-with-large-caches", 0.4),
         ("damaged-own-cache", 0.8),
         ("full-relay-buffers", 0.8),
@@ -196,7 +193,22 @@ fn stored_overloaded_workloads_pass() {
         ("clip-exceeds-relay-buffers", 0.35),
         ("outage-of-fast-bus", 0.1),
     ];
-    cases.into_par_iter().for_each(|(name, min_served_share)| {
+    assert_stored_workloads(&cases);
+}
+
+/// Each of these has clips that are published during the burst, and has late requests at commit 1d83bda.
+#[test]
+fn stored_seeds_of_the_stress_families_pass() {
+    assert_stored_workloads(&[
+        ("crowds-seed-368", 0.55),
+        ("mixed-seed-1152", 0.8),
+        ("mixed-seed-1740", 0.15),
+        ("unplaced-seed-20886", 0.25),
+    ]);
+}
+
+fn assert_stored_workloads(cases: &[(&str, f64)]) {
+    cases.par_iter().for_each(|&(name, min_served_share)| {
         let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
         let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
         assert_promises_and_share(&workload, Scheme::Coded, min_served_share, name);
