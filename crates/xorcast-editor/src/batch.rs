@@ -63,9 +63,17 @@ impl Batch {
             }
             clips.push(clip);
         }
+        let slow_files = clips.iter().flat_map(CheckedClip::list_files).filter(|file| file.has_slow_start);
+        let format_warning = |file: &MediaFile| {
+            format!(
+                "{} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that",
+                file.path.display()
+            )
+        };
+        let warnings = slow_files.map(format_warning).collect();
         match clips.iter().map(|clip| clip.estimate_json_bytes(geometry)).sum() {
             body_bytes if body_bytes > MAX_BODY_BYTES => Err(EditorError::BatchTooLarge(body_bytes)),
-            _ => Ok(Self { clips, warnings: Vec::new() }),
+            _ => Ok(Self { clips, warnings }),
         }
     }
 

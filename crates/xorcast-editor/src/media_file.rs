@@ -29,6 +29,7 @@ pub(crate) struct MediaFile {
     pub(crate) path: PathBuf,
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
+    pub(crate) has_slow_start: bool,
 }
 
 impl MediaFile {
@@ -43,7 +44,8 @@ impl MediaFile {
         let size_bytes = file.metadata().map_err(|error| wrap_error(error.into()))?.len();
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
         let named_type = get_named_type(path);
-        let Media { media_type, playback } = probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
+        let Media { media_type, playback, has_slow_start } =
+            probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
         let is_timed = matches!(media_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Opaque);
         let playback = playback
             .or_else(|| Some(Playback::at_constant_rate(geometry, size_bytes, default_duration.filter(|_| is_timed)?)));
@@ -52,6 +54,7 @@ impl MediaFile {
             path: path.to_owned(),
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
+            has_slow_start,
         })
     }
 

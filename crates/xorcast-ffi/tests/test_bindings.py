@@ -77,6 +77,19 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(clip.get_url()) as response:
             self.assertEqual(response.read(), CONTENT)
 
+    async def test_catalog_reports_a_change_and_ends_with_the_phone(self) -> None:
+        phone = await self.start_phone(self.build_options())
+        catalog = phone.get_catalog()
+        self.assertTrue(await catalog.wait_until_synchronized(RETRY_TIMEOUT))
+        events = catalog.subscribe()
+        self.cluster.run_command("clip", "update", CLIP_ID, "--title=1:0")
+        event: Any = await events.wait_for_event()
+        self.assertTrue(event.is_updated())
+        self.assertEqual((event.clip.title, event.clip.size_bytes), ("1:0", len(CONTENT)))
+        self.assertIsNone(await catalog.get_poster(CLIP_ID))
+        await phone.stop()
+        self.assertIsNone(await events.wait_for_event())
+
     async def test_stream_is_readable_until_it_is_released(self) -> None:
         phone = await self.start_phone(self.build_options())
         stream = await phone.open_stream(CLIP_ID, allows_low_rendition=True)

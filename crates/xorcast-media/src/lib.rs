@@ -17,6 +17,14 @@ pub struct Media {
     pub media_type: MediaType,
     /// Present for an MP4 or MOV file that has samples.
     pub playback: Option<Playback>,
+    /// The file's layout makes some player wait for a large part of it. Remuxing it would help.
+    pub has_slow_start: bool,
+}
+
+impl From<MediaType> for Media {
+    fn from(media_type: MediaType) -> Self {
+        Self { media_type, playback: None, has_slow_start: false }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +45,7 @@ pub fn probe_media(
     let size_bytes = file.seek(SeekFrom::End(0))?;
     let prefix = read_range(file, 0..size_bytes.min(signature::PREFIX_BYTES))?;
     match signature::identify_file(&prefix, size_bytes, named_type) {
-        Signature::Other(media_type) => Ok(Media { media_type, playback: None }),
+        Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }
 }

@@ -10,14 +10,13 @@ use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES};
 
 /// Chromium requests aligned blocks of this size, and passes only complete ones to its demuxer.
 const BLOCK_BYTES: u64 = 32 << 10;
-/// Players wait for the bytes of a shorter gap instead of seeking: Chromium for 5 blocks, and ffmpeg for its socket's
+/// Before a header, players wait for the bytes of a shorter gap instead of seeking: Chromium for 5 blocks, and ffmpeg for its socket's
 /// receive buffer, which starts at 4 blocks, beyond its own buffer.
 const MAX_READ_THROUGH_BLOCKS: usize = 6;
-/// Above this rate of a file, ffmpeg reads enough between two seeks for Linux to enlarge that buffer.
-const BUFFER_GROWTH_BYTES_PER_S: f64 = 64_000.0;
-/// The enlarged buffer holds up to this much playback time.
-const GROWN_BUFFER_S: f64 = 10.0;
-/// ffmpeg's demuxer, which Chromium uses too, reads samples in file order unless their times differ by more than this.
+/// Between samples, Chromium skips no gap, and ffmpeg none up to about 10 s, once Linux has enlarged its receive buffer.
+/// A gap of more playback time than this stays late, because closing it would delay every other player as much.
+const MAX_SAMPLE_GAP_S: f64 = 15.0;
+/// ffmpeg reads samples in file order unless their times differ by more than this.
 const FILE_ORDER_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct ReadOrder {
@@ -50,12 +49,13 @@ impl ReadOrder {
         lower_times(&mut self.header_times, range, |_| time);
     }
 
-    pub(crate) fn build_playback(self, geometry: Geometry, duration: Duration) -> Playback {
+    /// Also returns whether a player that reads the samples in file order gets each in time.
+    pub(crate) fn build_playback(self, geometry: Geometry, duration: Duration) -> (Playback, bool) {
         let mut segments = self.assign_sample_segments();
         let bytes_per_s = self.size_bytes as f64 / duration.as_secs_f64();
-        if bytes_per_s > BUFFER_GROWTH_BYTES_PER_S {
-            close_gaps(&mut segments, (bytes_per_s * GROWN_BUFFER_S) as usize / BLOCK_BYTES as usize);
-        }
+        close_gaps(&mut segments, (bytes_per_s * MAX_SAMPLE_GAP_S) as usize / BLOCK_BYTES as usize);
+        let sample_blocks = segments.iter().zip(&self.sample_times).filter(|(_, time)| **time != Duration::MAX);
+        let is_in_file_order = sample_blocks.map(|(segment, _)| segment).is_sorted();
         segments
             .iter_mut()
             .zip(&self.header_times)
@@ -75,7 +75,7 @@ impl ReadOrder {
             previous.end = if is_adjacent { next.end } else { previous.end };
             is_adjacent
         });
-        Playback::new(geometry, duration, extents, count_needed_bytes)
+        (Playback::new(geometry, duration, extents, count_needed_bytes), is_in_file_order)
     }
 
     /// Returns each block's segment. A block is read before every later one within [`FILE_ORDER_WINDOW`] of its time.

@@ -22,6 +22,9 @@ pub const MAX_INDEX_BOX_BYTES: u64 = 64 << 20;
 const MAX_HEADER_BYTES: u64 = 16;
 /// A longer duration comes from a damaged table.
 const MAX_DURATION: Duration = Duration::from_secs(1000 * 3600);
+/// A start is slow if the first segment has more than these bytes, and more than those of this playback time.
+const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
+const SLOW_START_DURATION: Duration = Duration::from_secs(6);
 /// Boxes that only fill space. Players seek past them.
 const PADDING_KINDS: [FourCC; 3] = [FourCC::new(b"free"), FourCC::new(b"skip"), FourCC::new(b"wide")];
 
@@ -173,7 +176,7 @@ pub(crate) fn read_movie(
         position = end;
     }
     let movie = match (movie, media_type) {
-        (None, MediaType::Mp4Segment) => return Ok(Media { media_type, playback: None }),
+        (None, MediaType::Mp4Segment) => return Ok(media_type.into()),
         (movie, _) => movie.ok_or(Mp4Error::MissingMovie)?,
     };
     let media_type = match media_type {
@@ -185,9 +188,19 @@ pub(crate) fn read_movie(
     match durations.max().unwrap_or_default() {
         // An initialization segment has its samples in other files.
         _ if recorder.sample_bytes == 0 && !movie.is_fragmented() => Err(Mp4Error::NoSamples.into()),
-        Duration::ZERO => Ok(Media { media_type, playback: None }),
+        Duration::ZERO => Ok(media_type.into()),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
-        duration => Ok(Media { media_type, playback: Some(recorder.order.build_playback(geometry, duration)) }),
+        duration => {
+            let (playback, is_in_file_order) = recorder.order.build_playback(geometry, duration);
+            let first_bytes = u64::from(playback.segments[0].source_piece_count) * geometry.piece_bytes();
+            let first_duration = duration.mul_f64(first_bytes.min(size_bytes) as f64 / size_bytes as f64);
+            let is_first_segment_large = first_bytes > SMALL_SEGMENT_BYTES && first_duration > SLOW_START_DURATION;
+            Ok(Media {
+                media_type,
+                playback: Some(playback),
+                has_slow_start: !is_in_file_order || is_first_segment_large,
+            })
+        }
     }
 }
 

@@ -125,3 +125,21 @@ fn media_data_is_not_read() {
         assert!(reader.1 < 5000, "{} bytes", reader.1);
     }
 }
+
+#[test]
+fn samples_are_in_file_order_unless_that_delays_the_start_by_much() {
+    // Each fragment has its video, and then its audio. A sample lasts 1 s.
+    let create_file = |fragment_s: usize| {
+        let fragment =
+            [(0, 50_000), (1, 2000)].map(|(track, size)| Chunk { track, sample_sizes: vec![size; fragment_s] });
+        let chunks = fragment.iter().cycle().take(2 * 60 / fragment_s).cloned().collect();
+        Movie { layout: Layout::MovieFirst, sample_durations_ms: vec![1000; 2], chunks }.encode_file()
+    };
+    for (fragment_s, expected_extent_count, has_slow_start) in [(1, 1..2, false), (10, 1..2, true), (60, 3..9, true)] {
+        let file = create_file(fragment_s);
+        let manifest = build_manifest(&file.bytes);
+        assert!(expected_extent_count.contains(&manifest.playback.as_ref().unwrap().extents.len()), "{fragment_s}");
+        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 5);
+        assert_eq!(probe_bytes(&file.bytes).unwrap().has_slow_start, has_slow_start, "{fragment_s}");
+    }
+}

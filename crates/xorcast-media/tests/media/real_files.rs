@@ -124,7 +124,7 @@ fn parts_of_an_hls_stream_have_a_type_but_no_playback() {
         ("a0.m4s", MediaType::Mp4Segment),
         ("b0.ts", MediaType::MpegTs),
     ] {
-        assert_eq!(probe_file(name), Media { media_type, playback: None }, "{name}");
+        assert_eq!(probe_file(name), Media::from(media_type), "{name}");
     }
     assert_eq!(probe_file("c.m4a").media_type, MediaType::Mp4Audio);
 }

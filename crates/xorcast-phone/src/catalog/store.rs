@@ -53,8 +53,7 @@ impl CatalogStore {
                 let unused_paths = entries.flatten().map(|entry| entry.path()).filter(|path| !paths.contains(path));
                 unused_paths.for_each(|path| _ = fs::remove_file(path));
             }
-            let record = FORMAT.encode_record(&Vec::from_iter(listing.list_other_buckets(&[])));
-            write_file(&directory.join(NEW_LISTING_FILE), &record, 0)?;
+            write_file(&directory.join(NEW_LISTING_FILE), &encode_listing(&listing), 0)?;
             fs::rename(directory.join(NEW_LISTING_FILE), directory.join(LISTING_FILE))
         })
         .await
@@ -93,6 +92,10 @@ impl CatalogStore {
     }
 }
 
+fn encode_listing(listing: &Listing) -> Vec<u8> {
+    FORMAT.encode_record(&Vec::from_iter(listing.list_other_buckets(&[])))
+}
+
 fn get_poster_path(directory: &Path, hash: &Hash) -> PathBuf {
     directory.join(POSTER_DIRECTORY).join(format_hash(hash))
 }
@@ -103,4 +106,35 @@ fn write_file(path: &Path, bytes: &[u8], min_free_bytes: u64) -> io::Result<()> 
     require_free_space(&file, min_free_bytes + bytes.len() as u64)?;
     file.write_all(bytes)?;
     file.set_len(bytes.len() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use xorcast_proto::{ContentId, ListedClip, ListedFile, MediaType};
+
+    use super::*;
+
+    #[test]
+    fn format_version_1_is_pinned() {
+        let file = ListedFile {
+            content: ContentId(7),
+            clip_hash: [1; 32],
+            size_bytes: 3_000_000,
+            media_type: MediaType::QuickTime,
+            source_piece_counts: [45, 2188].into_iter().collect(),
+        };
+        let clip = ListedClip {
+            clip_id: "goal".into(),
+            version: 2,
+            title: Some("1:0".into()),
+            duration: Some(Duration::from_millis(60_040)),
+            poster: Some(ListedPoster { hash: [2; 32], size_bytes: 7700, media_type: MediaType::Png }),
+            original: file.clone(),
+            low_rendition: Some(file),
+        };
+        let expected_hash = "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9";
+        assert_eq!(format_hash(&hash_bytes(&encode_listing(&Listing::from_iter([clip])))), expected_hash);
+    }
 }

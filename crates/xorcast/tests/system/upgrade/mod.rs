@@ -88,6 +88,19 @@ async fn cluster_restarts_without_downloading_a_piece() {
     check_catalogs(&directory, "second-catalog", "clips.json");
 }
 
+#[tokio::test]
+async fn stored_clips_get_segments() {
+    let _permit = crate::acquire_cluster_permit().await;
+    let script = r#"
+        xorcast phase placement
+        xorcast clip segment --duration 60
+        [[ $(xorcast clip list | grep -vc '60.0 s') == 1 ]]
+        watch_clip 1 lineup
+        watch_clip 2 preview
+    "#;
+    run_cluster_script(&extract_archive(), script);
+}
+
 /// The phones have evicted `interview`, so its pieces come from the origin's store.
 #[tokio::test]
 async fn backup_restores() {
