@@ -10,12 +10,12 @@ use std::time::Duration;
 use xorcast_planner::{Activation, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    Acceptance, Accepted, CoordinatorMessage, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
-    RefusalReason, Rendition, RequestId, Timestamp,
+    Acceptance, Accepted, CoordinatorMessage, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
+    RefusalReason, Rendition, RequestId,
 };
 
 use super::context::{Context, TICK_INTERVAL};
-use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
+use super::requests::{ActiveRequest, OpenRequests, PendingRequest, Proposal, build_request_spec, get_request_range};
 use crate::{ClipVersion, Command, Phase, Response};
 
 /// An admission is proposed again after this long without a response, because the leader may have changed.
@@ -26,37 +26,12 @@ const MAX_REQUEST_BURST: u32 = 100;
 /// Range of `retry_after` in the refusals that are not the planner's.
 const RETRY_AFTER_MS: std::ops::Range<u64> = 2000..6000;
 
-pub(super) struct PendingRequest {
-    clip_id: String,
-    allows_low_rendition: bool,
-    intact_pieces: Option<Box<IntactPieces>>,
-    /// The time of the fan's request.
-    requested_at: Timestamp,
-    /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
-    acknowledge_at: Timestamp,
-    /// `None` during the warm-up.
-    proposal: Option<Proposal>,
-}
-
-struct Proposal {
-    serial: u64,
-    command: Command,
-    retry_at: Timestamp,
-    /// The version for which the planner has reserved capacity.
-    version: Option<ClipVersion>,
-}
-
-pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
-    let manifest = &version.manifest.payload;
-    let spec = RequestSpec::new(id, version.content, xorcast_coding::hash_encoding(manifest), manifest, deadline);
-    RequestSpec { rendition: version.rendition, ..spec }
-}
-
 fn draw_refusal(context: &mut Context, reason: RefusalReason) -> Refusal {
     Refusal { reason, retry_after: Duration::from_millis(context.shared.random.u64(RETRY_AFTER_MS)) }
 }
 
-impl PlannerTerm {
+impl OpenRequests {
+    /// Answers a request that needs no admission, and otherwise holds it for [`Self::admit_held_request`].
     pub(super) fn handle_request(
         &mut self,
         context: &mut Context,
@@ -102,21 +77,19 @@ impl PlannerTerm {
             proposal: None,
         };
         self.pending_requests.insert(id, request);
-        if self.warm_up.is_none() {
-            self.admit_local_version(context, id);
-        }
     }
 
     /// Admits the requests that arrived during the warm-up, oldest first.
     pub(super) fn admit_held_requests(&mut self, context: &mut Context) {
         let mut held: Vec<_> = self.pending_requests.iter().map(|(&id, request)| (request.requested_at, id)).collect();
         held.sort_unstable();
-        held.into_iter().for_each(|(_, id)| self.admit_local_version(context, id));
+        held.into_iter().for_each(|(_, id)| self.admit_held_request(context, id));
     }
 
-    fn admit_local_version(&mut self, context: &mut Context, id: RequestId) {
+    pub(super) fn admit_held_request(&mut self, context: &mut Context, id: RequestId) {
+        let Some(request) = self.pending_requests.get(&id).filter(|request| request.proposal.is_none()) else { return };
         let state = context.state;
-        let version = state.get_current_version(&self.pending_requests[&id].clip_id);
+        let version = state.get_current_version(&request.clip_id);
         self.admit_version(context, id, version.filter(|_| state.get_phase() != Phase::Closed).cloned());
     }
 
@@ -143,10 +116,7 @@ impl PlannerTerm {
         request.proposal = Some(Proposal { serial, command, retry_at: context.now + PROPOSAL_RETRY_INTERVAL, version });
     }
 
-    pub(super) fn handle_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
-        if let Some((_, count)) = self.close_proposal.take_if(|(close_serial, _)| *close_serial == serial) {
-            self.closed_requests.drain(..count);
-        }
+    pub(super) fn handle_admission_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
         let Some((id, version)) = self.pending_requests.iter().find_map(|(&id, request)| {
             let proposal = request.proposal.as_ref().filter(|proposal| proposal.serial == serial)?;
             Some((id, proposal.version.clone()))
@@ -196,16 +166,13 @@ impl PlannerTerm {
     }
 
     /// Repeats the proposals that have no response, and refuses the requests that would time out before the next tick.
-    pub(super) fn check_pending_requests(&mut self, context: &mut Context) {
+    pub(super) fn check_pending_requests(&mut self, context: &mut Context, epoch: Epoch) {
         let mut expired_ids = Vec::new();
         for (&id, request) in &mut self.pending_requests {
             if context.now >= request.acknowledge_at {
                 request.acknowledge_at = context.now + PROGRESS_INTERVAL;
-                let message = CoordinatorMessage::ProgressAck {
-                    epoch: self.epoch,
-                    serial: id.serial,
-                    is_piece_set_requested: false,
-                };
+                let message =
+                    CoordinatorMessage::ProgressAck { epoch, serial: id.serial, is_piece_set_requested: false };
                 context.send_message(id.phone, message);
             }
             if context.now + TICK_INTERVAL > request.requested_at + COMMIT_TIMEOUT {

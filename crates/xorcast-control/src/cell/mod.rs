@@ -7,6 +7,7 @@ mod fill;
 mod ownership;
 mod planner_term;
 mod radio_monitor;
+mod requests;
 mod resumption;
 mod statistics;
 mod warm_up;
@@ -81,7 +82,7 @@ impl CellController {
                 }
             }
             CellInput::PhoneMoved { is_departure } => {
-                self.term.iter_mut().for_each(|term| term.planner.record_move(now, is_departure));
+                self.term.iter_mut().for_each(|term| term.requests.planner.record_move(now, is_departure));
             }
             CellInput::Committed { serial, response } => {
                 if let Some(term) = &mut self.term {
@@ -129,13 +130,13 @@ impl CellController {
     pub fn set_search_effort(&mut self, effort: f64) {
         self.search_effort = effort;
         if let Some(term) = &mut self.term {
-            term.planner.set_search_effort(effort);
+            term.requests.planner.set_search_effort(effort);
         }
     }
 
     pub fn get_statistics(&self) -> CellStatistics {
         let radio = self.radio_monitor.get_state(self.last_call_at, self.sessions.len());
-        let mut planner = self.term.as_ref().map(|term| (term.epoch, term.planner.get_statistics()));
+        let mut planner = self.term.as_ref().map(|term| (term.epoch, term.requests.planner.get_statistics()));
         if let Some((_, statistics)) = planner.as_mut().filter(|_| radio != RadioState::Working) {
             statistics.bus_mbit_s = 0.0;
         }
@@ -253,7 +254,7 @@ impl CellController {
         self.broadcast = None;
         self.radio_monitor.clear_orders();
         if let Some(term) = self.term.take() {
-            self.retired_totals.add_planner(&term.planner.get_statistics());
+            self.retired_totals.add_planner(&term.requests.planner.get_statistics());
         }
     }
 
@@ -268,7 +269,7 @@ impl CellController {
         let summary = self.term.as_ref().map(|term| PlannerSummary {
             epoch: term.epoch,
             phone_count: if term.warm_up.is_some() { self.sessions.len() } else { term.phones.len() } as u32,
-            has_open_requests: !term.active_requests.is_empty(),
+            has_open_requests: !term.requests.active_requests.is_empty(),
             is_leaving: self.ownership.is_leaving(),
         });
         if std::mem::replace(&mut self.summary, summary) != summary {

@@ -1,34 +1,24 @@
 //! One period in which this replica plans a cell. All of its state is soft: phones resend it to the next planner.
-//!
-//! Requests enter through `admission` (new ones) or `resumption` (those that another planner accepted).
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_planner::{Planner, PlannerOutput};
 use xorcast_proto::timing::{PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    Accepted, CellId, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId, RequestSerial,
-    Timestamp, VenueParameters,
+    CellId, CoordinatorMessage, Epoch, Order, PhoneId, PhoneMessage, PhoneStatus, RequestId, Timestamp, VenueParameters,
 };
 
-use super::admission::PendingRequest;
 use super::context::Context;
 use super::fill::FillScheduler;
-use super::resumption::{ACCEPTANCE_GRACE_PERIOD, ResumptionCount};
+use super::requests::OpenRequests;
 use super::warm_up::WarmUp;
-use crate::{Command, VenueState};
+use crate::{Command, Response, VenueState};
 
 /// Closed requests are committed, and abandoned ones are dropped, at this interval.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 /// The cell's load in the origin ledger is compared with its true load at this interval.
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// Older closes are dropped during a long outage of the log.
-const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
-/// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// While any request is active, phones send messages at shorter intervals than this.
 const SILENCE_TIMEOUT: Duration = PROGRESS_INTERVAL.saturating_add(Duration::from_millis(20));
@@ -41,29 +31,15 @@ const MAX_REPEAT_COUNT: u8 = 3;
 pub(super) struct Announcements {
     last_sent_at: Timestamp,
     /// Repetitions since the phone last resumed a request.
-    pub(super) repeat_count: u8,
-}
-
-pub(super) struct ActiveRequest {
-    pub(super) accepted: Accepted,
-    pub(super) last_progress_at: Timestamp,
+    repeat_count: u8,
 }
 
 pub(super) struct PlannerTerm {
     /// It rises within a term if phones obey a higher epoch whose planner has failed.
     pub(super) epoch: Epoch,
-    pub(super) planner: Planner,
+    pub(super) requests: OpenRequests,
     /// The phones that have sent this planner a `Status`.
     pub(super) phones: FxHashMap<PhoneId, Announcements>,
-    pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
-    pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
-    pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
-    /// Closes that have not committed, oldest first. If the term ends first, the leader expires the requests.
-    pub(super) closed_requests: Vec<RequestId>,
-    /// The serial of the last `CloseRequests`, and the length of the prefix of `closed_requests` that it holds.
-    pub(super) close_proposal: Option<(u64, usize)>,
-    /// For each phone that has recently made a request, when its rate limit allows a full burst again.
-    pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
     pub(super) warm_up: Option<WarmUp>,
     fill: FillScheduler,
     next_cleanup_at: Timestamp,
@@ -75,11 +51,6 @@ pub(super) struct PlannerTerm {
     placement_revision: u64,
     is_peering_enabled: bool,
     planner_outputs: Vec<PlannerOutput>,
-}
-
-/// Returns the range of all request IDs of `phone`.
-pub(super) fn get_request_range(phone: PhoneId) -> RangeInclusive<RequestId> {
-    RequestId { phone, serial: RequestSerial(0) }..=RequestId { phone, serial: RequestSerial(u64::MAX) }
 }
 
 impl PlannerTerm {
@@ -95,14 +66,8 @@ impl PlannerTerm {
         planner.set_peering(state.is_peering_enabled());
         Self {
             epoch,
-            planner,
+            requests: OpenRequests::new(planner),
             phones: FxHashMap::default(),
-            pending_requests: BTreeMap::new(),
-            active_requests: BTreeMap::new(),
-            resumption_counts: FxHashMap::default(),
-            closed_requests: Vec::new(),
-            close_proposal: None,
-            rate_limits: FxHashMap::default(),
             warm_up: Some(WarmUp::new(now, parameters.control_rtt(), phone_count)),
             fill: FillScheduler::new(now, parameters),
             next_cleanup_at: now + CLEANUP_INTERVAL,
@@ -119,11 +84,11 @@ impl PlannerTerm {
     pub(super) fn follow_state(&mut self, state: &VenueState) {
         if self.is_peering_enabled != state.is_peering_enabled() {
             self.is_peering_enabled = state.is_peering_enabled();
-            self.planner.set_peering(self.is_peering_enabled);
+            self.requests.planner.set_peering(self.is_peering_enabled);
         }
         let seen_revision = std::mem::replace(&mut self.placement_revision, state.get_placement_revision());
         if seen_revision != self.placement_revision {
-            let refresh_records = |phone| self.planner.refresh_records(state, phone);
+            let refresh_records = |phone| self.requests.planner.refresh_records(state, phone);
             match state.list_changed_phones(seen_revision) {
                 Some(phones) => phones.filter(|phone| self.phones.contains_key(phone)).for_each(refresh_records),
                 None => self.phones.keys().copied().for_each(refresh_records),
@@ -133,18 +98,15 @@ impl PlannerTerm {
 
     /// Delays the next round after a stall, because opt-outs may be unread. A round is delayed only once.
     pub(super) fn delay_next_round(&mut self, now: Timestamp) {
-        if self.planner.next_timeout().or(self.get_fill_timeout()).is_some() {
+        if self.requests.planner.next_timeout().or(self.get_fill_timeout()).is_some() {
             self.drain_until.get_or_insert(now + DRAIN_DURATION);
         }
     }
 
-    /// The phone's requests stay open in the replicated state, because it can resume them anywhere.
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         if self.phones.remove(&phone).is_some() {
-            self.planner.remove_phone(phone);
+            self.requests.remove_phone(phone);
             self.fill.remove_phone(phone);
-            self.pending_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
-            self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
         }
     }
 
@@ -158,20 +120,20 @@ impl PlannerTerm {
             // The phone sent this to an earlier planner, and repeats it when it receives the `Announce`.
             _ if !self.phones.contains_key(&phone) => {}
             PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces } => {
-                self.handle_request(
-                    context,
-                    RequestId { phone, serial },
-                    (clip_id, allows_low_rendition),
-                    age,
-                    intact_pieces,
-                );
+                let (id, clip) = (RequestId { phone, serial }, (clip_id, allows_low_rendition));
+                self.requests.handle_request(context, id, clip, age, intact_pieces);
+                if self.warm_up.is_none() {
+                    self.requests.admit_held_request(context, id);
+                }
             }
             PhoneMessage::Resume { acceptance, progress, was_suspended } => {
-                self.handle_resume(context, phone, *acceptance, &progress, was_suspended);
+                if self.requests.handle_resume(context, phone, *acceptance, &progress, was_suspended) {
+                    self.phones.entry(phone).and_modify(|announcements| announcements.repeat_count = 0);
+                }
             }
-            PhoneMessage::Close { serial } => self.handle_close(RequestId { phone, serial }),
+            PhoneMessage::Close { serial } => self.requests.handle_close(RequestId { phone, serial }),
             PhoneMessage::Progress(ref progress) => {
-                match self.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {
+                match self.requests.active_requests.get_mut(&RequestId { phone, serial: progress.serial }) {
                     Some(request) => {
                         request.last_progress_at = context.now;
                         self.forward_message(context, phone, &message);
@@ -179,7 +141,7 @@ impl PlannerTerm {
                     None => self.repeat_announcement(context, phone),
                 }
             }
-            _ if self.fill.handle_message(context.now, &mut self.planner, phone, &message) => {}
+            _ if self.fill.handle_message(context.now, &mut self.requests.planner, phone, &message) => {}
             _ => self.forward_message(context, phone, &message),
         }
     }
@@ -189,7 +151,7 @@ impl PlannerTerm {
             self.warm_up.iter_mut().for_each(|warm_up| warm_up.record_answer(context.now));
             Announcements { last_sent_at: context.now, repeat_count: 0 }
         });
-        self.planner.update_phone(context.now, context.state, phone, status);
+        self.requests.planner.update_phone(context.now, context.state, phone, status);
     }
 
     /// Makes `phone` resend its requests, unless it may still be answering the last `Announce`.
@@ -208,16 +170,8 @@ impl PlannerTerm {
         context.send_message(phone, CoordinatorMessage::Announce { cell: context.shared.cell, epoch: self.epoch });
     }
 
-    fn handle_close(&mut self, id: RequestId) {
-        if self.active_requests.remove(&id).is_none() && self.pending_requests.remove(&id).is_none() {
-            return;
-        }
-        self.planner.close_request(id);
-        self.closed_requests.push(id);
-    }
-
     fn forward_message(&mut self, context: &mut Context, phone: PhoneId, message: &PhoneMessage) {
-        self.planner.handle_message(context.now, phone, message, &mut self.planner_outputs);
+        self.requests.planner.handle_message(context.now, phone, message, &mut self.planner_outputs);
         self.send_planner_outputs(context);
     }
 
@@ -247,50 +201,38 @@ impl PlannerTerm {
             return;
         }
         self.next_load_report_at = context.now + LOAD_REPORT_INTERVAL;
-        if let Some(load) = self.planner.measure_load(context.now, context.state) {
+        if let Some(load) = self.requests.planner.measure_load(context.now, context.state) {
             let serial = context.allocate_proposal_serial();
             context.propose_command(serial, Command::RecordLoad(load));
         }
     }
 
     pub(super) fn handle_tick(&mut self, context: &mut Context) {
-        self.check_pending_requests(context);
+        self.requests.check_pending_requests(context, self.epoch);
         self.report_load(context);
-        let now = context.now;
-        if now < self.next_cleanup_at {
-            return;
+        if context.now >= self.next_cleanup_at {
+            self.next_cleanup_at = context.now + CLEANUP_INTERVAL;
+            self.requests.commit_closes(context);
         }
-        self.next_cleanup_at = now + CLEANUP_INTERVAL;
-        self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
-        self.resumption_counts.retain(|_, count| now <= count.expires_at);
-        let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
-            let deadline = request.accepted.acceptance.payload.deadline;
-            now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
-        };
-        for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
-            self.planner.close_request(id);
-            self.closed_requests.push(id);
-        }
-        if !self.closed_requests.is_empty() {
-            let serial = context.allocate_proposal_serial();
-            self.closed_requests.drain(..self.closed_requests.len().saturating_sub(MAX_CLOSES_PER_PROPOSAL));
-            self.close_proposal = Some((serial, self.closed_requests.len()));
-            context.propose_command(serial, Command::CloseRequests(self.closed_requests.clone()));
-        }
+    }
+
+    pub(super) fn handle_commit(&mut self, context: &mut Context, serial: u64, response: Response) {
+        self.requests.handle_close_commit(serial);
+        self.requests.handle_admission_commit(context, serial, response);
     }
 
     pub(super) fn handle_timeout(&mut self, context: &mut Context) {
         if self.warm_up.take_if(|warm_up| context.now >= warm_up.get_end()).is_some() {
-            self.admit_held_requests(context);
+            self.requests.admit_held_requests(context);
         }
         if self.get_planner_timeout().is_some_and(|timeout| context.now >= timeout) {
             self.drain_until = None;
-            self.planner.handle_timeout(context.now, &mut self.planner_outputs);
+            self.requests.planner.handle_timeout(context.now, &mut self.planner_outputs);
             self.send_planner_outputs(context);
         }
         if self.get_fill_timeout().is_some_and(|timeout| context.now >= timeout) {
             self.drain_until = None;
-            self.fill.run_round(context, &self.planner, self.epoch);
+            self.fill.run_round(context, &self.requests.planner, self.epoch);
         }
     }
 
@@ -300,15 +242,17 @@ impl PlannerTerm {
 
     /// Placement uses the bus only while no request is open or being admitted.
     fn get_fill_timeout(&self) -> Option<Timestamp> {
-        let is_idle =
-            self.warm_up.is_none() && self.pending_requests.is_empty() && self.planner.next_timeout().is_none();
+        let is_idle = self.warm_up.is_none()
+            && self.requests.pending_requests.is_empty()
+            && self.requests.planner.next_timeout().is_none();
         self.fill.next_timeout().filter(|_| is_idle).map(|timeout| timeout.max(self.drain_until.unwrap_or_default()))
     }
 
     /// Planning is suspended while no phone is heard. A replica that can send but not receive would otherwise see no
     /// progress, and spend the origin's reserve on requests that its successor is serving.
     fn get_planner_timeout(&self) -> Option<Timestamp> {
-        let timeout = self.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
+        let timeout =
+            self.requests.planner.next_timeout().filter(|&timeout| timeout - self.last_message_at < SILENCE_TIMEOUT);
         let timeout = timeout.map(|timeout| timeout.max(self.drain_until.unwrap_or_default()));
         timeout.filter(|_| self.warm_up.as_ref().is_none_or(WarmUp::allows_planning))
     }

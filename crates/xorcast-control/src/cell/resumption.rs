@@ -3,29 +3,17 @@
 //! An ignored `Resume` loses nothing: the phone's next `Progress` prompts another, and a phone whose `Progress` stays
 //! unacknowledged fetches from the origin.
 
-use std::time::Duration;
+use xorcast_proto::{Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed};
 
-use xorcast_proto::{
-    Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed, Timestamp,
-};
+use super::context::Context;
+use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, build_request_spec, get_request_range};
 
-use super::Context;
-use super::admission::build_request_spec;
-use super::planner_term::{ActiveRequest, PlannerTerm, get_request_range};
-
-/// A planner serves a late request until this long after its deadline.
-pub(super) const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(600);
 /// One planner takes over or reschedules one request at most this often. A takeover resets the planner's limit on the
 /// request's airtime, so without this limit a phone could replay an acceptance for unbounded airtime.
 const MAX_RESUMPTION_COUNT: u32 = 8;
 
-#[derive(Default)]
-pub(super) struct ResumptionCount {
-    count: u32,
-    pub(super) expires_at: Timestamp,
-}
-
-impl PlannerTerm {
+impl OpenRequests {
+    /// Returns whether the request is new to this planner, and has been taken over.
     pub(super) fn handle_resume(
         &mut self,
         context: &mut Context,
@@ -33,11 +21,11 @@ impl PlannerTerm {
         acceptance: Signed<Acceptance>,
         progress: &Progress,
         was_suspended: bool,
-    ) {
+    ) -> bool {
         let Acceptance { request: id, content, encoding_hash, .. } = acceptance.payload;
-        let Some(version) = context.state.get_version(content) else { return };
+        let Some(version) = context.state.get_version(content) else { return false };
         if id.phone != phone || xorcast_coding::hash_encoding(&version.manifest.payload) != encoding_hash {
-            return;
+            return false;
         }
         // A later deadline for the same version is a `Rescheduled` that the phone has not received yet.
         let is_known = self.planner.has_request(id)
@@ -50,12 +38,12 @@ impl PlannerTerm {
             });
         let presented_deadline = acceptance.payload.deadline;
         if self.resumption_counts.get(&id).is_some_and(|resumptions| resumptions.count >= MAX_RESUMPTION_COUNT) {
-            return;
+            return false;
         }
         let has_new_allowance = !is_known && !self.planner.is_returning(context.now, id);
         if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
-                return;
+                return false;
             }
             // Two planners can both have admitted the request. The acceptance that the phone took prevails.
             self.pending_requests.remove(&id);
@@ -70,7 +58,6 @@ impl PlannerTerm {
                 admitted_deficit: progress.sum_deficits(),
             };
             self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });
-            self.phones.entry(phone).and_modify(|announcements| announcements.repeat_count = 0);
             context.shared.counters.resumed_count += 1;
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
@@ -85,6 +72,7 @@ impl PlannerTerm {
             *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
             context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(acceptance.clone())));
         }
+        !is_known
     }
 
     fn authorize_resumption(&self, context: &Context, acceptance: &Signed<Acceptance>) -> bool {

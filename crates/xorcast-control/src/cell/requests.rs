@@ -1,0 +1,130 @@
+//! The open requests of a planner's term, and how they end. `admission` and `resumption` add the ways in.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_planner::{Planner, RequestSpec};
+use xorcast_proto::{Accepted, IntactPieces, PhoneId, RequestId, RequestSerial, Timestamp};
+
+use super::context::Context;
+use crate::{ClipVersion, Command};
+
+/// A planner serves a late request until this long after its deadline.
+pub(super) const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(600);
+/// Older closes are dropped during a long outage of the log.
+const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
+/// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct PendingRequest {
+    pub(super) clip_id: String,
+    pub(super) allows_low_rendition: bool,
+    pub(super) intact_pieces: Option<Box<IntactPieces>>,
+    /// The time of the fan's request.
+    pub(super) requested_at: Timestamp,
+    /// When to show the phone that the planner is running, so that a slow commit causes no takeover.
+    pub(super) acknowledge_at: Timestamp,
+    /// `None` during the warm-up.
+    pub(super) proposal: Option<Proposal>,
+}
+
+pub(super) struct Proposal {
+    pub(super) serial: u64,
+    pub(super) command: Command,
+    pub(super) retry_at: Timestamp,
+    /// The version for which the planner has reserved capacity.
+    pub(super) version: Option<ClipVersion>,
+}
+
+pub(super) fn build_request_spec(id: RequestId, version: &ClipVersion, deadline: Timestamp) -> RequestSpec {
+    let manifest = &version.manifest.payload;
+    let spec = RequestSpec::new(id, version.content, xorcast_coding::hash_encoding(manifest), manifest, deadline);
+    RequestSpec { rendition: version.rendition, ..spec }
+}
+
+pub(super) struct ActiveRequest {
+    pub(super) accepted: Accepted,
+    pub(super) last_progress_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct ResumptionCount {
+    pub(super) count: u32,
+    pub(super) expires_at: Timestamp,
+}
+
+pub(super) struct OpenRequests {
+    pub(super) planner: Planner,
+    pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
+    pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
+    pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
+    /// Closes that have not committed, oldest first. If the term ends first, the leader expires the requests.
+    pub(super) closed_requests: Vec<RequestId>,
+    /// The serial of the last `CloseRequests`, and the length of the prefix of `closed_requests` that it holds.
+    close_proposal: Option<(u64, usize)>,
+    /// For each phone that has recently made a request, when its rate limit allows a full burst again.
+    pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
+}
+
+/// Returns the range of all request IDs of `phone`.
+pub(super) fn get_request_range(phone: PhoneId) -> RangeInclusive<RequestId> {
+    RequestId { phone, serial: RequestSerial(0) }..=RequestId { phone, serial: RequestSerial(u64::MAX) }
+}
+
+impl OpenRequests {
+    pub(super) fn new(planner: Planner) -> Self {
+        Self {
+            planner,
+            pending_requests: BTreeMap::new(),
+            active_requests: BTreeMap::new(),
+            resumption_counts: FxHashMap::default(),
+            closed_requests: Vec::new(),
+            close_proposal: None,
+            rate_limits: FxHashMap::default(),
+        }
+    }
+
+    /// The phone's requests stay open in the replicated state, because it can resume them anywhere.
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        self.planner.remove_phone(phone);
+        self.pending_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
+        self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
+    }
+
+    pub(super) fn handle_close(&mut self, id: RequestId) {
+        if self.active_requests.remove(&id).is_none() && self.pending_requests.remove(&id).is_none() {
+            return;
+        }
+        self.planner.close_request(id);
+        self.closed_requests.push(id);
+    }
+
+    /// Drops what has expired, and proposes the closes.
+    pub(super) fn commit_closes(&mut self, context: &mut Context) {
+        let now = context.now;
+        self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
+        self.resumption_counts.retain(|_, count| now <= count.expires_at);
+        let is_abandoned = |_: &RequestId, request: &mut ActiveRequest| {
+            let deadline = request.accepted.acceptance.payload.deadline;
+            now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
+        };
+        for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
+            self.planner.close_request(id);
+            self.closed_requests.push(id);
+        }
+        if !self.closed_requests.is_empty() {
+            let serial = context.allocate_proposal_serial();
+            self.closed_requests.drain(..self.closed_requests.len().saturating_sub(MAX_CLOSES_PER_PROPOSAL));
+            self.close_proposal = Some((serial, self.closed_requests.len()));
+            context.propose_command(serial, Command::CloseRequests(self.closed_requests.clone()));
+        }
+    }
+
+    pub(super) fn handle_close_commit(&mut self, serial: u64) {
+        if let Some((_, count)) = self.close_proposal.take_if(|(close_serial, _)| *close_serial == serial) {
+            self.closed_requests.drain(..count);
+        }
+    }
+}
