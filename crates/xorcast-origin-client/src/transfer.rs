@@ -22,7 +22,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Each failed probe doubles the timeout, because a new connection needs three round trips on a link that is busy.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
-/// While no origin has the clip, a transfer is abandoned after this many consecutive failed probes; otherwise after one.
+/// While no origin has the clip, a transfer ends after this many consecutive failed probes; otherwise after one.
 const MAX_FAILED_PROBES: u32 = 4;
 
 /// Cheap to clone.

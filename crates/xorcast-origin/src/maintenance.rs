@@ -1,5 +1,5 @@
-//! Acts on the latest survey: copies missing clips, verifies changed files, deletes unreferenced ones, and encodes large
-//! clips in advance.
+//! Acts on the latest survey: copies missing clips, verifies changed files, deletes unreferenced ones, and encodes
+//! large clips in advance.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,4 +1,4 @@
-//! Fills the cache, requests one clip, writes it to a file, and prints the bytes that came from the cache and the origin.
+//! Fills the cache, requests one clip, writes it to a file, and prints the byte counts from the cache and the origin.
 
 use std::error::Error;
 
