@@ -30,6 +30,8 @@ pub struct Demand {
     pub shortfall_after_loss: f64,
     /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
     pub fetches_per_piece: f64,
+    /// Further pieces with which the origin replaces the lost ones of the sharers' supply.
+    pub replacement_count: f64,
     /// Whether a copy that another phone fetches for the flow can reach this receiver.
     pub is_reachable: bool,
     /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.

@@ -36,10 +36,12 @@ impl Envelope {
     ) -> Option<Booking> {
         let is_summed_work_added = |scenario| {
             let index = match scenario {
-                Scenario::CellOutage | Scenario::LossyReceiver => Scenario::Nominal,
+                Scenario::CellOutage if !after.load.has_failed => Scenario::Nominal,
+                Scenario::LossyReceiver => Scenario::Nominal,
                 other => other,
             } as usize;
-            after.origin_counts[index] >= before.origin_counts[index] + 1.0
+            let [old_rate, rate] = [before, after].map(|side| side.load.scenarios[index].summed_rate as f64);
+            after.origin_counts[index] >= before.origin_counts[index] + 1.0 || rate >= old_rate + self.piece_bytes
         };
         let needs_origin = is_summed_work_added(Scenario::Nominal);
         if needs_origin && !limits.has_origin {
@@ -84,19 +86,21 @@ impl Envelope {
         (summed_rate + self.compute_reserve(&loads, scenario)) / self.get_cap().max(1.0)
     }
 
-    /// Returns the pieces per second that the origin has within its headroom, beyond what deadlines need now.
-    pub fn get_free_rate(&self, ledger: &OriginLedger, load: CellLoad) -> f64 {
-        (HEADROOM - self.measure_utilization(ledger, load, Scenario::Nominal)).max(0.0) * self.get_cap()
-            / self.piece_bytes
+    /// Returns the pieces per second that the origin has within its headroom, beyond what `scenario` needs.
+    pub fn get_free_rate(&self, ledger: &OriginLedger, load: CellLoad, scenario: Scenario) -> f64 {
+        (HEADROOM - self.measure_utilization(ledger, load, scenario)).max(0.0) * self.get_cap() / self.piece_bytes
     }
 
-    /// Returns the origin rate in pieces per second up to which the cell of `load` can let its need in `scenario` grow:
-    /// the present one, and its part of what nobody has booked.
+    /// Returns the origin rate in pieces per second to which the cell of `load` must hold its need in `scenario`: the
+    /// present one, plus its part of what is free within the headroom, or less its part of the excess.
     pub fn get_allowed_rate(&self, ledger: &OriginLedger, load: CellLoad, scenario: Scenario) -> f64 {
-        let free_rate = (1.0 - self.measure_utilization(ledger, load, scenario)).max(0.0) * self.get_cap();
         let cell_count = if scenario == Scenario::CellOutage { self.outage_count } else { self.cell_count };
-        let own = load.scenarios[scenario as usize];
-        ((own.summed_rate + own.peak_rate) as f64 + free_rate / f64::from(cell_count)) / self.piece_bytes
+        if cell_count == 0 {
+            return f64::INFINITY;
+        }
+        let (own, utilization) = (load.scenarios[scenario as usize], self.measure_utilization(ledger, load, scenario));
+        let own_rate = (own.summed_rate + own.peak_rate) as f64 * (HEADROOM / utilization).min(1.0);
+        (own_rate + (HEADROOM - utilization).max(0.0) * self.get_cap() / f64::from(cell_count)) / self.piece_bytes
     }
 
     /// Returns whether `load` differs enough from the recorded one to be worth a commit.

@@ -61,17 +61,20 @@ impl Envelope {
         };
 
         let nominal_rate = to_bytes(measure_rate(nominal, 0.0, |work| work.origin_count));
+        let goodput = if state.sharer_count > 0 { state.conditions.bus_rate * state.delivery_ratio } else { 0.0 };
+        let has_failed = nominal_rate > 0 && 2.0 * goodput < self.bus_goodput && self.outage_count > 0;
         let scenarios = Scenario::ALL.map(|scenario| {
             let delay_s = if scenario == Scenario::CellOutage { OUTAGE_DETECTION_S } else { 0.0 };
             let rate = to_bytes(measure_rate(&schedules[scenario as usize], delay_s, |work| work.origin_count));
             let (summed_rate, peak_rate) = match scenario {
                 Scenario::Nominal | Scenario::SharerLoss => (rate, 0),
+                // The measurements lag behind an outage, so a failed cell books the loss of all of its radio.
+                Scenario::CellOutage if has_failed => (rate, 0),
                 Scenario::CellOutage | Scenario::LossyReceiver => (nominal_rate, rate.saturating_sub(nominal_rate)),
                 Scenario::Moves => (rate, measure_largest(count_relayed_pieces)),
             };
             ScenarioLoad { summed_rate, peak_rate }
         });
-        let goodput = if state.sharer_count > 0 { state.conditions.bus_rate * state.delivery_ratio } else { 0.0 };
         let used_rate = measure_rate(nominal, 0.0, |work| work.transmission_count) * state.delivery_ratio;
         let free_rate = (state.conditions.bus_rate * state.delivery_ratio - used_rate).max(0.0);
         let time_left = Duration::try_from_secs_f64(demands.last().map_or(0.0, |demand| demand.time_left_s));
@@ -84,7 +87,7 @@ impl Envelope {
             largest_request_rate: measure_largest(|demand| demand.bus_piece_count),
             occupied_bus_rate: to_bytes(self.bus_goodput - free_rate),
             sharer_count: state.sharer_count as u32,
-            has_failed: nominal_rate > 0 && 2.0 * goodput < self.bus_goodput,
+            has_failed,
         };
         Assessment {
             load,

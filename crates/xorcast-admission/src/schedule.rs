@@ -75,7 +75,8 @@ pub fn compute_schedule(
         // A piece that overflows the bus needs no relay, but the flow's other receivers may still need that relay.
         work.origin_count = work.overflow_count
             + match demand.is_reachable {
-                true => relayed.raise_flow(demand.flow, demand.shortfall * demand.fetches_per_piece),
+                true => relayed
+                    .raise_flow(demand.flow, demand.shortfall * demand.fetches_per_piece + demand.replacement_count),
                 false => demand.shortfall,
             };
     }
@@ -168,10 +169,7 @@ fn add_moves(envelope: &Envelope, conditions: Conditions, demands: &[Demand], sc
         let foreign_mover_count =
             envelope.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
         let first_share = (1.0 - envelope.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
-        work.moving_count = probability
-            * first_share
-            * demand.airtime_price.powf(crate::pricing::knob("MPRICE", 1.0))
-            * demand.bus_piece_count;
+        work.moving_count = probability * first_share * demand.airtime_price * demand.bus_piece_count;
         // A clip that no cell holds needs one more copy for each further cell that its requesters reach.
         if *earlier_count > 0.0 && demand.shortfall > 0.0 {
             let copy_count = copy_counts.get_count(demand.flow);

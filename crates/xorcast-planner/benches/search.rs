@@ -16,7 +16,7 @@ fn parse_option<T: std::str::FromStr<Err: std::fmt::Debug>>(key: &str, default: 
 fn run_cell(seed: u64) -> MockCell {
     let default = Tuning::default();
     let tuning = Tuning {
-        bus_credit: parse_option("bus_credit", default.bus_credit),
+        counts_found_xors: parse_option("counts_found_xors", default.counts_found_xors),
         low_reserve: default.low_reserve,
         reserved_share: parse_option("reserved_share", default.reserved_share),
         max_group_size: parse_option("max_group_size", default.max_group_size),

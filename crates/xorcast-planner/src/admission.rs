@@ -1,18 +1,18 @@
 //! Applies the admission model and the airtime price to a cell's measured state.
 
-use xorcast_admission::{AirtimePricing, Booking, CellLoad, CellState, Demand, HEADROOM, Limits, RateMeter};
+use xorcast_admission::time_budget::FAULT_GAP_S;
+use xorcast_admission::{Booking, CellLoad, CellState, Demand, HEADROOM, Limits, RateMeter, Scenario};
 use xorcast_proto::timing::MIN_SUSPENSION;
-use xorcast_proto::{CellId, Rendition, Timestamp};
+use xorcast_proto::{CellId, Timestamp};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::demands::list_playback_demands;
 use crate::guard::GUARDED_SCENARIOS;
+use crate::pricing::Pricing;
 use crate::request::RequestSlot;
 use crate::{PlacementView, RequestSpec};
 
-/// Time constant of the rate at which requests with a low rendition arrive.
-const LOW_RATE_MEMORY_S: f64 = 3.0;
 /// Time constant of the measured movement. A walk shows a third of its rate after one second.
 const MOVEMENT_MEMORY_S: f64 = 2.5;
 /// At plain multicast. XORs about halve it.
@@ -33,22 +33,19 @@ pub struct OriginAllowance {
 #[derive(Debug)]
 pub struct Admission {
     cell_id: CellId,
-    pricing: AirtimePricing,
+    pricing: Pricing,
     /// Phones that move out of the cell, less those that move in. It reveals a walk long before requesters add up.
     pub net_departures: RateMeter,
     pub allowance: OriginAllowance,
-    /// The pieces that requests would need in their low renditions.
-    low_pieces: RateMeter,
 }
 
 impl Admission {
     pub fn new(cell_id: CellId) -> Self {
         Self {
             cell_id,
-            pricing: AirtimePricing::default(),
+            pricing: Pricing::default(),
             net_departures: RateMeter::new(MOVEMENT_MEMORY_S),
             allowance: OriginAllowance { rates: [f64::INFINITY; _], free_rate: 0.0 },
-            low_pieces: RateMeter::new(LOW_RATE_MEMORY_S),
         }
     }
 
@@ -69,33 +66,16 @@ impl Admission {
             return Err(Overloaded);
         }
         let (position, demands) = list_demands(now, cell, clock, slot);
-        // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
-        let (price_limit, low_limit) = match spec.rendition {
-            Rendition::Original => self.get_occupancy_limits(now, (cell, clock), &demands, slot, spec),
-            Rendition::Low => (f64::INFINITY, 1.0),
-        };
         let state = self.get_cell_state(now, cell, clock);
+        // The price applies to the work ahead of the request, so that an idle cell accepts a clip of any size.
         let others = remove_work(&demands, |other| other == slot);
-        let mut occupancy = cell.envelope.measure_bus_occupancy(state.conditions, &others, position);
-        if occupancy > crate::knob!("PLAYMIN", 0.4) {
-            let conditions = clock.get_conditions(crate::knob!("PLAYTOL", 3.0));
-            let playback_occupancy =
-                cell.envelope.measure_bus_occupancy(conditions, &list_playback_demands(&others), 0);
-            occupancy = occupancy.max(playback_occupancy * crate::knob!("PLAYK", 1.0));
-        }
-        if occupancy > price_limit * low_limit * cell.tuning.bus_credit {
-            let window_count = state.conditions.bus_rate * cell.parameters.deadline_s;
-            self.pricing.record_refusal(now, cell.requests[slot].sum_remaining() / window_count);
-            return Err(Overloaded);
-        }
+        let occupancy = cell.envelope.measure_bus_occupancy(state.conditions, &others, position);
+        let shares = self.pricing.check_price(state, cell, &demands, (slot, spec), occupancy).ok_or(Overloaded)?;
+        let [prior_share, prior_origin_share] = shares.map(|share| HEADROOM * share);
         let limits = Limits {
             total_share: HEADROOM,
-            prior_share: HEADROOM
-                * (1.0 - crate::knob!("LPRICE", 0.4) * (1.0 - price_limit))
-                * low_limit.max(crate::knob!("LOWMIN", 0.5)),
-            prior_origin_share: HEADROOM
-                * (1.0 - crate::knob!("OPRICE", 0.6) * (1.0 - price_limit))
-                * low_limit.max(crate::knob!("LOWMIN", 0.5)),
+            prior_share,
+            prior_origin_share,
             has_origin: view.has_origin(spec.content),
         };
         self.check_feasibility(view, cell, state, &demands, slot, limits).map(Some).ok_or(Overloaded)
@@ -106,7 +86,7 @@ impl Admission {
     pub fn check_playback(now: Timestamp, (cell, clock): (&mut Cell, &BusClock), slot: RequestSlot) {
         let demands = list_playback_demands(&cell.list_demands(clock, now));
         let Some(position) = demands.iter().position(|demand| demand.request == slot) else { return };
-        let conditions = clock.get_conditions(crate::knob!("MAXDELAY", MAX_PLAYBACK_DELAY_S));
+        let conditions = clock.get_conditions(MAX_PLAYBACK_DELAY_S);
         if cell.envelope.measure_bus_occupancy(conditions, &demands, position) > 1.0 {
             cell.requests[slot].segments.iter_mut().for_each(|segment| segment.start_time = None);
         }
@@ -126,7 +106,7 @@ impl Admission {
         let (_, demands) = list_demands(now, cell, clock, slot);
         let mut state = self.get_cell_state(now, cell, clock);
         // A slow commit is one of the takeovers that the admission has reserved time for.
-        state.conditions.extra_time_s = xorcast_admission::time_budget::FAULT_GAP_S;
+        state.conditions.extra_time_s = FAULT_GAP_S;
         let limits = Limits { total_share: 1.0, prior_share: 1.0, prior_origin_share: 1.0, has_origin: true };
         self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
     }
@@ -148,8 +128,9 @@ impl Admission {
         }
         let (position, demands) = list_demands(now, cell, clock, slot);
         let state = self.get_cell_state(now, cell, clock);
-        let limits =
-            Limits { total_share: HEADROOM, prior_share: HEADROOM, prior_origin_share: HEADROOM, has_origin: true };
+        // No commit books a resumption, so it may use the origin only after every other request.
+        let has_origin = cell.requests[slot].deadline >= now + cell.parameters.deadline();
+        let limits = Limits { total_share: HEADROOM, prior_share: HEADROOM, prior_origin_share: HEADROOM, has_origin };
         cell.envelope.measure_bus_occupancy(state.conditions, &demands, position) <= 1.0
             && self.check_feasibility(view, cell, state, &demands, slot, limits).is_some()
     }
@@ -167,7 +148,7 @@ impl Admission {
         let load = envelope.assess_demands(self.get_cell_state(now, cell, clock), &demands).load;
         self.allowance = OriginAllowance {
             rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
-            free_rate: envelope.get_free_rate(ledger, load),
+            free_rate: envelope.get_free_rate(ledger, load, Scenario::SharerLoss),
         };
         envelope.is_report_due(ledger, &load).then_some(load)
     }
@@ -192,42 +173,6 @@ impl Admission {
         conditions.leaving_rate = self.net_departures.get_rate(now).max(0.0) / cell.phones.phone_count().max(1) as f64;
         let (delivery_ratio, sharer_count) = (cell.delivery_ratio, cell.phones.count_sharers());
         CellState { cell: self.cell_id, now, conditions, delivery_ratio, sharer_count }
-    }
-
-    /// Returns the occupancy above which `slot` is refused in its original rendition.
-    fn get_occupancy_limits(
-        &mut self,
-        now: Timestamp,
-        (cell, clock): (&Cell, &BusClock),
-        demands: &[Demand],
-        slot: RequestSlot,
-        spec: &RequestSpec,
-    ) -> (f64, f64) {
-        let clip = &cell.clips[cell.requests[slot].clip];
-        // Only the requests that arrive before a segment is due can share it.
-        let estimate_cost = |demand: &Demand| {
-            let overlap =
-                clip.expected_overlap * (demand.due_in_s / demand.time_left_s).powf(crate::knob!("OVEXP", 1.0));
-            cell.count_unshared_pieces(demand.into()) * demand.airtime_price / (1.0 + overlap)
-        };
-        let cost = demands.iter().filter(|demand| demand.request == slot).map(estimate_cost).sum();
-        if cell.requests.len() == 1 {
-            self.pricing.start_burst(now, std::time::Duration::from_secs_f64(cell.parameters.forecast_burst_s));
-        }
-        // What found XORs add to the window is also kept for cheap requests, so that it does not lengthen the backlog.
-        let sum = |count: fn(&Demand) -> f64| demands.iter().map(count).sum::<f64>();
-        let riding_share = sum(|demand| demand.riding_count) / sum(|demand| demand.bus_piece_count).max(1.0);
-        let reserved_share = cell.tuning.reserved_share + crate::knob!("RK", 1.5) * riding_share;
-        let limit = self.pricing.get_occupancy_limit(now, cost, reserved_share);
-
-        let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
-        self.low_pieces.add_amount(now, low_count);
-        if cost <= low_count / (1.0 + clip.expected_overlap) {
-            return (limit, 1.0);
-        }
-        // Originals leave the end of the window to low renditions, the more so the more of the bus those would take.
-        let low_share = self.low_pieces.get_rate(now) / (clock.get_transmission_rate() * cell.delivery_ratio);
-        (limit, (1.0 - cell.tuning.low_reserve * low_share.powf(crate::knob!("LOWEXP", 2.0))).max(0.0))
     }
 }
 

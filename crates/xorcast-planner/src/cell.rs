@@ -93,6 +93,8 @@ impl Cell {
             Some((slot, _)) => slot,
             None => {
                 let mut clip = Clip::new(view, &self.phones, spec, self.delivery_ratio);
+                let related = self.clips.iter().find(|(_, other)| view.is_same_clip(other.content, spec.content));
+                clip.family = related.map_or(spec.content, |(_, other)| other.family);
                 for (slot, request) in &self.requests {
                     clip.load_side_information(slot, request.phone, &mut pieces);
                 }
@@ -207,13 +209,11 @@ impl Cell {
             request.delivery_ratio = request.samples.estimate_ratio(self.delivery_ratio);
             request.delay_playback(now);
         }
-        if now - self.paired_at >= PAIRING_INTERVAL {
+        if now - self.paired_at >= PAIRING_INTERVAL && self.is_coding() && self.tuning.counts_found_xors {
             self.paired_at = now;
             let shares = find_riding_shares(self, survival_probability);
             self.requests.iter_mut().for_each(|(_, request)| request.riding_share = 0.0);
-            shares
-                .into_iter()
-                .for_each(|(slot, share)| self.requests[slot].riding_share = share * crate::knob!("RIDE", 1.0));
+            shares.into_iter().for_each(|(slot, share)| self.requests[slot].riding_share = share);
         }
     }
 

@@ -61,6 +61,8 @@ pub type ClipSlot = usize;
 #[derive(Debug)]
 pub struct Clip {
     pub content: ContentId,
+    /// Equal for the renditions and versions of one clip.
+    pub family: ContentId,
     pub encoding_hash: Hash,
     pub source_piece_count: u32,
     pub segments: SegmentTable,
@@ -77,8 +79,8 @@ pub struct Clip {
     pub request_share: f64,
     /// Forecast number of later requesters that share a plain transmission of the clip.
     pub expected_overlap: f64,
-    /// Whether the clip is broadcast mostly from pieces that the origin sends.
-    pub is_relayed: bool,
+    /// Copies of the clip in all sharers' caches, at the last [`Self::refresh_availability`].
+    pub cached_supply: f64,
     /// Peers exchange only pieces with indexes below this.
     pub bus_piece_count: usize,
     layout: Option<Layout>,
@@ -106,6 +108,7 @@ impl Clip {
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
             content: spec.content,
+            family: spec.content,
             encoding_hash: spec.encoding_hash,
             source_piece_count,
             segments: SegmentTable::new(&spec.segments),
@@ -116,7 +119,7 @@ impl Clip {
             mean_holder_count: 0.0,
             request_share: 0.0,
             expected_overlap: 0.0,
-            is_relayed: false,
+            cached_supply: 0.0,
             bus_piece_count,
             layout,
             holders: BitMatrix::new(0, phones.sharers().len()),
@@ -144,9 +147,10 @@ impl Clip {
             .min(count_code_pieces(source_piece_count)) as usize
     }
 
-    /// Returns whether repeating each receiver's losses would cost much more airtime than new pieces, which serve all.
-    pub fn has_many_requesters(&self) -> bool {
-        self.requesters.len() >= MANY_REQUESTERS
+    /// Returns whether new pieces from the origin should replace lost ones. They serve all requesters, whereas each
+    /// one's losses are repeated separately. A clip that the caches supply books no origin for that.
+    pub fn can_replace_losses(&self) -> bool {
+        self.requesters.len() >= MANY_REQUESTERS && self.cached_supply < 1.0
     }
 
     pub fn load_holders(&mut self) {
@@ -297,6 +301,7 @@ impl Clip {
         sharer_count: usize,
         survival_probability: f64,
     ) {
+        self.cached_supply = self.cached_fraction * sharer_count as f64;
         let seeder_count = bits::count_common(&self.seeders, phones.sharers());
         let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_seeder_count)| {
             let change_count = phones.change_count() + self.reload_count - old_change_count;

@@ -54,6 +54,7 @@ impl Cell {
                     shortfall: piece_count,
                     shortfall_after_loss: piece_count,
                     fetches_per_piece: 1.0,
+                    replacement_count: 0.0,
                     is_reachable: false,
                     airtime_price: estimate_price(self, clip),
                     receiver_count: estimate_receiver_count(self, clip),
@@ -85,17 +86,21 @@ impl Cell {
         let (bus_piece_count, fetches_per_piece) = match clip.requesters.len() {
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
             1 => ((direct.piece_count - shortfall).max(0.0), 1.0),
-            _ if clip.has_many_requesters() => {
+            _ if clip.can_replace_losses() => {
                 (direct.piece_count, request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip()))
             }
             _ => (direct.piece_count, piece_yield.recip()),
         };
         let shortfall_after_loss = (direct.piece_count - supply * piece_yield * clip.surviving_share).max(0.0);
+        let supplied_count =
+            f64::from(clip.can_replace_losses() && shortfall > 0.0) * (direct.piece_count - shortfall).max(0.0);
+        let replacement_count = supplied_count * (fetches_per_piece - 1.0);
         let is_last = direct.segment + 1 == request.segments.len();
         let riding_count = f64::from(is_last) * request.riding_share * bus_piece_count;
         Demand {
             bus_piece_count,
             riding_count,
+            replacement_count,
             shortfall,
             shortfall_after_loss,
             fetches_per_piece,

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
+use xorcast_admission::time_budget::FAULT_GAP_S;
 use xorcast_admission::{Demand, FlowMaxima, Scenario, compute_schedule};
-use xorcast_proto::{Grant, GrantSerial, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
+use xorcast_proto::{Grant, GrantSerial, PerSegment, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
@@ -25,6 +25,8 @@ use crate::{PlannerOutput, bits};
 const RESCUE_SHARE_WINDOW_S: f64 = 0.6;
 /// A request's open rescue pieces last at least this long at the pace that its deadline needs.
 const RESCUE_WINDOW_S: f64 = 1.0;
+/// A request may always have this many open rescue pieces.
+const MIN_WINDOW: f64 = 16.0;
 /// A cell's open spare pieces last this long at its share of the origin.
 const SPARE_WINDOW_S: f64 = 0.4;
 /// Among requests of nearly equal price, the one that lags most gets the spare grant.
@@ -38,8 +40,6 @@ const MIN_RELAY_TIME_S: f64 = 1.0;
 const RELAY_GRANT_S: f64 = 0.15;
 /// The origin helps with a segment that the bus would deliver this long after its usable time before playback.
 const PLAYBACK_TOLERANCE_S: f64 = 1.1;
-/// In copies of the clip among all sharers' caches.
-const MAX_CACHED_SUPPLY_OF_RELAYED_CLIP: f64 = 0.25;
 
 #[derive(Debug)]
 pub struct OpenGrant {
@@ -59,14 +59,15 @@ pub struct OpenGrant {
 }
 
 /// Pieces that one request needs from the origin.
-#[derive(Clone, Copy, Debug)]
-struct RescueNeed {
-    piece_count: f64,
+#[derive(Clone, Debug)]
+struct RescueNeed<'a> {
+    /// The request's demands, each with its part of the pieces.
+    parts: PerSegment<(&'a Demand, f64)>,
     is_relayed: bool,
     /// When the origin must send the next of them.
     deadline: Timestamp,
-    /// Time until the last of them is needed.
-    time_left_s: f64,
+    /// Whether their grants may be due by playback times instead.
+    is_early: bool,
 }
 
 #[derive(Debug)]
@@ -74,11 +75,20 @@ pub struct GrantLedger {
     open: Vec<OpenGrant>,
     relays: RelayBuffers,
     next_serial: u64,
+    /// Pieces that may still pass the grants of earlier requests at the origin.
+    early_credit: f64,
+    credited_at: Timestamp,
 }
 
 impl GrantLedger {
     pub fn new(first_serial: u64) -> Self {
-        Self { open: Vec::new(), relays: RelayBuffers::default(), next_serial: first_serial }
+        Self {
+            open: Vec::new(),
+            relays: RelayBuffers::default(),
+            next_serial: first_serial,
+            early_credit: 0.0,
+            credited_at: Timestamp::default(),
+        }
     }
 
     /// Returns the pieces that the bus should leave to the origin.
@@ -131,7 +141,7 @@ impl GrantLedger {
         }
     }
 
-    /// Grants what the bus cannot deliver by the deadlines. One second of `free_rate` goes out by playback times.
+    /// Grants what the bus cannot deliver by the deadlines. Up to `free_rate`, grants are due by playback times.
     /// Returns `demands` without the overflow that it is safe to leave to the origin.
     pub fn issue_rescue_grants(
         &mut self,
@@ -150,103 +160,112 @@ impl GrantLedger {
             Scenario::Nominal,
             demands,
         );
-        let is_early =
-            |grant: &OpenGrant| grant.priority == Priority::Rescue && grant.deadline < grant.request_deadline;
-        let mut early_count = free_rate * RESCUE_WINDOW_S - self.count_pieces(is_early);
-        let (mut relayed_flows, mut relayed_airtime_s) = (FlowMaxima::default(), 0.0);
+        let elapsed_s = (now - std::mem::replace(&mut self.credited_at, now)).as_secs_f64();
+        self.early_credit = (self.early_credit + free_rate * elapsed_s).min(free_rate * RESCUE_WINDOW_S);
+        let (mut relayed_flows, mut relayed_count_sum) = (FlowMaxima::default(), 0.0);
         let mut bus_demands = demands.to_vec();
-        for ((demand, work), bus_demand) in demands.iter().zip(schedule).zip(&mut bus_demands) {
-            let request = &cell.requests[demand.request];
-            let overflow = work.overflow_count;
-            if !request.is_reporting(now) || overflow + demand.shortfall <= 0.0 {
+        let mut works = schedule.iter().zip(&mut bus_demands);
+        for parts in demands.chunk_by(|left, right| left.request == right.request) {
+            let (request, time_left_s) = (&cell.requests[parts[0].request], parts[0].time_left_s);
+            let is_relayed = parts[0].is_reachable
+                && time_left_s > MIN_RELAY_TIME_S
+                && cell.clips[request.clip].requesters.len() > 1;
+            let (mut direct, mut relayed) = (PerSegment::new(), PerSegment::new());
+            for (demand, (work, bus_demand)) in parts.iter().zip(&mut works) {
+                let overflow = work.overflow_count;
+                if time_left_s > EXCLUSIVE_TIME.as_secs_f64() {
+                    bus_demand.bus_piece_count = (demand.bus_piece_count - overflow).max(0.0);
+                }
+                let relayed_count = if is_relayed { (demand.shortfall - overflow).max(0.0) } else { 0.0 };
+                let direct_count = if is_relayed { overflow } else { overflow + demand.shortfall };
+                relayed_count_sum += relayed_flows.raise_flow(demand.flow, relayed_count / demand.delivery_ratio);
+                relayed.push((demand, relayed_count));
+                direct.push((demand, direct_count.min(demand.piece_count.max(demand.shortfall))));
+            }
+            if !request.is_reporting(now) {
                 continue;
             }
-            if demand.time_left_s > EXCLUSIVE_TIME.as_secs_f64() {
-                bus_demand.bus_piece_count = (demand.bus_piece_count - work.overflow_count).max(0.0);
-            }
-            let window = (overflow + demand.shortfall) * RESCUE_WINDOW_S / demand.due_in_s.max(RESCUE_WINDOW_S);
-            let added_count = (window - self.count_open_pieces(cell, demand.into(), is_early)).max(0.0);
-            let time_left_s = if added_count <= early_count { demand.due_in_s } else { demand.time_left_s };
-            if time_left_s < demand.time_left_s {
-                early_count -= added_count;
-            }
-            let deadline = request.deadline - Duration::from_secs_f64(demand.time_left_s - time_left_s);
-            let direct = RescueNeed { piece_count: overflow, is_relayed: false, deadline, time_left_s };
-            if demand.is_reachable
-                && demand.time_left_s > MIN_RELAY_TIME_S
-                && cell.clips[request.clip].requesters.len() > 1
-            {
-                // The bus has to carry these pieces after the origin has, so they are due earlier than the request.
-                let piece_count = (demand.shortfall - overflow).max(0.0);
-                relayed_airtime_s += relayed_flows.raise_flow(demand.flow, piece_count / demand.delivery_ratio)
-                    / clock.get_transmission_rate();
-                let slack_s = (get_usable_time_s(demand.time_left_s) - relayed_airtime_s).max(MIN_RELAY_TIME_S);
-                let deadline = deadline.min(now + Duration::from_secs_f64(slack_s));
-                self.refill_window(
-                    now,
-                    cell,
-                    demand.into(),
-                    RescueNeed { piece_count, is_relayed: true, deadline, ..direct },
-                    outputs,
-                );
-                self.refill_window(now, cell, demand.into(), direct, outputs);
-            } else {
-                let piece_count = (overflow + demand.shortfall).min(demand.piece_count.max(demand.shortfall));
-                self.refill_window(now, cell, demand.into(), RescueNeed { piece_count, ..direct }, outputs);
+            // The bus has to carry relayed pieces after the origin has, so they are due earlier than the request.
+            let airtime = Duration::from_secs_f64(relayed_count_sum / clock.get_transmission_rate());
+            let deadlines = [request.deadline - airtime, request.deadline];
+            for ((parts, is_relayed), deadline) in [(relayed, true), (direct, false)].into_iter().zip(deadlines) {
+                if parts.iter().any(|&(_, count)| count > 0.0) {
+                    let is_early = self.early_credit > 0.0;
+                    self.refill_window(now, cell, RescueNeed { parts, is_relayed, deadline, is_early }, outputs);
+                }
             }
         }
         bus_demands
     }
 
-    /// Issues as much of `need` as keeps its open pieces within a window.
-    fn refill_window(
-        &mut self,
-        now: Timestamp,
-        cell: &mut Cell,
-        part: Part,
-        need: RescueNeed,
-        outputs: &mut Vec<PlannerOutput>,
-    ) {
-        if need.piece_count <= 0.0 {
+    /// Issues as much of `need`, in playback order, as keeps its open pieces within a window.
+    fn refill_window(&mut self, now: Timestamp, cell: &mut Cell, need: RescueNeed, outputs: &mut Vec<PlannerOutput>) {
+        let (mut total_count, mut window) =
+            (0.0, (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S).max(MIN_WINDOW));
+        for &(demand, piece_count) in &need.parts {
+            total_count += piece_count;
+            let time_left_s = if need.is_early { demand.due_in_s } else { demand.time_left_s };
+            window = window.max(total_count * RESCUE_WINDOW_S / time_left_s.max(RESCUE_WINDOW_S));
+        }
+        let count_open = |&(demand, piece_count): &(&Demand, f64)| {
+            match need.is_relayed {
+                true => self.count_relayed_pieces(cell, demand.into()),
+                false => self.count_open_pieces(cell, demand.into(), |grant| grant.priority == Priority::Rescue),
+            }
+            .min(piece_count)
+        };
+        let open_counts: PerSegment<_> = need.parts.iter().map(count_open).collect();
+        let mut free_count = (window.min(total_count) - open_counts.iter().sum::<f64>()).ceil();
+        // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
+        if free_count < (window.min(total_count) / 4.0).max(1.0)
+            && !(need.is_early && need.parts[0].1 - open_counts[0] >= 1.0)
+        {
             return;
         }
-        let request = &cell.requests[part.request];
-        let segment_share =
-            f64::from(request.segments[part.segment].reported_deficit) / f64::from(request.sum_deficits());
-        let window = (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S * segment_share)
-            .max(16.0)
-            .max(need.piece_count * RESCUE_WINDOW_S / need.time_left_s.max(RESCUE_WINDOW_S))
-            .min(need.piece_count);
-        let open_count = if need.is_relayed {
-            // The origin could serve a grant with a later deadline too late for this request.
-            self.count_pieces(|grant| {
-                (grant.is_relayed && grant.is_fetched_for(part))
-                    || (grant.segment == part.segment
-                        && grant.deadline <= request.deadline
-                        && grant.is_relaying(cell, request.clip))
-            })
-        } else {
-            self.count_open_pieces(cell, part, |grant| grant.priority == Priority::Rescue)
-        };
-        let mut count = (window - open_count).ceil();
-        let relayed_count =
+        let relay_limit =
             (cell.envelope.origin_share_rate * RELAY_GRANT_S).clamp(8.0, RELAY_BUFFER_PIECES as f64).floor();
-        // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
-        while count >= (window / 4.0).max(1.0) {
-            let (fetcher, grant_count) = match need.is_relayed {
-                true => (self.select_fetcher(now, cell, part, relayed_count as usize), count.min(relayed_count)),
-                false => (Fetcher::Requester, count),
-            };
-            self.issue_grant(
-                now,
-                cell,
-                part,
-                fetcher,
-                (grant_count as usize, Priority::Rescue, need.deadline),
-                outputs,
-            );
-            count -= grant_count;
+        for (&(demand, piece_count), open_count) in need.parts.iter().zip(open_counts) {
+            let lead = Duration::from_secs_f64(f64::from(need.is_early) * (demand.time_left_s - demand.due_in_s));
+            let deadline = need.deadline.min(cell.requests[demand.request].deadline - lead);
+            let mut count = (piece_count - open_count).ceil().min(free_count).max(0.0);
+            free_count -= count;
+            self.early_credit -= f64::from(deadline < need.deadline) * count;
+            while count >= 1.0 {
+                let (fetcher, grant_count) = match need.is_relayed {
+                    true => {
+                        (self.select_fetcher(now, cell, demand.into(), relay_limit as usize), count.min(relay_limit))
+                    }
+                    false => (Fetcher::Requester, count),
+                };
+                self.issue_grant(
+                    now,
+                    cell,
+                    demand.into(),
+                    fetcher,
+                    (grant_count as usize, Priority::Rescue, deadline),
+                    outputs,
+                );
+                count -= grant_count;
+            }
         }
+    }
+
+    /// Returns the pieces that `part` lacks and that are being fetched in time for it.
+    fn count_relayed_pieces(&self, cell: &Cell, part: Part) -> f64 {
+        let request = &cell.requests[part.request];
+        let count_useful = |grant: &OpenGrant| {
+            if grant.is_relayed && grant.is_fetched_for(part) {
+                grant.pieces.len()
+            } else if grant.segment == part.segment
+                && grant.deadline <= request.deadline
+                && grant.is_relaying(cell, request.clip)
+            {
+                grant.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into())).count()
+            } else {
+                0
+            }
+        };
+        self.open.iter().map(count_useful).sum::<usize>() as f64
     }
 
     /// Chooses who fetches the shortfall of `part`: its own phone, unless that does not share and others wait too.
@@ -367,9 +386,6 @@ impl GrantLedger {
         if request.is_none() {
             self.relays.insert_pieces(phone, clip, cell.requests[slot].id, pieces.clone());
         }
-        // Admission books replacements only for origin pieces, so the losses of a clip that caches supply are repeated.
-        let cached_supply = cell.clips[clip].cached_fraction * cell.phones.count_sharers() as f64;
-        cell.clips[clip].is_relayed |= is_relayed && cached_supply < MAX_CACHED_SUPPLY_OF_RELAYED_CLIP;
         self.next_serial += 1;
         let serial = GrantSerial(self.next_serial);
         let grant = Grant {
@@ -381,6 +397,18 @@ impl GrantLedger {
             priority,
             deadline,
         };
+        if crate::knob!("TRACE", -1.0) >= 0.0 {
+            eprintln!(
+                "G {:.2} for {} c{} s{segment} by {} n {} first {} {priority:?} due {:.1} rel {is_relayed}",
+                now.0 as f64 * 1e-6 % 1000.0,
+                cell.requests[slot].id.phone,
+                grant.content,
+                grant.phone,
+                pieces.len(),
+                pieces[0],
+                deadline.0 as f64 * 1e-6 % 1000.0
+            );
+        }
         outputs.push(PlannerOutput::Grant { grant, pieces: pieces.clone() });
         self.open.push(OpenGrant {
             serial,

@@ -99,7 +99,8 @@ impl GroupPool {
                 && request.sum_remaining() > 0.0
         };
         let partners: Vec<_> = cell.queue.iter().rev().copied().filter(is_partner).collect();
-        let own_clip = cell.requests[slot].clip;
+        // Receivers count a frame of several contents as coded, which is true only if it combines different clips.
+        let get_family = |slot: RequestSlot| cell.clips[cell.requests[slot].clip].family;
         // Each entry is a set and the requests that may extend it, as a range of `extensions`.
         let mut frontier = std::collections::VecDeque::from([(Group::default().with_member(slot), 0..partners.len())]);
         let mut extensions = partners;
@@ -112,7 +113,7 @@ impl GroupPool {
                 let mut group = base.with_member(extensions[index]);
                 if matcher.load_group(cell, &group, &[], PROBE_CANDIDATE_LIMIT) {
                     extensions.push(extensions[index]);
-                    if group.requests().any(|member| cell.requests[member].clip != own_clip) {
+                    if group.requests().any(|member| get_family(member) != get_family(slot)) {
                         matcher.retain_loaded_segments(cell, &mut group);
                         self.groups.push(group);
                     }

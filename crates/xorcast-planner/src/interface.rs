@@ -20,6 +20,11 @@ pub trait PlacementView {
     /// The planner calls this for every phone of its cell when a clip gets its first requester.
     fn get_record(&self, phone: PhoneId, content: ContentId) -> Option<PlacementRecord<'_>>;
 
+    /// Returns whether `left` and `right` are renditions or versions of one clip.
+    fn is_same_clip(&self, left: ContentId, right: ContentId) -> bool {
+        left == right
+    }
+
     fn get_origin_ledger(&self) -> &OriginLedger;
 
     /// Returns whether a running origin holds `content` intact.

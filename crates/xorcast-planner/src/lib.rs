@@ -18,6 +18,7 @@ mod matcher;
 mod pairing;
 mod phones;
 mod planner;
+mod pricing;
 mod prober;
 mod relays;
 mod request;

@@ -36,7 +36,7 @@ pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
             if first.free_count < 1.0 {
                 break;
             }
-            if first.clip.content == second.clip.content {
+            if first.clip.family == second.clip.family {
                 continue;
             }
             let [first_count, second_count] = [(&*first, &*second), (second, first)].map(|(own, other)| {

@@ -18,8 +18,9 @@ use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Request, RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
-use crate::weights::Weights;
+use crate::weights::{PACING_BACKLOG_SHARE, Weights};
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
+use xorcast_admission::time_budget::FAULT_GAP_S;
 
 /// A cell refuses new requests above this many open ones.
 const MAX_OPEN_REQUESTS: usize = 2048;
@@ -31,6 +32,11 @@ const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 /// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
 const SPARE_BACKLOG_SHARE: f64 = 0.25;
+/// A segment that is due within this time has no time for a further report and round.
+const URGENT_DUE_TIME_S: f64 = 0.2;
+/// Extra pieces against a burst of losses: at a deadline, and for a player while airtime is free.
+const DEADLINE_MARGIN: f64 = 3.0;
+const IDLE_MARGIN: f64 = 12.0;
 /// Sets of requests that the search tests for one arrival at full effort.
 const MAX_TESTED_SETS: f64 = 6000.0;
 
@@ -54,6 +60,8 @@ pub struct Planner {
     ledger: GrantLedger,
     admission: Admission,
     search_effort: f64,
+    /// The airtime of the plain schedule at the last round, as a share of the venue's deadline.
+    backlog_share: f64,
     next_round_at: Timestamp,
     /// When the bus and loss estimates last got samples or recovered.
     estimated_at: Timestamp,
@@ -89,6 +97,7 @@ impl Planner {
             ledger: GrantLedger::new(random.u64(..1 << 55)),
             admission: Admission::new(cell),
             search_effort: 1.0,
+            backlog_share: 0.0,
             next_round_at: now,
             estimated_at: now,
             prober: Prober::default(),
@@ -211,10 +220,9 @@ impl Planner {
             Admission::check_playback(now, (&mut self.cell, &self.clock), slot);
         }
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
-        let cached_supply = clip.cached_fraction * self.cell.phones.count_sharers() as f64;
         let count = clip.source_piece_count;
         Ok(Activation {
-            seed_piece_count: if cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count },
+            seed_piece_count: if clip.cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count },
             admitted_deficit: self.cell.requests[slot].sum_deficits(),
         })
     }
@@ -330,6 +338,7 @@ impl Planner {
         self.cell.refresh(now);
         let demands = self.cell.list_demands(&self.clock, now);
         let backlog_share = self.measure_backlog_share(&demands);
+        self.backlog_share = backlog_share;
         let bus_demands = self.issue_grants(now, &demands, backlog_share, outputs);
         if crate::knob!("TRACE", -1.0) == f64::from(self.cell_id.0)
             && now.0 / 50_000 % crate::knob!("EVERY", 20.0) as u64 == 0
@@ -365,7 +374,7 @@ impl Planner {
                     r.airtime_allowance,
                     r.grant_allowance,
                     d.delivery_ratio,
-                    self.cell.clips[r.clip].is_relayed
+                    0
                 );
             }
         }
@@ -441,7 +450,11 @@ impl Planner {
             self.cell.clips[request.clip].load_holders();
         }
         if let Some(pieces) = &progress.pieces {
-            request.handle_piece_set(now, &self.cell.clips[request.clip], pieces);
+            // The origin's reserve has no replacements for the excess losses of a lossy receiver.
+            let is_typical = request.delivery_ratio > crate::knob!("TYP", 0.85) * self.cell.delivery_ratio;
+            let is_airtime_scarce =
+                self.admission.allowance.free_rate > 0.0 || self.backlog_share > crate::knob!("SCARCE", 0.3);
+            request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.ledger.mark_granted_pieces(&mut self.cell, slot);
         }
     }
@@ -518,11 +531,19 @@ impl Planner {
             if !request.is_reporting(now) || !self.cell.is_on_bus(request) {
                 return 0.0;
             }
-            // Close to the deadline a few extra pieces are cheaper than another round trip.
-            let margin = if demand.time_left_s < 0.6 {
-                3.0
-            } else if demand.due_in_s < 0.2 {
-                crate::knob!("FEC", 1.0)
+            // Shortly before a segment is needed, a few extra pieces are cheaper than another round trip.
+            let margin = if demand.time_left_s < FAULT_GAP_S || demand.due_in_s < URGENT_DUE_TIME_S {
+                let is_airtime_free = self.backlog_share < PACING_BACKLOG_SHARE;
+                let burst_count = if is_airtime_free {
+                    IDLE_MARGIN
+                } else if demand.time_left_s < FAULT_GAP_S {
+                    DEADLINE_MARGIN
+                } else {
+                    1.0
+                };
+                // The least complete of several stripes has lost about two standard deviations more than the mean.
+                let lost_count = (demand.piece_count + demand.in_flight_count) * (1.0 - demand.delivery_ratio);
+                if self.cell.parameters.geometry.stripe_count > 1 { 2.0 * lost_count.sqrt() + 1.0 } else { burst_count }
             } else {
                 0.0
             };

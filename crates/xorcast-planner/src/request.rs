@@ -141,7 +141,7 @@ impl Request {
                 reported_deficit: segment.source_piece_count.saturating_sub(held_count),
                 open_fetch_piece_count: 0,
                 is_supply_short: false,
-                are_losses_repeated: true,
+                are_losses_repeated: !clip.can_replace_losses(),
                 unsettled_count: 0,
                 in_flight_count: 0.0,
             }
@@ -280,10 +280,10 @@ impl Request {
         self.has_settled_round |= ordered_count > 0;
     }
 
-    /// Makes the lost pieces unsent again, unless new pieces of `clip` replace them.
-    pub fn handle_piece_set(&mut self, now: Timestamp, clip: &Clip, held: &PieceSet) {
+    /// Makes the lost pieces unsent again, unless new pieces of `clip` from the origin replace them to save airtime.
+    pub fn handle_piece_set(&mut self, now: Timestamp, clip: &Clip, held: &PieceSet, is_airtime_scarce: bool) {
         self.piece_set_reported_at = now;
-        let can_replace = clip.is_relayed && clip.has_many_requesters();
+        let can_replace = is_airtime_scarce && clip.can_replace_losses();
         for (index, segment) in self.segments.iter_mut().enumerate() {
             let mask = clip.segments.mask(index);
             let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);

@@ -3,7 +3,7 @@
 use std::collections::BinaryHeap;
 
 use arrayvec::ArrayVec;
-use xorcast_admission::Demand;
+use xorcast_admission::{Demand, Scenario};
 use xorcast_proto::{MAX_SEGMENTS, MAX_TERMS, PerSegment, Term, Transmission};
 
 use crate::admission::OriginAllowance;
@@ -103,12 +103,15 @@ impl<'a> RoundPlanner<'a> {
 
     /// `demands` hold what the bus has to deliver, without what overflows to the origin.
     pub fn plan_round(mut self, mut demands: Vec<Demand>, allowance: OriginAllowance) -> RoundPlan {
+        let mut origin_limits = GUARDED_SCENARIOS.into_iter().zip(allowance.rates).take(knob!("OG", 2.0) as usize);
         while self.get_free_airtime_s() > 0.0 {
             for demand in &mut demands {
                 let usable_count = self.weights.count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
                 demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
             }
-            let Some(obligation) = self.find_obligation(&demands, allowance.free_rate > 0.0) else { break };
+            let Some(obligation) = self.find_obligation(&demands, allowance.free_rate > 0.0, &mut origin_limits) else {
+                break;
+            };
             if !self.add_transmissions(Some(&obligation)) {
                 // No sharer can serve these demands, which leaves them to the origin.
                 let is_leader = |demand: &Demand| {
@@ -117,32 +120,44 @@ impl<'a> RoundPlanner<'a> {
                 demands.iter_mut().filter(|demand| is_leader(demand)).for_each(|demand| demand.bus_piece_count = 0.0);
             }
         }
-        for limit in GUARDED_SCENARIOS.into_iter().zip(allowance.rates).filter(|_| knob!("OGUARD", 1.0) > 0.0) {
-            let conditions = self.clock.get_conditions(0.0);
-            if let Some(obligation) = find_origin_obligation(&self.cell.envelope, conditions, &demands, limit) {
-                self.add_transmissions(Some(&obligation));
-            }
-        }
         while self.add_transmissions(None) {}
         self.pool.remove_exhausted();
         self.plan
     }
 
-    /// Playback times come first. Once a deadline has lost [`PLAYBACK_PRIORITY_S`] of its slack, that holds only among
-    /// the demands whose transmissions also serve that deadline.
-    fn find_obligation(&self, demands: &[Demand], has_free_origin: bool) -> Option<Obligation> {
+    /// Returns the most pressing obligation. Each of `origin_limits` gives at most one per round.
+    ///
+    /// While the origin is free to make up for it, playback may take [`PLAYBACK_PRIORITY_S`] of the bus's slack.
+    /// Otherwise it comes first only among the demands that the invariant needs served anyway.
+    fn find_obligation(
+        &self,
+        demands: &[Demand],
+        has_free_origin: bool,
+        origin_limits: &mut impl Iterator<Item = (Scenario, f64)>,
+    ) -> Option<Obligation> {
+        let (envelope, clock) = (&self.cell.envelope, self.clock);
         let find = |demands: &[Demand], extra_time_s| {
-            find_bus_obligation(&self.cell.envelope, self.clock.get_conditions(extra_time_s), demands)
+            find_bus_obligation(envelope, clock.get_conditions(extra_time_s), demands)
         };
         let obligation = find(demands, 0.0);
         let urgent = obligation
             .as_ref()
             .and_then(|_| find(demands, f64::from(has_free_origin) * knob!("PPRIO", PLAYBACK_PRIORITY_S)));
-        let last_leader = urgent.as_ref().and_then(|obligation| obligation.leaders.last());
-        let time_left_s = last_leader.map_or(f64::INFINITY, |(leader, _)| leader.time_left_s);
-        let early =
-            list_playback_demands(&demands[..demands.partition_point(|demand| demand.time_left_s <= time_left_s)]);
-        find(&early, knob!("PEXTRA", PLAYBACK_EXTRA_TIME_S)).or(obligation)
+        if let Some((last_leader, _)) = urgent.as_ref().and_then(|urgent| urgent.leaders.last()) {
+            let prefix = &demands[..demands.partition_point(|demand| demand.time_left_s <= last_leader.time_left_s)];
+            return find(&list_playback_demands(prefix), PLAYBACK_EXTRA_TIME_S).or(urgent);
+        }
+        // First segments are so small that the headroom covers them.
+        let mut early = list_playback_demands(demands);
+        let playback = find(&early, PLAYBACK_EXTRA_TIME_S);
+        early.retain(|demand| demand.segment == 0);
+        find(&early, PLAYBACK_EXTRA_TIME_S)
+            .or_else(|| {
+                origin_limits
+                    .find_map(|limit| find_origin_obligation(envelope, clock.get_conditions(0.0), demands, limit))
+            })
+            .or(playback)
+            .or(obligation)
     }
 
     fn get_free_airtime_s(&self) -> f64 {

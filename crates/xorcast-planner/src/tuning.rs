@@ -5,8 +5,8 @@ use crate::groups::MAX_GROUP_SIZE;
 /// journal/delivery-tuning.md gives what each switch gains.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tuning {
-    /// Scales the bus occupancy up to which requests are admitted. The origin's ledger backs what exceeds the bus.
-    pub bus_credit: f64,
+    /// Whether admission counts on the XORs that it has found among accepted requests.
+    pub counts_found_xors: bool,
     /// Share of the window that originals leave free when all requests in low renditions would just fill the bus.
     pub low_reserve: f64,
     /// Share of the window that admission keeps for requests that cost little airtime.
@@ -22,7 +22,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            bus_credit: crate::knob!("CREDIT", 1.0),
+            counts_found_xors: true,
             low_reserve: crate::knob!("LOWRES", 0.4),
             reserved_share: crate::knob!("RESERVED", 0.35),
             max_group_size: MAX_GROUP_SIZE,

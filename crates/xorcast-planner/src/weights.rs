@@ -17,7 +17,7 @@ use crate::request::RequestSlot;
 use crate::segments::Part;
 
 /// A cell paces its requests when its plain schedule is longer than this share of the deadline.
-const PACING_BACKLOG_SHARE: f64 = 0.2;
+pub const PACING_BACKLOG_SHARE: f64 = 0.2;
 /// The price is `(1 + PRICE_SLOPE * partners per piece) ^ -PRICE_EXPONENT`: 0.53 with one partner, 0.30 with five.
 const PRICE_SLOPE: f64 = 4.0;
 const PRICE_EXPONENT: f64 = 0.4;

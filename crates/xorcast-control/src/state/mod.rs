@@ -239,6 +239,11 @@ impl VenueState {
 }
 
 impl PlacementView for VenueState {
+    fn is_same_clip(&self, left: ContentId, right: ContentId) -> bool {
+        let get_clip_id = |content| self.catalog.versions.get(&content).map(|entry| &entry.clip_id);
+        get_clip_id(left) == get_clip_id(right)
+    }
+
     fn get_origin_ledger(&self) -> &OriginLedger {
         &self.origin_ledger
     }
