@@ -51,11 +51,14 @@ async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<Re
     };
     let mut results = JoinSet::from_iter((0..replica_count as u8).map(ReplicaIndex).map(fetch_status)).join_all().await;
     results.sort_by_key(|(replica, _)| *replica);
+    // One replica alone can reject the token, with a wrong clock or with earlier keys.
+    let has_status = results.iter().any(|(_, result)| result.is_ok());
     let create_report = |(replica, result)| match result {
         Ok(status) => Ok(ReplicaReport::Status(Box::new(status))),
         Err(ApiError::Unavailable { causes }) => {
             Ok(ReplicaReport::Failure { replica, is_ready: false, error: causes.concat() })
         }
+        Err(error) if has_status => Ok(ReplicaReport::Failure { replica, is_ready: false, error: error.to_string() }),
         Err(error) => Err(error),
     };
     results.into_iter().map(create_report).collect()

@@ -94,6 +94,39 @@ async fn servers_and_phones_follow_changes_and_remember_them() {
     .await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn edited_file_adds_an_origin_and_a_stopped_replica_catches_up() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        cp cluster.toml first.toml
+        start_phone --config first.toml --no-radio --quota-bytes 0
+        stop_process ${replica_pids[2]}
+
+        grep -m1 -A2 -F '[[origins]]' first.toml | sed s/127.0.0.1/127.0.0.2/ >> cluster.toml
+        sed -i 's/^deadline_s = .*/deadline_s = 25.0/' cluster.toml
+        expect_error '`venue.deadline_s` is 25.0, but 20.0 in the cluster' xorcast config add-cell
+        xorcast config apply > result.txt
+        grep 'Start origin 2 on 127.0.0.2' result.txt
+        grep 'replica 2 is down' result.txt
+        expect_error 'the file has revision 0, and the cluster 1' xorcast config apply --config first.toml
+
+        start_replica 2 --config first.toml
+        wait_for_status '^replica 2 +[0-9.]+ +1$'
+        start_origin 2
+        wait_for_status 'Origins: +3 of 3'
+        wait_until "call_api ${origin_urls[0]/127.0.0.1/127.0.0.2}/readyz"
+        for index in 0 1; do stop_process ${origin_pids[index]}; done
+        watch_clip goal --retry 20
+
+        xorcast config pull --config first.toml
+        cmp first.toml cluster.toml
+        "#,
+    )
+    .await;
+}
+
 /// After every step, a phone with the clip and one without a cache request it once. Their apps update no file.
 #[tokio::test]
 async fn keys_rotate_without_a_refusal_or_a_second_download() {

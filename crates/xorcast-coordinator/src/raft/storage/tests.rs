@@ -199,3 +199,16 @@ async fn damaged_entry_is_never_read_as_another_command() {
     fs::write(&path, &bytes[..offset]).unwrap();
     assert_error(LogStore::open(directory.path(), IDENTITY), "cannot open");
 }
+
+#[tokio::test]
+async fn log_finds_a_repeated_batch_and_limits_the_bytes_before_a_snapshot() {
+    let directory = tempdir().unwrap();
+    let (mut log_store, command) = (open_log(&directory), Bytes::from(vec![0; 10 << 20]));
+    let create_large_entry = |index| {
+        let batch = Batch { proposer_id: 9, serial: index + 1, commands: vec![command.clone()], format_version: 2 };
+        Entry { payload: EntryPayload::Normal(batch), ..create_entry(index, 0, 0) }
+    };
+    log_store.blocking_append((0..4).map(create_large_entry)).await.unwrap();
+    assert_eq!([(9, 2), (9, 3), (9, 5), (8, 3)].map(|key| log_store.has_batch(2, key)), [false, true, false, false]);
+    assert_eq!([1, 2, 3].map(|index| log_store.find_purge_index(index)), [None, Some(0), Some(1)]);
+}
