@@ -10,7 +10,7 @@ after its system clock was corrected, and the leader discarded its commands as e
 | --- | --- |
 | Read the parameters from the state at each use | Planners, the failure detector, the pacer and the mailboxes size themselves at the start. Each would need its own migration, which no other test exercises. |
 | `exec` the program again | It rereads the secret files, so a rotation would activate new keys before phones trust them. It can also start a replaced executable. |
-| **Restart within the process, one server at a time** | It reuses the handover and the recovery that the fault tests cover. A change of 3 replicas and 2 origins takes about 6 s. |
+| **Restart within the process, one server at a time** | It reuses the handover and the recovery that the fault tests cover. A change of 3 replicas and 2 origins takes about 5 s. |
 
 Addresses of replicas are the exception, and change without a restart. With the moved replica gone, a restart of either
 other one would lose the majority. The other replicas disconnect the old process, and refuse it afterwards, before they
@@ -28,6 +28,9 @@ old secrets by a TLS handshake that trusts only the new authority, because one f
 Replicas renew the tokens of connected phones. Without that, retiring would disconnect every phone until its app fetched
 a token. A phone token forged with the old key is renewed too, which is why a renewal lasts 30 days at most.
 
+Three runs with 72 phones in 3 cells, at 3, 10 and 10 requests a second, changed the bus rate, moved a replica, and rotated,
+installed and retired all keys during a live match. All 1,506 requests completed, the slowest in 3.3 s, and none was refused.
+
 ## Clocks
 
 Each server samples every replica once a second. A sample bounds the offset by half its round trip, so load makes the
@@ -44,3 +47,4 @@ now verified at a fixed time.
 An 11 MB write at a follower entered the log 5 to 9 times. The proposer repeated its batch at every change of Raft's
 server metrics, which include the time of the last contact with the leader. It now waits for another leader, and the
 leader skips a batch that its log holds: 1 copy. The 100 entries that Raft keeps before a snapshot are limited to 24 MiB.
+After 20 such imports a replica has used at most 475 MB, against 1.5 GB before.

@@ -114,6 +114,7 @@ async fn edited_file_adds_an_origin_and_a_stopped_replica_catches_up() {
 
         start_replica 2 --config first.toml
         wait_for_status '^replica 2 +[0-9.]+ +1$'
+        xorcast keys reissue
         start_origin 2
         wait_for_status 'Origins: +3 of 3'
         wait_until "call_api ${origin_urls[0]/127.0.0.1/127.0.0.2}/readyz"
