@@ -22,7 +22,8 @@ pub const MAX_INDEX_BOX_BYTES: u64 = 64 << 20;
 const MAX_HEADER_BYTES: u64 = 16;
 /// A longer duration comes from a damaged table.
 const MAX_DURATION: Duration = Duration::from_secs(1000 * 3600);
-/// A start is slow if the first segment has more than these bytes, and more than those of this playback time.
+/// A start is slow if the first segment has more than these bytes, than 2% of the file, and than the bytes of this
+/// playback time. The share allows for the `moov` box of a long file.
 const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
 /// Boxes that only fill space. Players seek past them.
@@ -194,7 +195,8 @@ pub(crate) fn read_movie(
             let (playback, is_in_file_order) = recorder.order.build_playback(geometry, duration);
             let first_bytes = u64::from(playback.segments[0].source_piece_count) * geometry.piece_bytes();
             let first_duration = duration.mul_f64(first_bytes.min(size_bytes) as f64 / size_bytes as f64);
-            let is_first_segment_large = first_bytes > SMALL_SEGMENT_BYTES && first_duration > SLOW_START_DURATION;
+            let is_first_segment_large =
+                first_bytes > SMALL_SEGMENT_BYTES.max(size_bytes / 50) && first_duration > SLOW_START_DURATION;
             Ok(Media {
                 media_type,
                 playback: Some(playback),
