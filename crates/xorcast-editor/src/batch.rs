@@ -115,12 +115,16 @@ impl CheckedClip {
     }
 
     fn estimate_json_bytes(&self, geometry: Geometry) -> usize {
-        let estimate_manifest_bytes = |file: &MediaFile| {
+        let estimate_file_bytes = |file: &MediaFile| {
             let (segment_count, extent_count) =
                 file.playback.as_ref().map_or((1, 0), |playback| (playback.segments.len(), playback.extents.len()));
-            let hash_count = segment_count * usize::from(geometry.stripe_count);
-            FIXED_JSON_BYTES + hash_count * HASH_JSON_BYTES + extent_count * EXTENT_JSON_BYTES
+            estimate_manifest_bytes(geometry, segment_count, extent_count)
         };
-        self.list_files().map(estimate_manifest_bytes).sum::<usize>() + self.count_poster_bytes() * 4 / 3
+        self.list_files().map(estimate_file_bytes).sum::<usize>() + self.count_poster_bytes() * 4 / 3
     }
+}
+
+pub(crate) fn estimate_manifest_bytes(geometry: Geometry, segment_count: usize, extent_count: usize) -> usize {
+    let hash_count = segment_count * usize::from(geometry.stripe_count);
+    FIXED_JSON_BYTES + hash_count * HASH_JSON_BYTES + extent_count * EXTENT_JSON_BYTES
 }

@@ -4,18 +4,16 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
-use xorcast_api::{ApiClient, Clip, ClipDetails, ClipUpdate, LowRendition, Phase, Publication};
+use xorcast_api::{ApiClient, Clip, ClipDetails, ClipUpdate, LowRendition, MAX_BODY_BYTES, Phase, Publication};
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::{PublishError, Publisher};
-use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Signed};
+use xorcast_proto::{Geometry, MAX_EXTENTS, MAX_SEGMENTS, Manifest, MediaKind, MediaType, Signed};
 
-use crate::batch::CheckedClip;
+use crate::batch::{CheckedClip, estimate_manifest_bytes};
 use crate::media_file::{FileSummary, MediaFile};
 use crate::{Batch, Draft, DraftError, EditorError};
 
 const MAX_CONCURRENT_UPLOADS: usize = 4;
-/// Clips per commit of [`Editor::segment_clips`]. Their manifests fit in one request.
-const SEGMENTED_CLIPS_PER_COMMIT: usize = 1000;
 
 pub struct Editor {
     pub api: ApiClient,
@@ -105,7 +103,7 @@ impl Editor {
             return Err(EditorError::MatchIsLive);
         }
         let mut result = Segmentation::default();
-        for clips in clips.chunks(SEGMENTED_CLIPS_PER_COMMIT) {
+        for clips in clips.chunks(MAX_BODY_BYTES / estimate_manifest_bytes(self.geometry, MAX_SEGMENTS, MAX_EXTENTS)) {
             let updates = stream::iter(clips).map(async |clip| {
                 let temporary_file = self.download_clip(clip).await?;
                 on_download(clip.size_bytes);

@@ -1,7 +1,10 @@
 //! The rows of events.csv.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+
 use rustc_hash::FxHashMap;
-use xorcast_csv::{CsvError, IdIndex, Row};
+use xorcast_csv::{CsvError, CsvReader, IdIndex, Row};
 use xorcast_proto::{CellId, PhoneId};
 
 use crate::scenario::MAX_MBIT_S;
@@ -188,6 +191,9 @@ impl Event {
 }
 
 /// Resolves the identifiers in events.csv against the other three files.
+/// A file of another workload can have tens of thousands of unknown IDs.
+const MAX_LISTED_IDS: usize = 100;
+
 pub(crate) struct EventParser<'a> {
     pub scenario: &'a Scenario,
     pub phone_indexes: FxHashMap<PhoneId, usize>,
@@ -195,6 +201,29 @@ pub(crate) struct EventParser<'a> {
 }
 
 impl EventParser<'_> {
+    /// If the file at `path` has several unknown IDs, adds them to `error`, so that one edit can correct them all.
+    pub fn append_unknown_ids(&self, path: &Path, mut error: CsvError) -> CsvError {
+        let mut unknown_ids = BTreeSet::new();
+        _ = CsvReader::open(path, &EVENT_COLUMNS).and_then(|reader| {
+            reader.map_rows(|row| {
+                let (clip_id, phone_id) = (row.get_untrimmed_text("clip_id"), row.parse_field("phone_id"));
+                if !clip_id.trim().is_empty() && self.clip_indexes.find_index(clip_id).is_none() {
+                    unknown_ids.insert(format!("clip_id {clip_id:?}"));
+                }
+                if phone_id.is_ok_and(|ParsedPhoneId(id)| !self.phone_indexes.contains_key(&id)) {
+                    unknown_ids.insert(format!("phone_id {}", row.get_text("phone_id")));
+                }
+                Ok(())
+            })
+        });
+        if let (CsvError::InvalidRow { message, .. }, id_count @ 2..) = (&mut error, unknown_ids.len()) {
+            let listed_ids: Vec<_> = unknown_ids.into_iter().take(MAX_LISTED_IDS).collect();
+            let ellipsis = if id_count > MAX_LISTED_IDS { ", ..." } else { "" };
+            *message += &format!("; the file has {id_count} unknown IDs: {}{ellipsis}", listed_ids.join(", "));
+        }
+        error
+    }
+
     pub fn parse_row(&self, row: &Row) -> Result<Event, CsvError> {
         use EventKind::*;
         let parse_phone = || {

@@ -103,8 +103,9 @@ impl Workload {
         }
         let (mut previous_s, mut are_clip_ids_exact) = (f64::NEG_INFINITY, true);
         let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
-        let events = CsvReader::open(&directory.join("events.csv"), &EVENT_COLUMNS)?.map_rows(|row| {
-            let event = parser.parse_row(row)?;
+        let events_path = directory.join("events.csv");
+        let events = CsvReader::open(&events_path, &EVENT_COLUMNS)?.map_rows(|row| {
+            let event = parser.parse_row(row).map_err(|error| parser.append_unknown_ids(&events_path, error))?;
             if event.time_s < previous_s {
                 return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
             }

@@ -88,6 +88,11 @@ fn invalid_input_is_rejected_with_its_cause() {
         ("events.csv", "1,opt_out,1,,,\n", "sort by time_s"),
         ("events.csv", "99,request,9999,clip-000,,\n", "phone_id 9999 is not in phones.csv"),
         ("events.csv", "99,request,1,missing,,\n", "clip_id \"missing\" is not in clips.csv"),
+        (
+            "events.csv",
+            "98,request,1,x,,\n99,request,9999,y,,\n",
+            "3 unknown IDs: clip_id \"x\", clip_id \"y\", phone_id 9999",
+        ),
         ("events.csv", "99,coordinator_crash,,,,3\n", "value is 3; expected a value from 0 to 2"),
         ("events.csv", "98,phone_pause,1,,,\n99,opt_out,1,,,\n", "phone_id 1: a paused phone accepts no"),
         ("events.csv", "98,phone_crash,1,,,\n99,phone_pause,1,,,\n", "phone_id 1: a crashed or absent phone"),
