@@ -35,12 +35,17 @@ fn sum_metric(metrics: &str, prefix: &str) -> f64 {
 #[tokio::test(flavor = "multi_thread")]
 async fn totals_match_the_report_after_a_radio_outage_and_a_lost_majority() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let mut workload = build_workload(get_compact_venue(), "leader-wipe@4+3 quorum-loss@14+6");
+    let mut workload = build_workload(get_compact_venue(), "quorum-loss@2+5 leader-wipe@16+4");
     workload.scenario.deadline_s = 10.0;
-    let outage = [(10.0, 0.0), (32.0, workload.scenario.bus_mbit_s)];
-    workload
-        .events
-        .extend(outage.map(|(time_s, mbit_s)| Event { time_s, kind: EventKind::BusRate { cell: None, mbit_s } }));
+    workload.scenario.low_rendition_ratio = 0.125;
+    // Neither the radio nor the origin works for longer than the deadline, so every request that is open then is late.
+    let faults = [
+        (11.0, EventKind::BusRate { cell: None, mbit_s: 0.0 }),
+        (11.0, EventKind::OriginCrash { origin: 0 }),
+        (23.0, EventKind::OriginRecover),
+        (28.0, EventKind::BusRate { cell: None, mbit_s: workload.scenario.bus_mbit_s }),
+    ];
+    workload.events.extend(faults.map(|(time_s, kind)| Event { time_s, kind }));
     workload.events.sort_by(|first, second| first.time_s.total_cmp(&second.time_s));
     let (workload, directory) = (workload.apply_scale(SCALE)?, tempfile::tempdir()?);
     let options = RunOptions { output_directory: Some(directory.path().to_owned()), ..RunOptions::new(XORCAST) };
@@ -52,8 +57,8 @@ async fn totals_match_the_report_after_a_radio_outage_and_a_lost_majority() -> R
     let waits_s: Vec<_> = completed.map(|((start_s, ..), record)| record.finished_at_s.unwrap() - start_s).collect();
     let is_borderline = |wait_s: &&f64| (*wait_s - workload.scenario.deadline_s).abs() < TIME_TOLERANCE_S;
     let borderline_count = waits_s.iter().filter(is_borderline).count() as u64;
-    let late_count = figures.request_count - figures.served_count - figures.refused_count;
-    assert!(late_count > borderline_count && figures.served_count > 0, "{figures:?}");
+    let late_count = figures.request_count - figures.played_count - figures.refused_count;
+    assert!(late_count > borderline_count && (1..figures.played_count).contains(&figures.served_count), "{figures:?}");
 
     wait_until("the phones' reports", TIMEOUT, async || {
         let totals = RequestCounts::sum_counts(&run.cluster.operator.api.list_request_counts().await?);
@@ -63,6 +68,7 @@ async fn totals_match_the_report_after_a_radio_outage_and_a_lost_majority() -> R
             "{totals:?} {figures:?}"
         );
         assert!(totals.late_count.abs_diff(late_count) <= borderline_count, "{totals:?} {figures:?}");
+        assert!(totals.served_count.abs_diff(figures.served_count) <= borderline_count, "{totals:?} {figures:?}");
         assert!(totals.refusal_counts[&RefusalReason::Unavailable] > 0);
         assert_eq!(totals.source_bytes, figures.source_bytes);
         let startup_s = totals.startups.get_quantile(0.5).unwrap().as_secs_f64();
@@ -75,9 +81,9 @@ async fn totals_match_the_report_after_a_radio_outage_and_a_lost_majority() -> R
         let metrics = fetch_from_replicas(&run.cluster, "/metrics").await?;
         let events = ["completed_on_time", "completed_late", "refused"];
         let sums = events.map(|event| sum_metric(&metrics, &format!("requests_total{{event=\"{event}")) as u64);
-        ensure!(sums == [totals.served_count, totals.late_count, totals.refused_count], "{metrics}");
+        ensure!(sums == [totals.count_played(), totals.late_count, totals.refused_count], "{metrics}");
         let pages = fetch_from_replicas(&run.cluster, DASHBOARD_PATH).await?;
-        let played_text = format!("Played</dt><dd>{:.1}%", 100.0 * totals.served_count as f64 / counts[0] as f64);
+        let played_text = format!("Played</dt><dd>{:.1}%", 100.0 * totals.count_played() as f64 / counts[0] as f64);
         Ok(pages.matches(&played_text).count() == 3)
     })
     .await
