@@ -25,3 +25,10 @@ recovery symbol, and a job that ends at a hash mismatch. The hash of the whole f
 
 Each change of the rate is a `Status` to every replica, so the rate changes only by more than 15%. The planner's reserve of half
 the decoding time covers that error.
+
+## Slow phones and malicious senders
+
+`--preset malicious --cells 2` with `--set decode_mb_s=100` had 2, 2 and 8 late requests in seeds 32 to 34, by up to 4 s. An audit
+counted as overdue after 0.5 s even when the origin had answered, and only the phone's own hashing job was waiting behind a decoding.
+The phone then took the origin for unusable, and ran a correction, which costs three decodings. Now only missing origin hashes make
+a check overdue. Seeds 32 to 36 have no late request, and the longest wait in seeds 32 and 34 is 18.4 s.

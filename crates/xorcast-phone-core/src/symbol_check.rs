@@ -12,7 +12,7 @@ use xorcast_proto::{
 use crate::job::SegmentTask;
 use crate::symbol_store::{Entry, Selection, SymbolStore, Validity, find_span};
 
-/// While a check is open for longer than this, the download also repairs with surplus symbols.
+/// While a check has waited for the origin's hashes for longer than this, the download repairs with surplus symbols.
 pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns whether the origin's whole cap carries the symbol hashes of a clip within [`CHECK_TIMEOUT`].
@@ -75,8 +75,17 @@ impl SymbolCheck {
         self.local_hashes.is_none().then(build_task)
     }
 
+    fn has_origin_hashes(&self) -> bool {
+        self.origin_hashes.len() == self.pieces.len() * self.stripes.len()
+    }
+
     pub fn has_all_hashes(&self) -> bool {
-        self.local_hashes.is_some() && self.origin_hashes.len() == self.pieces.len() * self.stripes.len()
+        self.local_hashes.is_some() && self.has_origin_hashes()
+    }
+
+    /// The phone's own hashes do not count: on a slow phone, their job can wait for a long decoding.
+    pub fn is_origin_overdue(&self, now: Timestamp) -> bool {
+        now >= self.overdue_at && !self.has_origin_hashes()
     }
 
     /// Marks the correct symbols as verified, discards the others, and returns the sender of each attributable one.

@@ -27,7 +27,7 @@ impl Phone {
         (0..segment_count).for_each(|segment| self.finish_check(now, index, segment, outputs));
         for segment in 0..segment_count {
             let Download { segments, auditor, are_hashes_overdue, .. } = &mut self.downloads[index];
-            *are_hashes_overdue |= segments[segment].check.as_ref().is_some_and(|check| now >= check.overdue_at);
+            *are_hashes_overdue |= segments[segment].check.as_ref().is_some_and(|check| check.is_origin_overdue(now));
             if let Some(audit) = segments[segment].plan_audit(auditor)? {
                 self.set_check(now, index, segment, Some(audit), outputs);
             }

@@ -116,3 +116,20 @@ fn excluded_senders_are_reported_again_to_a_new_planner() {
     fixture.announce_epoch(CELL, NEXT_EPOCH);
     assert_eq!(fixture.list_reported_senders(), [MALICIOUS_PEER, MALICIOUS_PEER]);
 }
+
+#[test]
+fn slow_job_is_not_taken_for_an_overdue_origin() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..2);
+    fixture.are_jobs_deferred = true;
+    fixture.deliver_pieces(PEER, &clip, 2..100);
+    fixture.send_message(0, CoordinatorMessage::SuspectSenders { senders: vec![MALICIOUS_PEER] });
+    fixture.serve_fetch(&clip);
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.run_jobs();
+    assert_eq!(fixture.log.jobs[0].count_decoded_symbols(), 0, "expected hashing, not a correction");
+    fixture.run_jobs();
+    fixture.serve_fetch(&clip);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 2);
+}
