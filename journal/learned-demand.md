@@ -41,6 +41,10 @@ the served share, then that of the ten most requested clips, in percent. No prom
 | Both, and `--highlight-weight exact` | 83.1, 100 | 81.1, 100 | 83.1, 100 | 76.9, 98.3 | 79.2, 98.8 |
 
 The expectation was that the counts would matter most. They gain 0.6 to 1.6 points alone, and nothing on top of the prior;
-on seed 4 they lose 1.3 points, for a reason that was not found. The prior gains 5 points because it acts before the burst,
+on seed 4 they lose 1.3 points and on seed 6 2.3 (76.2 against 78.5), for a reason that was not found. The prior gains 5 points because it acts before the burst,
 when a highlight can still be placed: the coded share rises from 45% to 55 to 63%, and the counts leave it at 44%. This preset has no
 requests before halftime, and every new clip in it is popular. The counts are for the days on which that is not so.
+
+With segments and the planner of commit fc9fedb, seed 6 serves 78.0% with both and 78.3% with the prior alone, and refuses
+none of the ten clips. Seeds 4 and 7 serve 74.4% and 81.3% (the ten clips: 94.6% and 97.5%), and with exact highlight
+weights 75.0% and 81.8%.
