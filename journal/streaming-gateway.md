@@ -1,0 +1,80 @@
+# A gateway that streams
+
+## Problem
+
+The gateway sent its headers when the whole clip had arrived, and a disconnect cancelled the request. A player with a
+read timeout below the download time could never finish, and each probe or seek was a new admission.
+
+## One handle per request
+
+A request, its streams and the gateway's readers share one reference-counted handle. The last one to leave cancels the
+download. The gateway's registry holds only weak references, so "pinned until released" needs no bookkeeping.
+
+## `/clips/{id}`: one version, or the current one
+
+The two demands conflict when a clip is replaced during a download.
+
+| Option | Result |
+| --- | --- |
+| Redirect to `/versions/{hash}` | One version, but `curl` without `-L` breaks. Rejected. |
+| An admission per HTTP request | Always current, but each seek costs a commit, counts as a request, and can be refused. |
+| Always trust the phone's catalog | No admission, but a request just after `clip replace` gets the old version as a success. |
+| Join an open download unless the catalog knows better; otherwise admit | Chosen. A stale answer is possible only for an open download, while the catalog's update is in flight. |
+
+A download without a reader stays for 3 s, which covers ExoPlayer's first retries. At most 2 stay, because swiping at one
+clip a second would otherwise hold 3 or more downloads that nobody watches. A stream's own URL needs no such delay.
+
+A web page cannot hold a `ClipStream`, and a browser closes a paused video's connection. `/streams/{id}` therefore pins
+the version for as long as its connection is open. It writes the console's events, so there is one event format.
+
+`<video src>` sends no `Origin`, so an allowed page is recognized by its `Referer` there.
+
+## Network changes and sleep
+
+- Netlink would announce changes, but Android denies it to apps. Connecting a UDP socket reveals the source address
+  without a packet, so the phone polls twice a second, and not at all for a server on loopback.
+- A second `IP_ADD_MEMBERSHIP` fails with `EADDRINUSE` only on the same device, which detects a replaced interface that
+  has the same address.
+- In the namespace test, a 3 MB download on a 7 Mbit/s link ends after 4.5 s by radio and 4.4 s from the origin, with its
+  interface replaced after 0.5 s. The link alone needs 3.4 s.
+- Timestamps use `CLOCK_BOOTTIME`. Timers still use the monotonic clock, so one fires at most its own length late: 200 ms
+  during a download. A `timerfd` would remove that, but iOS has none.
+- Backoff by the length of the outage cannot stop two phones with one token, because each connection succeeds. Doubling
+  the delay after every short connection does: 1 disconnection between 10 s and 20 s after the second phone starts.
+
+## Real players
+
+All figures are from a 32-core VM with a load average of 50 to 90, one run each.
+
+`cargo test -p xorcast --test system -- --nocapture layouts`, first frame in ms, without a stall:
+
+| Layout | ffmpeg | Chromium |
+| --- | --- | --- |
+| `moov` first | 250 | 246 |
+| `moov` last | 215 | 392 |
+| Fragmented | 469 | 562 |
+| Variable bit rate | 304 | 1,210 |
+| With audio | 208 | 370 |
+| `moov` last, 150 MB | 251 | 440 |
+
+Wrong guesses about the test's cell: with half of the library on each phone, XORs cleared a 14 s backlog so fast that each
+clip arrived in 1.3 s, and the last request found no partner. Requesters without a cache keep the backlog, and a second
+group of requests gives the last videos partners. The small clips still arrive in 3 to 4 s, and the large ones in 9 s.
+
+`xorcast demo --clips` with clips of 24 s and 1.2 MB has paced downloads of 18 s:
+
+| Content | First frame | Stalls |
+| --- | --- | --- |
+| MP4 in ffmpeg, 6 plays | 0.24 to 0.39 s | 2 plays, 2.0 and 2.8 s |
+| MP4 in Chromium, 6 plays | 0.44 to 1.85 s | 1 play, 0.9 s |
+| Fragmented without an index, 2 plays | 3.2 and 11.1 s | none |
+| Fragmented with `global_sidx`, 2 plays | 0.43 and 0.49 s | 1 play, 1.7 s |
+| HLS with 4 s segments, 3 plays | 18.8 to 19.2 s | 22 s in two; refusals cost the third two thirds of its frames |
+
+The MP4 stalls came after the halftime, when the repeated requests had saturated the cell, and nearly all at the start
+of the fourth segment.
+
+ffmpeg reads every `moof` box of a seekable file without an index before its first frame. With fragments of 100 kB that is
+the whole file. Refusing ranges during the download should make it read in order, at the cost of seeking; not tried.
+
+An HLS segment has no duration of its own in the catalog, so it is paced over the whole deadline.
