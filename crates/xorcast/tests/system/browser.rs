@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use xorcast_harness::wait_until;
-use xorcast_net::build_loopback_client;
+use xorcast_net::{build_loopback_client, reserve_loopback_address};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -24,16 +24,16 @@ pub struct Browser {
 impl Browser {
     /// Starts a browser that emulates a touch screen `width` pixels wide.
     pub async fn start(width: u32) -> Result<Self> {
+        // With port 0, chromedriver takes a free IPv6 port, and exits if that port is in use on IPv4.
+        let address = reserve_loopback_address()?;
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
+        command.arg(format!("--port={}", address.port)).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
         let mut driver = command.spawn().context("cannot run chromedriver; .ci/run installs it")?;
-        let mut lines = BufReader::new(driver.stdout.take().unwrap()).lines();
-        let base_url = loop {
-            let line = lines.next_line().await?.context("chromedriver has exited")?;
-            if let Some((_, port)) = line.split_once("successfully on port ") {
-                break format!("http://127.0.0.1:{}/session", port.trim_end_matches('.'));
-            }
-        };
+        let (mut lines, mut output) = (BufReader::new(driver.stdout.take().unwrap()).lines(), String::new());
+        while !output.contains("started successfully") {
+            output += &lines.next_line().await?.with_context(|| format!("chromedriver has exited: {output}"))?;
+        }
+        let base_url = format!("http://{address}/session");
         let profile_directory = tempfile::tempdir()?;
         let mut arguments = vec![
             "--headless".to_owned(),
