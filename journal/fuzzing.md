@@ -27,4 +27,4 @@ tests and fixed byte vectors. Messages between replicas and the simulated bus's 
 
 `media` checks that any file gives an error or a playback that validates. Its input is a prefix followed by up to 40 MB of zeros,
 and its corpus began with 8 small files from ffmpeg. Three runs, one after each change of the read order, found no failure:
-1,850,724, 3,680,184 and RUN3 inputs, with about 2,300 covered edges.
+1,850,724, 3,680,184 and 1,471,836 inputs, with about 2,300 covered edges.
