@@ -63,7 +63,11 @@ wasted. Skipping saved little and was dropped. We chose **0.5 s without skipping
 than 1 s, and p99 was 0.35, 0.38, 0.37 (10% malicious), 0.39 (`realistic`), 0.33 (`--scale 5`) and 0.50 (`mass-crash`), against 0.35,
 0.37, 0.42, 0.39, 0.33 and 0.40.
 
-## A wrong guess
+## Wrong guesses
+
+We expected those reports to be half of the added CPU time. With 0.5 s the phones still took 29.4 s, against 25.0 s for the first
+release. The same build took 24.3 s without segments and 30.6 s with them. The profile is flat and follows wakeups (329,000 and 375,000).
+The planner sent 36,500 and 49,000 orders for the same rounds and transmissions, and an order costs its sender several wakeups.
 
 With 10 stripes, an early planner had a p99 of 2.97 s, against 0.42 s with one stripe. We suspected that the phone reports a piece as held
 when it has only half of its symbols. Reporting the least complete stripe's pieces gave 3.04 s. The cause was in the planner, which
