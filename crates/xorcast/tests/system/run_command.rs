@@ -146,7 +146,7 @@ async fn init_writes_private_secrets_and_never_overwrites() {
 #[tokio::test]
 async fn insufficient_disk_and_file_limit_are_reported_before_starting() {
     let directory = create_workload(|options| {
-        (options.clip_count, options.min_clip_mb, options.max_clip_mb) = (50_000, 20_000.0, 20_000.0);
+        (options.clip_count, options.min_clip_mb, options.max_clip_mb) = (9_000, 20_000.0, 20_000.0);
     });
     assert_error(&run_command(&directory, &format!("{RUN_ARGUMENTS} --output results --scale 1")).await, "GB is free");
 
