@@ -2,6 +2,8 @@
 
 use xorcast_proto::{VenueParameters, to_bytes_per_second};
 
+use crate::time_budget::get_usable_time_s;
+
 /// The share of the origin's cap that admission may book in any scenario. The remainder carries framing, symbol
 /// hashes and repairs, and absorbs the error of the measurements (journal/admission.md).
 pub const HEADROOM: f64 = 0.85;
@@ -36,8 +38,12 @@ pub struct Envelope {
     pub(crate) cell_count: u32,
     pub(crate) outage_count: u32,
     pub(crate) moving_share: f64,
+    /// The share of the deadline that remains after the takeovers.
+    pub(crate) usable_time_share: f64,
     /// What a bus delivers at the configured rate and loss.
     pub(crate) bus_goodput: f64,
+    /// The forecast share of phones that transmit.
+    sharing_share: f64,
     /// Share of phones that still transmit after the tolerated sharer loss.
     pub(crate) surviving_share: f64,
     /// The sharers from which the placement lets a cell rebuild a clip.
@@ -58,7 +64,9 @@ impl Envelope {
             cell_count,
             outage_count: if is_peering { parameters.tolerated_cell_outages.min(cell_count) } else { 0 },
             moving_share: if is_peering && cell_count > 1 { parameters.tolerated_moving_share } else { 0.0 },
+            usable_time_share: get_usable_time_s(parameters.deadline_s).max(0.0) / parameters.deadline_s,
             bus_goodput: to_bytes_per_second(parameters.bus_mbit_s) / piece_bytes * (1.0 - parameters.bus_loss),
+            sharing_share,
             surviving_share,
             sufficient_sharer_count: (sufficient_share * f64::from(parameters.phones_per_cell)).max(1.0),
         }
@@ -67,6 +75,14 @@ impl Envelope {
     /// Returns the probability that a current sharer still transmits after the tolerated sharer loss.
     pub fn get_survival_probability(&self, phone_count: usize, sharer_count: usize) -> f64 {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
+    }
+
+    /// Returns the value of [`crate::Conditions::moving_share`]. A sharer loss is the alternative to a sudden move, so a
+    /// cell that has suffered most of it reserves only for the measured movement.
+    pub fn get_moving_share(&self, phone_count: usize, sharer_count: usize) -> f64 {
+        let has_lost_sharers = self.surviving_share < self.sharing_share
+            && (sharer_count as f64) < phone_count as f64 * (3.0 * self.surviving_share + self.sharing_share) / 4.0;
+        if has_lost_sharers { 0.0 } else { self.moving_share }
     }
 
     /// Returns the share of the cap that the outage reserve leaves when every bus is full, for the allocation's model.

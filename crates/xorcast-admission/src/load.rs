@@ -54,10 +54,11 @@ impl Envelope {
             };
             schedule.iter().zip(demands).map(measure_prefix).fold(0.0, f64::max)
         };
+        let moving_share = state.conditions.moving_share;
         let measure_largest = |count_pieces: fn(&Demand) -> f64| {
             let rate = find_largest_request(demands, count_pieces).map_or(0.0, |(_, rate)| rate);
             // `moving_rate` already has the request's expected part.
-            if self.moving_share > 0.0 { to_bytes((1.0 - self.moving_share) * rate) } else { 0 }
+            if moving_share > 0.0 { to_bytes((1.0 - moving_share) * rate) } else { 0 }
         };
 
         let nominal_rate = to_bytes(measure_rate(nominal, 0.0, |work| work.origin_count));
@@ -76,7 +77,8 @@ impl Envelope {
             ScenarioLoad { summed_rate, peak_rate }
         });
         let used_rate = measure_rate(nominal, 0.0, |work| work.transmission_count) * state.delivery_ratio;
-        let free_rate = (state.conditions.bus_rate * state.delivery_ratio - used_rate).max(0.0);
+        // Movers can also use the time that is reserved for takeovers.
+        let free_rate = (state.conditions.bus_rate * state.delivery_ratio - used_rate * self.usable_time_share).max(0.0);
         let time_left = Duration::try_from_secs_f64(demands.last().map_or(0.0, |demand| demand.time_left_s));
         let load = CellLoad {
             cell: state.cell,

@@ -9,6 +9,8 @@ use crate::{Demand, Envelope, Scenario};
 pub struct Conditions {
     /// Measured plain transmissions per second.
     pub bus_rate: f64,
+    /// The share of the cell's phones that can move at once.
+    pub moving_share: f64,
     /// Measured net share of the cell's phones that leaves per second.
     pub leaving_rate: f64,
     /// Added to each demand's usable time. Admission passes 0.
@@ -162,13 +164,13 @@ fn add_moves(envelope: &Envelope, conditions: Conditions, demands: &[Demand], sc
     let (mut earlier_counts, mut copy_counts) = (FlowMaxima::default(), FlowMaxima::default());
     for (work, demand) in schedule.iter_mut().zip(demands).filter(|(_, demand)| demand.is_reachable) {
         let measured_share = conditions.leaving_rate * demand.time_left_s.max(0.0) / 2.0;
-        let probability = (envelope.moving_share + measured_share).min(1.0);
+        let probability = (conditions.moving_share + measured_share).min(1.0);
         let earlier_count = earlier_counts.get_count(demand.flow);
         // A mover shares its transmissions with the clip's other requesters in the new cell. Among n of those on
         // average, it is the first with a probability of about 1 / (1 + n / 2).
         let foreign_mover_count =
-            envelope.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
-        let first_share = (1.0 - envelope.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
+            conditions.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
+        let first_share = (1.0 - conditions.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
         work.moving_count = probability * first_share * demand.airtime_price * demand.bus_piece_count;
         // A clip that no cell holds needs one more copy for each further cell that its requesters reach.
         if *earlier_count > 0.0 && demand.shortfall > 0.0 {

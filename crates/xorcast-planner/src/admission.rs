@@ -28,6 +28,8 @@ pub struct OriginAllowance {
     pub rates: [f64; GUARDED_SCENARIOS.len()],
     /// The rate that no deadline in the venue needs, with which the origin can serve playback times first.
     pub free_rate: f64,
+    /// Whether the origin could make up for a slower bus, even after the tolerated sharer loss.
+    pub has_slack: bool,
 }
 
 #[derive(Debug)]
@@ -45,7 +47,7 @@ impl Admission {
             cell_id,
             pricing: Pricing::default(),
             net_departures: RateMeter::new(MOVEMENT_MEMORY_S),
-            allowance: OriginAllowance { rates: [f64::INFINITY; _], free_rate: 0.0 },
+            allowance: OriginAllowance { rates: [f64::INFINITY; _], free_rate: 0.0, has_slack: true },
         }
     }
 
@@ -146,9 +148,11 @@ impl Admission {
         let demands = cell.list_demands(clock, now);
         let (envelope, ledger) = (&cell.envelope, view.get_origin_ledger());
         let load = envelope.assess_demands(self.get_cell_state(now, cell, clock), &demands).load;
+        let get_free_rate = |scenario| envelope.get_free_rate(ledger, load, scenario);
         self.allowance = OriginAllowance {
             rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
-            free_rate: envelope.get_free_rate(ledger, load, Scenario::SharerLoss),
+            free_rate: GUARDED_SCENARIOS.map(get_free_rate).into_iter().fold(f64::INFINITY, f64::min),
+ has_slack: get_free_rate(Scenario::SharerLoss) > 0.0,
         };
         envelope.is_report_due(ledger, &load).then_some(load)
     }
@@ -172,6 +176,7 @@ impl Admission {
         let mut conditions = clock.get_conditions(0.0);
         conditions.leaving_rate = self.net_departures.get_rate(now).max(0.0) / cell.phones.phone_count().max(1) as f64;
         let (delivery_ratio, sharer_count) = (cell.delivery_ratio, cell.phones.count_sharers());
+        conditions.moving_share = cell.envelope.get_moving_share(cell.phones.phone_count(), sharer_count);
         CellState { cell: self.cell_id, now, conditions, delivery_ratio, sharer_count }
     }
 }

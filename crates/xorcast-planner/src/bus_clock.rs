@@ -107,7 +107,7 @@ impl BusClock {
 
     /// Returns the conditions of a schedule on this bus, without movement.
     pub fn get_conditions(&self, extra_time_s: f64) -> Conditions {
-        Conditions { bus_rate: self.get_transmission_rate(), leaving_rate: 0.0, extra_time_s }
+        Conditions { bus_rate: self.get_transmission_rate(), moving_share: 0.0, leaving_rate: 0.0, extra_time_s }
     }
 
     /// Returns whether the bus is so slow that its rate cannot be told from an outage.

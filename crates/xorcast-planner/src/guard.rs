@@ -3,10 +3,14 @@
 //! A round spends airtime whether or not it shortens a schedule. When some prefix of a schedule has less slack than a
 //! round, the round starts with transmissions that shorten that prefix.
 
-use xorcast_admission::time_budget::get_origin_time_s;
+use xorcast_admission::time_budget::get_usable_time_s;
 use xorcast_admission::{Conditions, Demand, Envelope, Scenario, compute_schedule};
 
 use crate::bus_clock::ROUND_DURATION;
+use crate::cell::Cell;
+use crate::request::Request;
+
+const MAX_PACE_LAG: f64 = 2.0;
 
 /// The scenarios whose origin work the order of transmissions can reduce.
 pub const GUARDED_SCENARIOS: [Scenario; 2] = [Scenario::SharerLoss, Scenario::CellOutage];
@@ -55,7 +59,7 @@ pub fn find_origin_obligation(
         if work.origin_count > demand.shortfall + work.overflow_count && demand.bus_piece_count > 0.0 {
             leaders.push((*demand, usize::MAX));
             let excess =
-                total_count - allowed_rate * get_origin_time_s(demand.time_left_s - ROUND_DURATION.as_secs_f64());
+                total_count - allowed_rate * get_usable_time_s(demand.time_left_s - ROUND_DURATION.as_secs_f64()).max(0.0);
             if excess > 0.0 {
                 return Some(Obligation { transmission_count: excess.ceil() as usize, leaders });
             }
@@ -64,13 +68,30 @@ pub fn find_origin_obligation(
     None
 }
 
+/// Returns the obligation to the selected requests that have more left than [`MAX_PACE_LAG`] times what an even pace
+/// leaves. Others' playback times could postpone all of a request to its last seconds, in which a fault leaves no time.
+pub fn find_pace_obligation(cell: &Cell, demands: &[Demand], is_selected: impl Fn(&Request) -> bool) -> Option<Obligation> {
+    let mut obligation = Obligation { transmission_count: 0, leaders: Vec::new() };
+    for parts in demands.chunk_by(|left, right| left.request == right.request) {
+        let request = &cell.requests[parts[0].request];
+        let time_share = get_usable_time_s(parts[0].time_left_s).max(0.0) / cell.parameters.deadline_s;
+        let piece_count: f64 = parts.iter().map(|demand| demand.bus_piece_count).sum();
+        let excess = piece_count - crate::knob!("LAG", MAX_PACE_LAG) * time_share * f64::from(cell.clips[request.clip].source_piece_count);
+        if excess > 0.0 && is_selected(request) {
+            obligation.transmission_count += excess.ceil() as usize;
+            obligation.leaders.extend(parts.iter().map(|demand| (*demand, usize::MAX)));
+        }
+    }
+    (obligation.transmission_count > 0).then_some(obligation)
+}
+
 #[cfg(test)]
 mod tests {
     use xorcast_proto::VenueParameters;
 
     use super::*;
 
-    const CONDITIONS: Conditions = Conditions { bus_rate: 1000.0, leaving_rate: 0.0, extra_time_s: 0.0 };
+    const CONDITIONS: Conditions = Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
 
     fn create_demand(flow: usize, time_left_s: f64, count: f64) -> Demand {
         let (piece_count, bus_piece_count, shareable_count) = (count, count, count);

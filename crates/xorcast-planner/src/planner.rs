@@ -453,7 +453,7 @@ impl Planner {
             // The origin's reserve has no replacements for the excess losses of a lossy receiver.
             let is_typical = request.delivery_ratio > crate::knob!("TYP", 0.85) * self.cell.delivery_ratio;
             let is_airtime_scarce =
-                self.admission.allowance.free_rate > 0.0 || self.backlog_share > crate::knob!("SCARCE", 0.3);
+                self.admission.allowance.has_slack || self.backlog_share > crate::knob!("SCARCE", 0.3);
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.ledger.mark_granted_pieces(&mut self.cell, slot);
         }

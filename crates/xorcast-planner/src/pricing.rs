@@ -15,14 +15,16 @@ use crate::knob;
 use crate::request::RequestSlot;
 
 const HISTORY_LENGTH: usize = 128;
-/// Requests up to this quantile of cost may fill the whole window.
-const FREE_QUANTILE: f64 = 0.2;
+/// Requests up to this quantile of cost may fill the whole window. It falls as the reserve grows with overload.
+const FREE_QUANTILE: f64 = 0.55;
 /// So may, increasingly, those that cost less than this many transmissions per piece, whatever their quantile.
 const NEGLIGIBLE_COST: f64 = 0.03;
 /// Reserved share of the window for each share of the pieces that rides on found XORs.
-const RIDING_RESERVE: f64 = 1.5;
+const RIDING_RESERVE: f64 = 1.0;
 /// The reserve grows by the work that is refused in this time.
 const OVERLOAD_RESERVE_S: f64 = 2.5;
+/// Limit on the reserve, so that the bus stays busy.
+const MAX_RESERVED_SHARE: f64 = 0.75;
 /// Time constant of the rate of refused work.
 const REFUSAL_MEMORY_S: f64 = 20.0;
 /// The reserve shrinks to 0 over at most this time before the forecast end of the burst.
@@ -82,7 +84,7 @@ impl Pricing {
                 / (1.0 + clip.expected_overlap * demand.due_in_s / demand.time_left_s);
         }
         let significance = (cost / (knob!("NEG", NEGLIGIBLE_COST) * f64::from(clip.source_piece_count))).min(1.0);
-        let reserved_share = self.get_reserved_share(state.now, cell, demands) * self.rank_cost(cost) * significance;
+        let reserved_share = self.get_reserved_share(state.now, cell, demands) * self.rank_cost(state.now, cost) * significance;
 
         // Originals leave room for low renditions, the more so the more of the bus those would take.
         let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
@@ -95,7 +97,7 @@ impl Pricing {
             (cell.tuning.low_reserve * low_load.powf(knob!("LOWEXP", 2.0))).min(1.0)
         };
 
-        if occupancy > (1.0 - reserved_share) * (1.0 - low_share) {
+        if occupancy > knob!("CREDIT", 1.0) * (1.0 - reserved_share) * (1.0 - low_share) {
             self.refused_work
                 .add_amount(state.now, piece_count / (state.conditions.bus_rate * cell.parameters.deadline_s));
             return None;
@@ -104,14 +106,14 @@ impl Pricing {
     }
 
     /// Records `cost`, and returns its rank among recent costs: 0 up to [`FREE_QUANTILE`], and 1 for the highest.
-    fn rank_cost(&mut self, cost: f64) -> f64 {
+    fn rank_cost(&mut self, now: Timestamp, cost: f64) -> f64 {
         let cheaper_count = self.recent_costs.iter().filter(|&&recent_cost| recent_cost < cost).count();
         let quantile = cheaper_count as f64 / self.recent_costs.len().max(1) as f64;
         if self.recent_costs.len() == HISTORY_LENGTH {
             self.recent_costs.pop_front();
         }
         self.recent_costs.push_back(cost);
-        let free = knob!("FREEQ", FREE_QUANTILE);
+        let free = (knob!("FREEQ", FREE_QUANTILE) - knob!("FQK", OVERLOAD_RESERVE_S) * self.refused_work.get_rate(now)).max(0.0);
         ((quantile - free) / (1.0 - free)).max(0.0)
     }
 
@@ -127,6 +129,6 @@ impl Pricing {
             + knob!("RK", RIDING_RESERVE) * riding_share
             + knob!("OVK", OVERLOAD_RESERVE_S) * refused_rate;
         let release_rate = (knob!("FILL", FILLING_SHARE) * refused_rate).max(share / knob!("RAMP", RELEASE_TIME_S));
-        share.min(release_rate * self.burst_ends_at.seconds_since(now).abs()).min(1.0)
+        share.min(release_rate * self.burst_ends_at.seconds_since(now).abs()).min(knob!("MAXRES", MAX_RESERVED_SHARE))
     }
 }

@@ -13,11 +13,11 @@ use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::demands::list_playback_demands;
 use crate::groups::{Group, GroupPool};
-use crate::guard::{GUARDED_SCENARIOS, Obligation, find_bus_obligation, find_origin_obligation};
+use crate::guard::{GUARDED_SCENARIOS, Obligation, find_bus_obligation, find_origin_obligation, find_pace_obligation};
 use crate::knob;
 use crate::matcher::{Match, Matcher, SegmentFilter};
 use crate::phones::PhoneSlot;
-use crate::request::RequestSlot;
+use crate::request::{Request, RequestSlot};
 use crate::segments::Part;
 use crate::weights::Weights;
 
@@ -109,7 +109,7 @@ impl<'a> RoundPlanner<'a> {
                 let usable_count = self.weights.count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
                 demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
             }
-            let Some(obligation) = self.find_obligation(&demands, allowance.free_rate > 0.0, &mut origin_limits) else {
+            let Some(obligation) = self.find_obligation(&demands, allowance.has_slack, &mut origin_limits) else {
                 break;
             };
             if !self.add_transmissions(Some(&obligation)) {
@@ -151,12 +151,13 @@ impl<'a> RoundPlanner<'a> {
         let mut early = list_playback_demands(demands);
         let playback = find(&early, PLAYBACK_EXTRA_TIME_S);
         early.retain(|demand| demand.segment == 0);
+        let is_exposed = |request: &Request| !has_free_origin || request.segments[0].start_time.is_none();
         find(&early, PLAYBACK_EXTRA_TIME_S)
             .or_else(|| {
                 origin_limits
                     .find_map(|limit| find_origin_obligation(envelope, clock.get_conditions(0.0), demands, limit))
             })
-            .or(playback)
+            .or_else(|| playback.map(|playback| find_pace_obligation(self.cell, demands, is_exposed).unwrap_or(playback)))
             .or(obligation)
     }
 

@@ -23,8 +23,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             counts_found_xors: true,
-            low_reserve: crate::knob!("LOWRES", 0.4),
-            reserved_share: crate::knob!("RESERVED", 0.35),
+            low_reserve: crate::knob!("LOWRES", 0.2),
+            reserved_share: crate::knob!("RESERVED", 0.4),
             max_group_size: MAX_GROUP_SIZE,
             is_paced: true,
             uses_spare_origin: true,

@@ -87,7 +87,7 @@ impl Weights {
             let deadline_s = cell.parameters.deadline_s;
             let (price, time_share) = if demand.due_in_s < demand.time_left_s - knob!("EARLY", 1.0) {
                 let window_s = segment.start_time.map_or(0.0, |time| time.as_secs_f64()).max(1.0);
-                (knob!("BOOST", 1.2), (demand.due_in_s - knob!("PMARGIN", 0.3)).max(0.02) / window_s)
+                (knob!("BOOST", 1.5), (demand.due_in_s - knob!("PMARGIN", 0.3)).max(0.02) / window_s)
             } else {
                 (1.0, (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02) / deadline_s)
             };
