@@ -59,21 +59,6 @@ impl Envelope {
             let [old_rate, rate] = [before, after].map(|side| side.load.scenarios[scenario as usize].summed_rate);
             let prior_share = if needs_origin { limits.prior_origin_share } else { limits.prior_share };
             limit = limit.min(prior_share * self.get_cap() - old_reserve + rate.saturating_sub(old_rate) as f64);
-            if std::env::var("WHY").is_ok() {
-                let sum: f64 = new_loads.iter().map(|load| load.scenarios[scenario as usize].summed_rate as f64).sum();
-                if sum > limit {
-                    eprintln!(
-                        "WHY {scenario:?} origin={needs_origin} sum {:.2} reserve {:.2} prior {:.2} total {:.2} t {:.1} cell {}",
-                        sum / self.get_cap(),
-                        reserve / self.get_cap(),
-                        limits.prior_share,
-                        limits.total_share,
-                        after.load.measured_at.0 as f64 * 1e-6 % 1000.0,
-                        after.load.cell
-                    );
-                    return None;
-                }
-            }
             booking.limits[scenario as usize] = Some((limit >= 0.0).then_some(limit as u64)?);
         }
         ledger.is_within_limits(&booking).then_some(booking)

@@ -78,7 +78,8 @@ impl Envelope {
         });
         let used_rate = measure_rate(nominal, 0.0, |work| work.transmission_count) * state.delivery_ratio;
         // Movers can also use the time that is reserved for takeovers.
-        let free_rate = (state.conditions.bus_rate * state.delivery_ratio - used_rate * self.usable_time_share).max(0.0);
+        let free_rate =
+            (state.conditions.bus_rate * state.delivery_ratio - used_rate * self.usable_time_share).max(0.0);
         let time_left = Duration::try_from_secs_f64(demands.last().map_or(0.0, |demand| demand.time_left_s));
         let load = CellLoad {
             cell: state.cell,

@@ -152,7 +152,7 @@ impl Admission {
         self.allowance = OriginAllowance {
             rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
             free_rate: GUARDED_SCENARIOS.map(get_free_rate).into_iter().fold(f64::INFINITY, f64::min),
- has_slack: get_free_rate(Scenario::SharerLoss) > 0.0,
+            has_slack: get_free_rate(Scenario::SharerLoss) > 0.0,
         };
         envelope.is_report_due(ledger, &load).then_some(load)
     }

@@ -42,7 +42,7 @@ const RELAY_GRANT_S: f64 = 0.15;
 const PLAYBACK_TOLERANCE_S: f64 = 1.1;
 
 #[derive(Debug)]
-pub struct OpenGrant {
+struct OpenGrant {
     serial: GrantSerial,
     phone: PhoneSlot,
     clip: ClipSlot,
@@ -66,7 +66,8 @@ struct RescueNeed<'a> {
     is_relayed: bool,
     /// When the origin must send the next of them.
     deadline: Timestamp,
-    /// Whether their grants may be due by playback times instead.
+    /// Whether their grants may be due by playback times instead. A first segment always may: it is so small that the
+    /// headroom covers it.
     is_early: bool,
 }
 
@@ -97,7 +98,7 @@ impl GrantLedger {
         self.count_open_pieces(cell, demand.into(), |grant| !is_urgent && now - grant.issued_at < EXCLUSIVE_TIME)
     }
 
-    pub fn count_open_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+    fn count_open_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
         let count = self.count_pieces(|grant| grant.is_fetched_for(part) && is_counted(grant));
         (count - f64::from(cell.requests[part.request].segments[part.segment].open_fetch_piece_count)).max(0.0)
     }
@@ -154,12 +155,8 @@ impl GrantLedger {
         // A relay that has used half of the requester's time is replaced.
         self.open.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
         // The guard keeps all of the fault reserve, so the origin starts only when a fault has used a part of it.
-        let schedule = compute_schedule(
-            &cell.envelope,
-            clock.get_conditions(crate::knob!("RESC", FAULT_GAP_S / 2.0)),
-            Scenario::Nominal,
-            demands,
-        );
+        let schedule =
+            compute_schedule(&cell.envelope, clock.get_conditions(FAULT_GAP_S / 2.0), Scenario::Nominal, demands);
         let elapsed_s = (now - std::mem::replace(&mut self.credited_at, now)).as_secs_f64();
         self.early_credit = (self.early_credit + free_rate * elapsed_s).min(free_rate * RESCUE_WINDOW_S);
         let (mut relayed_flows, mut relayed_count_sum) = (FlowMaxima::default(), 0.0);
@@ -200,11 +197,12 @@ impl GrantLedger {
 
     /// Issues as much of `need`, in playback order, as keeps its open pieces within a window.
     fn refill_window(&mut self, now: Timestamp, cell: &mut Cell, need: RescueNeed, outputs: &mut Vec<PlannerOutput>) {
+        let is_early = |demand: &Demand| need.is_early || demand.segment == 0;
         let (mut total_count, mut window) =
             (0.0, (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S).max(MIN_WINDOW));
         for &(demand, piece_count) in &need.parts {
             total_count += piece_count;
-            let time_left_s = if need.is_early { demand.due_in_s } else { demand.time_left_s };
+            let time_left_s = if is_early(demand) { demand.due_in_s } else { demand.time_left_s };
             window = window.max(total_count * RESCUE_WINDOW_S / time_left_s.max(RESCUE_WINDOW_S));
         }
         let count_open = |&(demand, piece_count): &(&Demand, f64)| {
@@ -218,14 +216,14 @@ impl GrantLedger {
         let mut free_count = (window.min(total_count) - open_counts.iter().sum::<f64>()).ceil();
         // Waiting for a part of the window to free up keeps grants, which are signed, few and large.
         if free_count < (window.min(total_count) / 4.0).max(1.0)
-            && !(need.is_early && need.parts[0].1 - open_counts[0] >= 1.0)
+            && !(is_early(need.parts[0].0) && need.parts[0].1 - open_counts[0] >= 1.0)
         {
             return;
         }
         let relay_limit =
             (cell.envelope.origin_share_rate * RELAY_GRANT_S).clamp(8.0, RELAY_BUFFER_PIECES as f64).floor();
         for (&(demand, piece_count), open_count) in need.parts.iter().zip(open_counts) {
-            let lead = Duration::from_secs_f64(f64::from(need.is_early) * (demand.time_left_s - demand.due_in_s));
+            let lead = Duration::from_secs_f64(f64::from(is_early(demand)) * (demand.time_left_s - demand.due_in_s));
             let deadline = need.deadline.min(cell.requests[demand.request].deadline - lead);
             let mut count = (piece_count - open_count).ceil().min(free_count).max(0.0);
             free_count -= count;
@@ -346,7 +344,7 @@ impl GrantLedger {
             let count = cell.count_unshared_pieces(part) - self.count_open_pieces(cell, part, |_| true);
             let pace = count / f64::from(request.segments[part.segment].source_piece_count) / demand.due_in_s;
             let value = estimate_price(cell, clip) / demand.delivery_ratio / (1.0 + clip.expected_overlap)
-                * pace.powf(crate::knob!("SPACE", SPARE_PACE_EXPONENT));
+                * pace.powf(SPARE_PACE_EXPONENT);
             (count >= 8.0).then_some((value, part, count))
         };
         let best = demands.iter().filter_map(evaluate_demand).max_by(|left, right| left.0.total_cmp(&right.0));
@@ -397,18 +395,6 @@ impl GrantLedger {
             priority,
             deadline,
         };
-        if crate::knob!("TRACE", -1.0) >= 0.0 {
-            eprintln!(
-                "G {:.2} for {} c{} s{segment} by {} n {} first {} {priority:?} due {:.1} rel {is_relayed}",
-                now.0 as f64 * 1e-6 % 1000.0,
-                cell.requests[slot].id.phone,
-                grant.content,
-                grant.phone,
-                pieces.len(),
-                pieces[0],
-                deadline.0 as f64 * 1e-6 % 1000.0
-            );
-        }
         outputs.push(PlannerOutput::Grant { grant, pieces: pieces.clone() });
         self.open.push(OpenGrant {
             serial,

@@ -10,6 +10,7 @@ use crate::bus_clock::ROUND_DURATION;
 use crate::cell::Cell;
 use crate::request::Request;
 
+/// A paced request may have this many times the pieces left that an even pace leaves.
 const MAX_PACE_LAG: f64 = 2.0;
 
 /// The scenarios whose origin work the order of transmissions can reduce.
@@ -58,8 +59,8 @@ pub fn find_origin_obligation(
         total_count += work.origin_count;
         if work.origin_count > demand.shortfall + work.overflow_count && demand.bus_piece_count > 0.0 {
             leaders.push((*demand, usize::MAX));
-            let excess =
-                total_count - allowed_rate * get_usable_time_s(demand.time_left_s - ROUND_DURATION.as_secs_f64()).max(0.0);
+            let excess = total_count
+                - allowed_rate * get_usable_time_s(demand.time_left_s - ROUND_DURATION.as_secs_f64()).max(0.0);
             if excess > 0.0 {
                 return Some(Obligation { transmission_count: excess.ceil() as usize, leaders });
             }
@@ -70,13 +71,17 @@ pub fn find_origin_obligation(
 
 /// Returns the obligation to the selected requests that have more left than [`MAX_PACE_LAG`] times what an even pace
 /// leaves. Others' playback times could postpone all of a request to its last seconds, in which a fault leaves no time.
-pub fn find_pace_obligation(cell: &Cell, demands: &[Demand], is_selected: impl Fn(&Request) -> bool) -> Option<Obligation> {
+pub fn find_pace_obligation(
+    cell: &Cell,
+    demands: &[Demand],
+    is_selected: impl Fn(&Request) -> bool,
+) -> Option<Obligation> {
     let mut obligation = Obligation { transmission_count: 0, leaders: Vec::new() };
     for parts in demands.chunk_by(|left, right| left.request == right.request) {
         let request = &cell.requests[parts[0].request];
         let time_share = get_usable_time_s(parts[0].time_left_s).max(0.0) / cell.parameters.deadline_s;
         let piece_count: f64 = parts.iter().map(|demand| demand.bus_piece_count).sum();
-        let excess = piece_count - crate::knob!("LAG", MAX_PACE_LAG) * time_share * f64::from(cell.clips[request.clip].source_piece_count);
+        let excess = piece_count - MAX_PACE_LAG * time_share * f64::from(cell.clips[request.clip].source_piece_count);
         if excess > 0.0 && is_selected(request) {
             obligation.transmission_count += excess.ceil() as usize;
             obligation.leaders.extend(parts.iter().map(|demand| (*demand, usize::MAX)));
@@ -91,7 +96,8 @@ mod tests {
 
     use super::*;
 
-    const CONDITIONS: Conditions = Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
+    const CONDITIONS: Conditions =
+        Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
 
     fn create_demand(flow: usize, time_left_s: f64, count: f64) -> Demand {
         let (piece_count, bus_piece_count, shareable_count) = (count, count, count);

@@ -30,11 +30,3 @@ mod weights;
 pub use interface::*;
 pub use planner::Planner;
 pub use tuning::Tuning;
-
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |value| value.parse().unwrap()))
-    }};
-}
-pub(crate) use knob;

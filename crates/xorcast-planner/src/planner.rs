@@ -32,6 +32,10 @@ const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 /// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
 const SPARE_BACKLOG_SHARE: f64 = 0.25;
+/// Airtime is scarce when the plain schedule is longer than this share of the deadline.
+const SCARCE_BACKLOG_SHARE: f64 = 0.3;
+/// A receiver is lossy below this share of the cell's delivery ratio.
+const TYPICAL_DELIVERY_SHARE: f64 = 0.85;
 /// A segment that is due within this time has no time for a further report and round.
 const URGENT_DUE_TIME_S: f64 = 0.2;
 /// Extra pieces against a burst of losses: at a deadline, and for a player while airtime is free.
@@ -340,44 +344,6 @@ impl Planner {
         let backlog_share = self.measure_backlog_share(&demands);
         self.backlog_share = backlog_share;
         let bus_demands = self.issue_grants(now, &demands, backlog_share, outputs);
-        if crate::knob!("TRACE", -1.0) == f64::from(self.cell_id.0)
-            && now.0 / 50_000 % crate::knob!("EVERY", 20.0) as u64 == 0
-        {
-            let schedule =
-                compute_schedule(&self.cell.envelope, self.clock.get_conditions(0.0), Scenario::Nominal, &demands);
-            eprintln!(
-                "TRACE {:.2} rate {:.0} ratio {:.2} sharers {} {:.0?}",
-                now.0 as f64 * 1e-6 % 1000.0,
-                self.clock.get_transmission_rate(),
-                self.cell.delivery_ratio,
-                self.cell.phones.count_sharers(),
-                self.admission.allowance
-            );
-            for (d, w) in demands.iter().zip(schedule) {
-                let r = &self.cell.requests[d.request];
-                eprintln!(
-                    "  ph {} c{} s{} left {:.1} due {:.1} n {:.0} bus {:.0} ride {:.0} short {:.0}/{:.0} tx {:.0} slack {:.0} over {:.0} open {:.0} allow {}/{} ratio {:.2} rel {}",
-                    r.id.phone,
-                    self.cell.clips[r.clip].content,
-                    d.segment,
-                    d.time_left_s,
-                    d.due_in_s,
-                    d.piece_count,
-                    d.bus_piece_count,
-                    d.riding_count,
-                    d.shortfall,
-                    d.shortfall_after_loss,
-                    w.transmission_count,
-                    w.bus_slack,
-                    w.overflow_count,
-                    self.ledger.count_open_pieces(&self.cell, d.into(), |_| true),
-                    r.airtime_allowance,
-                    r.grant_allowance,
-                    d.delivery_ratio,
-                    0
-                );
-            }
-        }
         self.next_round_at = now + ROUND_DURATION;
         if now >= self.clock.get_next_round_time() {
             self.search_groups();
@@ -451,9 +417,8 @@ impl Planner {
         }
         if let Some(pieces) = &progress.pieces {
             // The origin's reserve has no replacements for the excess losses of a lossy receiver.
-            let is_typical = request.delivery_ratio > crate::knob!("TYP", 0.85) * self.cell.delivery_ratio;
-            let is_airtime_scarce =
-                self.admission.allowance.has_slack || self.backlog_share > crate::knob!("SCARCE", 0.3);
+            let is_typical = request.delivery_ratio > TYPICAL_DELIVERY_SHARE * self.cell.delivery_ratio;
+            let is_airtime_scarce = self.admission.allowance.has_slack || self.backlog_share > SCARCE_BACKLOG_SHARE;
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.ledger.mark_granted_pieces(&mut self.cell, slot);
         }
@@ -494,7 +459,7 @@ impl Planner {
         if self.cell.tuning.uses_spare_origin {
             self.ledger.issue_playback_grants(now, (&mut self.cell, &self.clock), demands, outputs);
         }
-        if backlog_share > crate::knob!("SPAREB", SPARE_BACKLOG_SHARE) && self.cell.tuning.uses_spare_origin {
+        if backlog_share > SPARE_BACKLOG_SHARE && self.cell.tuning.uses_spare_origin {
             self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
         }
         for output in &outputs[first_output..] {
@@ -511,7 +476,7 @@ impl Planner {
 
     /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
     fn search_groups(&mut self) {
-        let test_limit = 1 + (crate::knob!("SETS", MAX_TESTED_SETS) * self.search_effort) as usize;
+        let test_limit = 1 + (MAX_TESTED_SETS * self.search_effort) as usize;
         let mut test_count = 0;
         for position in 0..self.cell.queue.len() {
             let slot = self.cell.queue[position];

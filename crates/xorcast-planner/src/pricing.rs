@@ -11,7 +11,6 @@ use xorcast_proto::{Rendition, Timestamp};
 
 use crate::RequestSpec;
 use crate::cell::Cell;
-use crate::knob;
 use crate::request::RequestSlot;
 
 const HISTORY_LENGTH: usize = 128;
@@ -83,21 +82,18 @@ impl Pricing {
             cost += unshared_count * demand.airtime_price
                 / (1.0 + clip.expected_overlap * demand.due_in_s / demand.time_left_s);
         }
-        let significance = (cost / (knob!("NEG", NEGLIGIBLE_COST) * f64::from(clip.source_piece_count))).min(1.0);
-        let reserved_share = self.get_reserved_share(state.now, cell, demands) * self.rank_cost(state.now, cost) * significance;
+        let significance = (cost / (NEGLIGIBLE_COST * f64::from(clip.source_piece_count))).min(1.0);
+        let reserved_share =
+            self.get_reserved_share(state.now, cell, demands) * self.rank_cost(state.now, cost) * significance;
 
         // Originals leave room for low renditions, the more so the more of the bus those would take.
         let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
         self.low_pieces.add_amount(state.now, low_count);
         let low_load = self.low_pieces.get_rate(state.now) / (state.conditions.bus_rate * state.delivery_ratio);
         let is_cheaper_than_low = cost <= low_count / (1.0 + clip.expected_overlap);
-        let low_share = if is_cheaper_than_low {
-            0.0
-        } else {
-            (cell.tuning.low_reserve * low_load.powf(knob!("LOWEXP", 2.0))).min(1.0)
-        };
+        let low_share = if is_cheaper_than_low { 0.0 } else { (cell.tuning.low_reserve * low_load.powi(2)).min(1.0) };
 
-        if occupancy > knob!("CREDIT", 1.0) * (1.0 - reserved_share) * (1.0 - low_share) {
+        if occupancy > (1.0 - reserved_share) * (1.0 - low_share) {
             self.refused_work
                 .add_amount(state.now, piece_count / (state.conditions.bus_rate * cell.parameters.deadline_s));
             return None;
@@ -113,7 +109,7 @@ impl Pricing {
             self.recent_costs.pop_front();
         }
         self.recent_costs.push_back(cost);
-        let free = (knob!("FREEQ", FREE_QUANTILE) - knob!("FQK", OVERLOAD_RESERVE_S) * self.refused_work.get_rate(now)).max(0.0);
+        let free = (FREE_QUANTILE - OVERLOAD_RESERVE_S * self.refused_work.get_rate(now)).max(0.0);
         ((quantile - free) / (1.0 - free)).max(0.0)
     }
 
@@ -125,10 +121,8 @@ impl Pricing {
         let sum = |count: fn(&Demand) -> f64| demands.iter().map(count).sum::<f64>();
         let riding_share = sum(|demand| demand.riding_count) / sum(|demand| demand.bus_piece_count).max(1.0);
         let refused_rate = self.refused_work.get_rate(now);
-        let share = cell.tuning.reserved_share
-            + knob!("RK", RIDING_RESERVE) * riding_share
-            + knob!("OVK", OVERLOAD_RESERVE_S) * refused_rate;
-        let release_rate = (knob!("FILL", FILLING_SHARE) * refused_rate).max(share / knob!("RAMP", RELEASE_TIME_S));
-        share.min(release_rate * self.burst_ends_at.seconds_since(now).abs()).min(knob!("MAXRES", MAX_RESERVED_SHARE))
+        let share = cell.tuning.reserved_share + RIDING_RESERVE * riding_share + OVERLOAD_RESERVE_S * refused_rate;
+        let release_rate = (FILLING_SHARE * refused_rate).max(share / RELEASE_TIME_S);
+        share.min(release_rate * self.burst_ends_at.seconds_since(now).abs()).min(MAX_RESERVED_SHARE)
     }
 }

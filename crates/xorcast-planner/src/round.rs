@@ -14,7 +14,6 @@ use crate::clip::ClipSlot;
 use crate::demands::list_playback_demands;
 use crate::groups::{Group, GroupPool};
 use crate::guard::{GUARDED_SCENARIOS, Obligation, find_bus_obligation, find_origin_obligation, find_pace_obligation};
-use crate::knob;
 use crate::matcher::{Match, Matcher, SegmentFilter};
 use crate::phones::PhoneSlot;
 use crate::request::{Request, RequestSlot};
@@ -27,12 +26,14 @@ const BATCH_LIMIT: usize = 16;
 const STALE_KEY_RATIO: f32 = 0.97;
 /// Groups worth less than this share of the best plain multicast are not ranked.
 const MIN_RELATIVE_VALUE: f32 = 0.7;
-/// Plain multicast is possible at any time, whereas an XOR needs its partners to be present, so it counts for less.
+/// Factor on the value of plain multicast. It remains possible later, whereas an XOR's partners may have finished.
 const PLAIN_DISCOUNT: f32 = 0.75;
 /// A sender is preferred until its order has this many transmissions, so that no phone sends a whole round.
 const PREFERRED_ORDER_LENGTH: usize = 24;
 /// A turnaround counts this many times its airtime, because the XOR may be free of one in a later round.
 const TURNAROUND_COST: f64 = 2.0;
+/// Plain multicast needs few turnarounds, but counts this power of one's discount so that it does not displace XORs.
+const PLAIN_TURNAROUND_EXPONENT: f32 = 0.7;
 /// Candidates per term when transmissions are taken from a group.
 const CANDIDATE_LIMIT: usize = 96;
 /// The part of the phone's final fetch margin that playback times may take from a deadline.
@@ -87,7 +88,7 @@ impl<'a> RoundPlanner<'a> {
     ) -> Self {
         let senders = vec![0; cell.phones.sharers().len()];
         let turnaround_discount =
-            (1.0 + knob!("TCOST", TURNAROUND_COST) * clock.turnaround_s() / clock.get_airtime_s(1)).recip() as f32;
+            (1.0 + TURNAROUND_COST * clock.turnaround_s() / clock.get_airtime_s(1)).recip() as f32;
         Self {
             cell,
             pool,
@@ -103,7 +104,7 @@ impl<'a> RoundPlanner<'a> {
 
     /// `demands` hold what the bus has to deliver, without what overflows to the origin.
     pub fn plan_round(mut self, mut demands: Vec<Demand>, allowance: OriginAllowance) -> RoundPlan {
-        let mut origin_limits = GUARDED_SCENARIOS.into_iter().zip(allowance.rates).take(knob!("OG", 2.0) as usize);
+        let mut origin_limits = GUARDED_SCENARIOS.into_iter().zip(allowance.rates);
         while self.get_free_airtime_s() > 0.0 {
             for demand in &mut demands {
                 let usable_count = self.weights.count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
@@ -140,9 +141,7 @@ impl<'a> RoundPlanner<'a> {
             find_bus_obligation(envelope, clock.get_conditions(extra_time_s), demands)
         };
         let obligation = find(demands, 0.0);
-        let urgent = obligation
-            .as_ref()
-            .and_then(|_| find(demands, f64::from(has_free_origin) * knob!("PPRIO", PLAYBACK_PRIORITY_S)));
+        let urgent = obligation.as_ref().and_then(|_| find(demands, f64::from(has_free_origin) * PLAYBACK_PRIORITY_S));
         if let Some((last_leader, _)) = urgent.as_ref().and_then(|urgent| urgent.leaders.last()) {
             let prefix = &demands[..demands.partition_point(|demand| demand.time_left_s <= last_leader.time_left_s)];
             return find(&list_playback_demands(prefix), PLAYBACK_EXTRA_TIME_S).or(urgent);
@@ -157,7 +156,9 @@ impl<'a> RoundPlanner<'a> {
                 origin_limits
                     .find_map(|limit| find_origin_obligation(envelope, clock.get_conditions(0.0), demands, limit))
             })
-            .or_else(|| playback.map(|playback| find_pace_obligation(self.cell, demands, is_exposed).unwrap_or(playback)))
+            .or_else(|| {
+                playback.map(|playback| find_pace_obligation(self.cell, demands, is_exposed).unwrap_or(playback))
+            })
             .or(obligation)
     }
 
@@ -186,7 +187,7 @@ impl<'a> RoundPlanner<'a> {
                 heap.push((value.to_bits(), choice));
                 continue;
             }
-            let batch_limit = (limit - added_count).min(knob!("BATCH", BATCH_LIMIT) as usize);
+            let batch_limit = (limit - added_count).min(BATCH_LIMIT);
             let (count, next_choice) = match choice {
                 Choice::Plain(part) => self.take_plain(part, batch_limit),
                 Choice::Xor(index, senders) => self.take_xor(index, senders, batch_limit, &mut leaders),
@@ -211,7 +212,7 @@ impl<'a> RoundPlanner<'a> {
             }
         }
         let best_plain_value = f32::from_bits(choices.iter().map(|&(key, _)| key).max().unwrap_or(0));
-        let threshold = best_plain_value * knob!("MINREL", MIN_RELATIVE_VALUE) as f32;
+        let threshold = best_plain_value * MIN_RELATIVE_VALUE;
         for (index, group) in self.pool.groups().iter().enumerate() {
             let value = group.sum_weights(self.weights.member_values());
             if value > threshold
@@ -243,8 +244,8 @@ impl<'a> RoundPlanner<'a> {
                     requesters.iter().map(|&request| self.weights.get_value(Part { request, ..part }).max(0.0)).sum();
                 // The most urgent requester of a clip leads, because the leader's lacking pieces are sent.
                 (total * 0.999 + own_value * 0.001)
-                    * knob!("PLAIN", PLAIN_DISCOUNT) as f32
-                    * self.turnaround_discount.powf(knob!("TPLAIN", 0.7) as f32)
+                    * PLAIN_DISCOUNT
+                    * self.turnaround_discount.powf(PLAIN_TURNAROUND_EXPONENT)
             }
         }
     }
@@ -307,8 +308,7 @@ impl<'a> RoundPlanner<'a> {
 
         let limit = limit.min(leaders[leader.to_index()].unwrap_or(0));
         let (mut count, mut senders) = (0, senders);
-        let mut is_exhausted =
-            !self.matcher.load_group(self.cell, &group, &filters, knob!("CAND", CANDIDATE_LIMIT) as usize);
+        let mut is_exhausted = !self.matcher.load_group(self.cell, &group, &filters, CANDIDATE_LIMIT);
         if senders == SenderSet::Current {
             self.matcher.restrict_senders(&self.preferred_senders);
         }

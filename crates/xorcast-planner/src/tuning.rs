@@ -23,8 +23,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             counts_found_xors: true,
-            low_reserve: crate::knob!("LOWRES", 0.2),
-            reserved_share: crate::knob!("RESERVED", 0.4),
+            low_reserve: 0.2,
+            reserved_share: 0.4,
             max_group_size: MAX_GROUP_SIZE,
             is_paced: true,
             uses_spare_origin: true,

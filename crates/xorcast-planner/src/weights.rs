@@ -12,7 +12,6 @@ use xorcast_proto::timing::PROGRESS_INTERVAL;
 use crate::cell::Cell;
 use crate::clip::Clip;
 use crate::groups::{Member, SEGMENT_SET_COUNT};
-use crate::knob;
 use crate::request::RequestSlot;
 use crate::segments::Part;
 
@@ -25,6 +24,12 @@ const PRICE_EXPONENT: f64 = 0.4;
 const SUFFICIENT_SENDER_COUNT: f64 = 4.0;
 /// Receivers per transmission that each further requester of a clip adds.
 const MULTICAST_GAIN: f64 = 0.7;
+/// A segment is paced by its playback time if that is this long before its deadline.
+const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
+/// Such a segment has less time to meet partners, so its price is higher by this factor.
+const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
+/// Its even pace ends this long before its playback time.
+const PLAYBACK_MARGIN_S: f64 = 0.3;
 /// Limit on the urgency, which would otherwise grow without bound at the deadline.
 const MAX_URGENCY: f32 = 4.0;
 
@@ -36,13 +41,13 @@ pub fn estimate_price(cell: &Cell, clip: &Clip) -> f64 {
     // An XOR needs the piece on a partner and on another phone that sends it.
     let replicated_share = (clip.mean_holder_count - 1.0).clamp(0.0, SUFFICIENT_SENDER_COUNT) / SUFFICIENT_SENDER_COUNT;
     let partner_count = cell.requests.len() as f64 * clip.cached_fraction * replicated_share;
-    (1.0 + knob!("PSLOPE", PRICE_SLOPE) * partner_count).powf(-knob!("PEXP", PRICE_EXPONENT))
+    (1.0 + PRICE_SLOPE * partner_count).powf(-PRICE_EXPONENT)
 }
 
 /// Returns the expected receivers of a transmission of `clip`.
 pub fn estimate_receiver_count(cell: &Cell, clip: &Clip) -> f64 {
     let other_count = if cell.is_multicast() { clip.requesters.len() - 1 } else { 0 };
-    1.0 / estimate_price(cell, clip) + knob!("MGAIN", MULTICAST_GAIN) * other_count as f64
+    1.0 / estimate_price(cell, clip) + MULTICAST_GAIN * other_count as f64
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,9 +78,7 @@ impl Weights {
             paces: vec![Pace::default(); slot_count * MAX_SEGMENTS],
             values: vec![f32::NEG_INFINITY; slot_count * MAX_SEGMENTS],
             member_values: vec![f32::NEG_INFINITY; (slot_count + 1) * SEGMENT_SET_COUNT],
-            is_paced: backlog_share > knob!("PACE", PACING_BACKLOG_SHARE)
-                && cell.tuning.is_paced
-                && cell.is_multicast(),
+            is_paced: backlog_share > PACING_BACKLOG_SHARE && cell.tuning.is_paced && cell.is_multicast(),
         };
         weights.member_values[0] = 0.0;
         let mut order: Vec<_> = demands.iter().zip(unplanned_counts).filter(|(_, count)| **count > 0.0).collect();
@@ -85,9 +88,9 @@ impl Weights {
         for (rank, (demand, &unplanned_count)) in (1..).zip(order) {
             let segment = &cell.requests[demand.request].segments[demand.segment];
             let deadline_s = cell.parameters.deadline_s;
-            let (price, time_share) = if demand.due_in_s < demand.time_left_s - knob!("EARLY", 1.0) {
+            let (price, time_share) = if demand.due_in_s < demand.time_left_s - MIN_PLAYBACK_LEAD_S {
                 let window_s = segment.start_time.map_or(0.0, |time| time.as_secs_f64()).max(1.0);
-                (knob!("BOOST", 1.5), (demand.due_in_s - knob!("PMARGIN", 0.3)).max(0.02) / window_s)
+                (PLAYBACK_PRICE_FACTOR, (demand.due_in_s - PLAYBACK_MARGIN_S).max(0.02) / window_s)
             } else {
                 (1.0, (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02) / deadline_s)
             };
@@ -135,8 +138,7 @@ impl Weights {
             let value = if pace.unplanned_count <= 0.0 {
                 f32::NEG_INFINITY
             } else if self.is_paced {
-                pace.price
-                    * (pace.unplanned_count / pace.even_piece_count).powf(knob!("UEXP", 0.5) as f32).min(MAX_URGENCY)
+                pace.price * (pace.unplanned_count / pace.even_piece_count).sqrt().min(MAX_URGENCY)
             } else {
                 pace.price
             };

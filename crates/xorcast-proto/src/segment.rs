@@ -54,12 +54,7 @@ impl Playback {
     ) -> Self {
         let size_bytes: u64 = extents.iter().map(|extent| extent.end - extent.start).sum();
         let count_pieces = |byte_count: u64| byte_count.min(size_bytes).div_ceil(geometry.piece_bytes()) as u32;
-        let ends = std::env::var("SEG")
-            .map_or(SEGMENT_END_TIMES.to_vec(), |text| {
-                text.split(',').map(|s| Duration::from_secs_f64(s.parse().unwrap())).collect()
-            })
-            .into_iter()
-            .map(|time| (time, count_needed_bytes(time.min(duration))));
+        let ends = SEGMENT_END_TIMES.into_iter().map(|time| (time, count_needed_bytes(time.min(duration))));
         let (mut segments, mut start_time, mut piece_count) = (PerSegment::new(), Duration::ZERO, 0);
         for (end_time, end_bytes) in ends.chain([(duration, size_bytes)]) {
             let source_piece_count = count_pieces(end_bytes).saturating_sub(piece_count);
