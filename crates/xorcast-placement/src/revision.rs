@@ -14,6 +14,8 @@ use crate::{Allocation, AllocationPolicy, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_
 /// Limit on `n / k` of a clip that is placed over the radio. It leaves room below two copies per cell for signatures
 /// and for the pieces of relays that fail.
 pub const MAX_TOP_UP_EXPANSION: f64 = 1.5;
+/// A top-up can shrink a coded clip to this percentage of its optimum. The optimum itself would take a little from each.
+const MIN_TOP_UP_PERCENT: u64 = 85;
 const MAX_REBUILD_COPY_COUNT: u32 = 24;
 /// One top-up of the `origin` scheme takes at most this long at the origin cap.
 pub const TOP_UP_DURATION_S: f64 = 300.0;
@@ -37,6 +39,8 @@ struct ClipAmounts {
     is_new: bool,
     current: u64,
     optimal: u64,
+    /// Storage for other clips is taken only from the amount above this.
+    minimal: u64,
     /// What lets a cell rebuild the clip after the tolerated sharer loss.
     spread: u64,
 }
@@ -86,6 +90,7 @@ impl<'a> Revision<'a> {
                 is_new: previous_clip.is_none(),
                 current: previous_clip.map_or(0, |previous_clip| previous_clip.millipiece_count.into()),
                 optimal,
+                minimal: optimal,
                 spread: spread as u64,
             });
         }
@@ -138,7 +143,12 @@ impl<'a> Revision<'a> {
                 layout.placed_piece_count = count_placed_pieces(layout.source_piece_count, MAX_TOP_UP_EXPANSION);
             }
             amounts.optimal = amounts.optimal.max(find_rebuild_amount(self.parameters, layout));
-            amounts.current = amounts.optimal;
+            (amounts.current, amounts.minimal) = (amounts.optimal, amounts.optimal);
+        }
+        for (clip, amounts) in self.allocation.clips.iter().zip(&mut self.amounts) {
+            if !amounts.is_new && !clip.is_whole() {
+                amounts.minimal = (amounts.optimal * MIN_TOP_UP_PERCENT / 100).max(amounts.spread).min(amounts.optimal);
+            }
         }
     }
 
@@ -169,14 +179,14 @@ impl<'a> Revision<'a> {
         total_added
     }
 
-    /// Frees the storage for what was added, from the clips that exceed their optimum the most.
+    /// Frees the storage for what was added, from the clips that exceed their minimum the most.
     fn build_allocation(mut self) -> Allocation {
         let (total, capacity) = (self.sum_amounts(|clip| clip.current), self.sum_amounts(|clip| clip.optimal));
         let mut excess = total.saturating_sub(capacity);
         let mut by_surplus: Vec<_> = self.amounts.iter_mut().collect();
-        by_surplus.sort_by_key(|clip| Reverse(clip.current.saturating_sub(clip.optimal)));
+        by_surplus.sort_by_key(|clip| Reverse(clip.current.saturating_sub(clip.minimal)));
         for clip in by_surplus {
-            let removed = excess.min(clip.current.saturating_sub(clip.optimal));
+            let removed = excess.min(clip.current.saturating_sub(clip.minimal));
             clip.current -= removed;
             excess -= removed;
         }
