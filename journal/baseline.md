@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit d2ece98, the first with the demo, a reference cell on real processes and the video playback test. The figures are from a release build of b2d9b3d, shortly before it, on a shared 32-core VM. Other jobs kept the load average between 60 and 170, so compare CPU times only in alternating runs.
+The baseline is commit d2ece98, the first with the demo, a reference cell on real processes and the video playback test. The figures are from a release build of b2d9b3d, shortly before it, on a shared 32-core VM. Other jobs kept the load average between 60 and 170, so compare CPU times only in alternating runs.
 
 | Run | Served | Coded | Longest wait | Promises |
 | --- | --- | --- | --- | --- |
@@ -29,7 +29,7 @@ The first demo on two cores ran at a load average of 166, with compilers competi
 
 One reference cell (`--seed 101`, the same files for both commits), caches on tmpfs, on an otherwise idle 32-core AMD EPYC VM. Three alternating runs, in order; no promise was broken. The harness's own CPU time is not counted.
 
-| | `baseline` | 5da3e29 | Ratio of medians |
+| | d2ece98 | 5da3e29 | Ratio of medians |
 | --- | --- | --- | --- |
 | Served requests of 375 | 322, 324, 324 | 331, 330, 329 | |
 | Halftime, CPU s per served request | 0.394, 0.364, 0.353 | 0.348, 0.269, 0.283 | 0.78 |
@@ -43,14 +43,14 @@ A profile of the phones at halftime is flat, and mostly the kernel's cost of wak
 
 ### Commit e3e7e57
 
-The same method, on a 32-core AMD EPYC VM (family 25, model 1), with `baseline` measured again. All six runs passed every check.
+The same method, on a 32-core AMD EPYC VM (family 25, model 1), with d2ece98 measured again. All six runs passed every check.
 
 ```sh
 xorcast workload generate --preset reference --cells 1 --seed 101 --output cell  # once, with the baseline's build
 xorcast run cell --output results --trace-frames --work-directory /dev/shm
 ```
 
-| | `baseline` | e3e7e57 | Ratio of medians |
+| | d2ece98 | e3e7e57 | Ratio of medians |
 | --- | --- | --- | --- |
 | Served requests of 375 | 324, 321, 324 | 330, 329, 330 | |
 | Whole run, CPU s per served request | 2.425, 1.780, 1.773 | 0.924, 0.862, 0.881 | 0.495 |
