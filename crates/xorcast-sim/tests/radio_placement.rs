@@ -201,3 +201,12 @@ fn request_is_not_delayed_by_placement() {
         assert!(wait_s < idle_wait_s + 0.05, "{mbit_s} Mbit/s: {wait_s} s, against {idle_wait_s} s on an idle bus");
     }
 }
+
+#[test]
+fn last_missing_pieces_outlast_long_bursts_of_losses() {
+    let mut workload = build_highlight_workload();
+    workload.scenario.bus_loss_burst_frames = 32.0;
+    let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+    assert!(results.get_placement_time_s() < 15.0, "{} s", results.get_placement_time_s());
+    results.assert_full_caches(0..120);
+}

@@ -20,6 +20,8 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 const RECEIVE_DELAY: Duration = Duration::from_millis(40);
 /// A broadcast ends after this many consecutive passes that do not change the number of missing pieces.
 const MAX_STALLED_PASSES: u32 = 4;
+/// A pass after a stalled one repeats its pieces until it has this many frames, so that it outlasts a burst of losses.
+const MIN_RETRY_FRAMES: usize = 32;
 /// A receiver that loses half of the frames needs about 20 passes for a whole clip.
 const MAX_PASSES: u32 = 40;
 /// A sharer sends at most this many cached pieces in one pass, unless the cell has too few sharers for that.
@@ -126,6 +128,9 @@ impl Broadcast {
                     return Some(Outcome::Stalled);
                 }
                 self.assign_senders(context, sharers, &layout, relays);
+                if self.stalled_pass_count > 0 {
+                    self.repeat_queued_pieces(context.shared.config.parameters.geometry.stripe_count.into());
+                }
                 self.stage = Stage::Sending;
             }
             Stage::Sending
@@ -136,6 +141,12 @@ impl Broadcast {
             _ => {}
         }
         None
+    }
+
+    fn repeat_queued_pieces(&mut self, stripe_count: usize) {
+        let frame_count = stripe_count * self.queue.iter().map(|(_, pieces)| pieces.len()).sum::<usize>();
+        let repeat_count = MIN_RETRY_FRAMES.div_ceil(frame_count.max(1));
+        self.queue.iter_mut().for_each(|(_, pieces)| *pieces = pieces.repeat(repeat_count));
     }
 
     /// Assigns each missing piece to a relay that holds it, or else to a sharer that has recorded it. Has the others
