@@ -37,7 +37,7 @@ The base had 325 coded clips, exponent 0.7, n = 1.78k, 1.6 tail copies and no wh
   most of what a late partner holds. The model now has a term for it.
 - n by rank gained nothing there: 84.4% rising from 1.1k to 1.4k, and 83.7% falling from 1.7k to 1.1k.
 - With clips of 15 to 600 MB, ranking by weight / size^x for x = 0, 0.3, 0.6 and 1 served 87.7%, 89.1%, 89.2% and 88.7%
-  (`multicast`: 84.5%, 83.8%, 84.3%, 83.1%). We use 0.3.
+  (`multicast`: 84.5%, 83.8%, 84.3%, 83.1%). We used 0.3; the last section has the current value.
 
 ## Calibration
 
@@ -90,6 +90,8 @@ Front-loaded arrivals, 15% of requests for six highlights, 10% absent, 30% parti
 | **300 s** | 77.5% | 55% | 68.0% |
 | 600 s | 77.6% | 54% | 67.1% |
 
+The limit of the table above now applies only to the `origin` scheme; see [radio-placement.md](radio-placement.md).
+
 ## Stability
 
 Following the optimum downloads far more than 20% of a quota when the replaced tenth of the catalog is the most popular one. A
@@ -100,3 +102,49 @@ The test found a defect in the reserve: it was sized by the catalog's mean, so t
 rebuilt. It also showed that a `multicast` phone with 30% of the typical quota downloads 22% when new clips displace its few whole
 ones. Storing a fraction of every whole clip would prevent that but lose its cache hits, so the limit is stated, and tested, for
 such phones only when no clip is whole.
+
+## With segments and low renditions
+
+Served shares from `xorcast simulate`, one seed each: 6 reference cells, and 8 `unforecast` cells with a first half of 300 s.
+Differences under 1 point are noise. The planner changed between the tables.
+
+| Change, alone | Reference | `unforecast` (coded share) |
+| --- | --- | --- |
+| none: 376 and 346 coded clips | 87.5% | 66.8% (43.6%) |
+| 280; 220; 170 coded clips | 88.5%; 87.9%; 87.0% | 68.4% with 220 |
+| Tail copies 1.3; 2.4 to 2.5; 3.5 | 87.2%; 87.1% | 64.8% with 2.5; 64.3% with 3.5 |
+| n = 1.3k to 1.35k; 1.9k | 87.1%; 87.2% | 66.1% with 1.3k |
+| Exponent 0.6 | 86.0% | 64.4% |
+| Fill order: the same share of every clip | | 68.2% (46.3%) |
+| Fill order: random over the stored fraction to the power 1; **3**; 10 | | 67.9%; 68.9% (46.6%); 68.4% |
+
+- Wrong guess: that the small first codeword of a tail clip needs more copies. More copies only lost.
+- Early segments have few partners, so thinly coded clips no longer pay. `pair_efficiency` went from 0.843 to 0.45, which gives 250
+  coded clips: 88.2% against 87.5%, and 62.6% against 62.2% at 800 Mbit/s. It was set by these runs; the other constants were not
+  refitted, and allocation-trials.jsonl predates segments.
+- The old fill order left no common gap. The new one gives partial fills the clips with the most XOR partners. Its cost: a warm-up
+  finds more pieces that no sharer holds, and fetched 15 to 24 GB per cell instead of about 13 GB (different seeds).
+- Allocating for the phones that are present was not built, because nothing showed a gain. Its main effect would be more tail
+  copies. Those lost 2 points in `unforecast`, and with 40% absent (and 60% of the demand) 2.9 copies served 99.4% against 99.6%.
+  A new clip is stored by every sharer whatever it has recorded.
+- Half or twice a highlight's storage served 84.2% and 84.3% against 84.3%, and on another seed 75.0% and 75.5% against 76.3%.
+
+| Size exponent | `unforecast`, three workloads | `uneven` (coded share) | Reference | `multicast`, two workloads |
+| --- | --- | --- | --- | --- |
+| 0.3 | 84.3%; 76.3%; 76.0% | 81.9% (52%) | 88.2% | 63.5%; 68.2% |
+| 0.7 to **0.8** | 84.1%; 78.9%; 77.1% | 84.3% (63%) | 88.1% | 63.7%; 67.7% |
+| 1.1 | 85.1%; 78.2% | | | |
+
+With 0.8, a test's top-up shrank 277 clips, because the new optimum was slightly below the old one for all of them. A top-up can now
+take a clip down to 85% of its optimum. The three workloads then served 84.0%, 77.5% and 75.8%.
+
+Low renditions of 1/8, with 4.5 copies per cell. Every request was played in all of these runs.
+
+| Further quota for the popular ones | Reference | 3 times the demand | `unforecast` |
+| --- | --- | --- | --- |
+| none | 84.4% | 24.6% | 62.0% |
+| **3%** or 4% | 83.6% | 28.0% | 62.3% |
+| 3%, with 3 copies | 84.0% | 27.0% | 62.5% |
+| 10% | 82.5% | 29.0% | 63.4% |
+
+Three copies gain nothing measurable, and cannot be rebuilt after the tolerated sharer loss.
