@@ -1,0 +1,61 @@
+//! A venue with round numbers: 4 cells, pieces of 1,000 bytes, and an origin cap of 1,000 pieces per second.
+
+use xorcast_admission::time_budget::get_usable_time_s;
+use xorcast_admission::{Conditions, Demand};
+use xorcast_proto::{Geometry, VenueParameters};
+
+pub const TIME_LEFT_S: f64 = 12.0;
+
+/// Each bus carries 1,000 pieces per second without loss. The envelope has no outage and no moves.
+pub fn build_parameters() -> VenueParameters {
+    VenueParameters {
+        cell_count: 4,
+        phones_per_cell: 100,
+        bus_mbit_s: 8.0,
+        bus_loss: 0.0,
+        origin_mbit_s: 8.0,
+        forecast_refusal_share: 0.0,
+        tolerated_sharer_loss: 0.5,
+        tolerated_cell_outages: 0,
+        tolerated_moving_share: 0.0,
+        geometry: Geometry { symbol_bytes: 1000, stripe_count: 1 },
+        ..VenueParameters::reference(1)
+    }
+}
+
+/// Returns the conditions of a bus that carries `transmission_count` transmissions within [`TIME_LEFT_S`].
+pub fn build_conditions(transmission_count: f64) -> Conditions {
+    let bus_rate = transmission_count / get_usable_time_s(TIME_LEFT_S);
+    Conditions { bus_rate, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 }
+}
+
+/// Returns a demand that the cell's sharers can supply completely.
+pub fn build_demand(request: usize, flow: usize, piece_count: f64) -> Demand {
+    Demand {
+        request,
+        flow,
+        time_left_s: TIME_LEFT_S,
+        due_in_s: TIME_LEFT_S,
+        piece_count,
+        bus_piece_count: piece_count,
+        shareable_count: piece_count,
+        delivery_ratio: 1.0,
+        fetches_per_piece: 1.0,
+        is_reachable: true,
+        receiver_count: 1.0,
+        airtime_price: 1.0,
+        ..Demand::default()
+    }
+}
+
+/// Returns a demand of which the cell's sharers hold no piece.
+pub fn build_uncached_demand(request: usize, flow: usize, piece_count: f64) -> Demand {
+    Demand { shortfall: piece_count, ..build_demand(request, flow, piece_count) }
+}
+
+#[track_caller]
+pub fn assert_near(actual: impl IntoIterator<Item = f64>, expected: &[f64]) {
+    let actual = Vec::from_iter(actual);
+    let is_near = actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-6);
+    assert!(is_near && actual.len() == expected.len(), "expected {expected:?}, got {actual:?}");
+}

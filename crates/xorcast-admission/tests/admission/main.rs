@@ -1,0 +1,7 @@
+//! Computed examples and properties of the admission model.
+
+mod feasibility;
+mod fixtures;
+mod ledger;
+mod rate_meter;
+mod schedule;
