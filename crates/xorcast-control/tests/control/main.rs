@@ -6,6 +6,7 @@ mod demand;
 mod origins;
 mod ownership;
 mod placement;
+mod renditions;
 mod requests;
 mod stored_format;
 mod venue;
