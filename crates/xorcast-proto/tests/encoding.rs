@@ -63,6 +63,47 @@ fn coordinator_messages_match_their_vectors() {
 }
 
 #[test]
+fn config_update_matches_its_vectors() {
+    for (renewed_token, expected_hex) in [(None, "10 03613d31 00"), (Some("t".into()), "10 03613d31 010174")] {
+        let update = ConfigUpdate { config: "a=1".into(), renewed_token };
+        assert_encoding(CoordinatorMessage::ConfigChanged(Box::new(update)), expected_hex);
+    }
+}
+
+#[test]
+fn delivery_messages_match_their_vectors() {
+    let seeds = vec![Seed { content: CONTENT, piece_count: 8 }];
+    let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, seeds };
+    assert_encoding(PhoneMessage::Status(status), "02 03 01 00 ac02 010508");
+    let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
+    let progress = Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None };
+    assert_encoding(PhoneMessage::Progress(progress), "06 04 01ac0202 07 00 00");
+    assert_encoding(PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 2 }, "09 04 02");
+    assert_encoding(PhoneMessage::ReportSenders { serial: SERIAL, senders: vec![PHONE] }, "0a 04 0106");
+    assert_encoding(CoordinatorMessage::SuspectSenders { senders: vec![PHONE] }, "0b 0106");
+    let reports = vec![RequestReport {
+        serial: SERIAL,
+        clip_id: "a".into(),
+        cell: CELL,
+        stage: RequestStage::Accepted(Rendition::Low),
+    }];
+    assert_encoding(PhoneMessage::ReportRequests { sequence: 2, reports }, "0d 02 01 04 0161 03 0101");
+    assert_encoding(CoordinatorMessage::RequestsRecorded { sequence: 2 }, "0d 02");
+}
+
+#[test]
+fn fill_and_catalog_messages_match_their_vectors() {
+    let demand = FillReport::Demand { contents: vec![CONTENT], wrong_senders: vec![PHONE] };
+    assert_encoding(PhoneMessage::Fill(demand), "0e 00 0105 0106");
+    assert_encoding(PhoneMessage::Fill(FillReport::Missing { content: CONTENT, pieces: vec![300] }), "0e 01 05 01ac02");
+    assert_encoding(CoordinatorMessage::Fill(FillCommand::Poll(CONTENT)), "0e 00 05");
+    assert_encoding(PhoneMessage::Catalog(CatalogRequest::Poster(HASH)), "0f 01 H");
+    let revision = ListingRevision { next_content: CONTENT, write_revision: 2 };
+    let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true });
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "0f 00 0502 0101010101010101 01");
+}
+
+#[test]
 fn signed_payloads_match_their_vectors() {
     let manifest = Manifest {
         clip_hash: HASH,
