@@ -8,8 +8,8 @@ use xorcast_phone::{Battery, CellId, SharingLimits};
 use crate::catalog::Catalog;
 use crate::error::PhoneError;
 use crate::request::{Clip, ClipRequest, ClipStream};
-use crate::run_task;
 use crate::types::{PhoneOptions, Status};
+use crate::{run_final_task, run_task};
 
 /// A running phone. Destroying it stops the phone.
 #[derive(uniffi::Object)]
@@ -26,13 +26,13 @@ impl Phone {
     /// Starts a phone, which connects and enrols in the background.
     #[uniffi::constructor]
     pub async fn start(options: PhoneOptions) -> Result<Self, PhoneError> {
-        Ok(Self(Mutex::new(Some(run_task(xorcast_phone::Phone::start(options.try_into()?)).await?))))
+        Ok(Self(Mutex::new(Some(run_final_task(xorcast_phone::Phone::start(options.try_into()?)).await?))))
     }
 
     /// Cancels the open requests and releases the data directory. Idempotent.
     pub async fn stop(&self) -> Result<(), PhoneError> {
         let Some(phone) = self.0.lock().take() else { return Ok(()) };
-        Ok(run_task(phone.stop()).await?)
+        Ok(run_final_task(phone.stop()).await?)
     }
 
     pub fn get_status(&self) -> Result<Status, PhoneError> {

@@ -5,11 +5,14 @@ import itertools
 import os
 import random
 import subprocess
+import threading
+import time
 import unittest
 import urllib.request
 from collections.abc import Callable
 from datetime import timedelta
 from typing import Any, ClassVar
+from unittest import mock
 
 import xorcast
 from local_cluster import TIMEOUT_S, LocalCluster, start_cluster
@@ -64,6 +67,24 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         await phone.set_sharing_limits(limits)
         await phone.set_consent(True)
         return phone
+
+    async def test_no_library_thread_is_in_a_callback_after_stop(self) -> None:
+        """Such a thread aborts the process if the interpreter exits."""
+        phone = await self.start_phone(self.build_options())
+        loop = asyncio.get_running_loop()
+        schedule_callback = loop.call_soon_threadsafe
+        calling_threads: set[int] = set()
+
+        def schedule_and_sleep(callback: Callable[..., object], *arguments: object) -> None:
+            calling_threads.add(threading.get_ident())
+            schedule_callback(callback, *arguments)
+            if threading.current_thread() is not threading.main_thread():
+                time.sleep(0.3)
+            calling_threads.remove(threading.get_ident())
+
+        with mock.patch.object(loop, "call_soon_threadsafe", schedule_and_sleep):
+            await phone.stop()
+        self.assertEqual(calling_threads, set())
 
     async def test_clip_arrives_from_a_peer(self) -> None:
         await self.start_sharer(upload_budget_bytes=None)
