@@ -353,6 +353,67 @@ of 8 s, with a quarter of the origin and the same assertions.
 The three inaccuracies above are corrected. One remains: the manual says without qualification that promise 2 and the
 admission invariant hold inside the envelope, and does not say that most of its known gaps are inside it.
 
+## Check of release 0.2.0 at 0a1b590 and ca4f3dc
+
+Another model that wrote none of the code checked the promises above, and these new ones, with its own streaming client.
+
+| Promise | Check |
+| --- | --- |
+| A player gets only correct bytes | Every body, cut-off body and range is compared with the published file, byte by byte |
+| A stream that cannot finish is no short success | The body ends short of `Content-Length`; one terminal event follows each acceptance |
+| A stream's URL pins its version | The URL is read again up to 25 s after completion, across replacements and takedowns |
+| A low rendition needs an opt-in | Half of the console and `/streams` requests opt in; `/clips` never does |
+| A recorded piece is stored and correct | The slots of each phone's cache file are compared with the origin's pieces, and counted against the replicas' records |
+
+The venues have 72 or 108 phones, 40 MP4 files of 607 kB with low renditions, and 5 to 8 requests a second against
+3 Mbit/s per bus and 4 Mbit/s of origin. The table is for ca4f3dc, with all scenarios running at once at load averages of 16 to 36.
+The first four also replace and take down popular clips throughout.
+
+| Faults | Original | Low | Refused | Violations |
+| --- | --- | --- | --- | --- |
+| The leader killed, paused or emptied every 10 s | 373 | 54 | 122 | none |
+| Origins killed, paused, emptied and damaged | 331 | 42 | 104 | none |
+| All packets from the leader or the serving origin dropped for 7 s, five times | 470 | 69 | 137 | none |
+| Requesters killed, terminated, paused or their caches damaged; 6 malicious phones | 274 | 34 | 85 | none |
+| A new popular clip; then 60% of the sharers, the leader and an origin killed together | 314 | 34 | 41 | none |
+| Placement over the radio with 6 malicious phones, 16 empty caches, a phone killed each second and three leader crashes; then all replicas killed and one emptied | 22 | 0 | 0 | none in 381,342 recorded pieces |
+| Three configuration changes, then key rotation, rolling restarts and retirement | 794 | 8 | 10 | none |
+| Upgrade from 0.1.0 after SIGKILL, then low renditions, an emptied replica and `clip segment` | 241 | 20 | 27 | none in 338,758 recorded pieces |
+| `config set scheme=origin` during the match | 158 | 14 | 142 | **59 late**, by up to 20.8 s |
+
+In the other rows, the longest wait of a phone that was not paused was 18.7 s. Of the repeated reads, 107 came after a
+replacement or takedown. The fill of the sixth row was 95% complete when the scenario ended.
+
+At 0a1b590 only, these also passed: 500 phone pauses; a backup of 0.1.0 restored and segmented; servers that were down during a
+change or a rotation; six servers with differing settings; a clip lost on both origins; streams ended by revocation,
+cancellation, signals and closed input; and about 90 cases of bad files, options, CSV, conditional requests and half-sent
+requests. Killing every server made 3 requests late and broke nothing else. An independent scorer found no violation in the
+frame traces of two `run` and seven `simulate` results with low renditions and a warm-up.
+
+| Finding, open at ca4f3dc | Evidence |
+| --- | --- |
+| A configuration change during a match can take capacity from accepted requests | `scheme=origin` as above. At 0a1b590 it made 13 requests late, `bus_turnaround_us=50000` 19, and a sixth of `bus_mbit_s` 1. Seven other keys made none late. |
+| Phones and coordinator disagree on whether a fill is complete | After a top-up with consent changes and peering switched off and on, all 36 phones report completion, but the coordinator counts 21 to 25 and lacks 12 to 26 pieces. It happened in 3 of 3 runs, and not in a plain top-up. |
+| A harmless error is reported | A phone that starts with an empty cache during a match reports "the fetch exceeds the authorized amount", and then fills. |
+
+One phone process vanished without a log line at 0a1b590, while the client had it paused. The signal's source was not found, and
+four more runs of that scenario did not repeat it. The client's first version wrongly expected a `refused` event from
+`/streams`, which refuses with status 503 or 404; the scenarios concerned were repeated with the corrected client.
+
+| Test change since 1d83bda | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `full_disks...` has a phone at each replica | Yes: its only writer stopped if that replica failed first, so no second disk filled | Yes. The limits are unchanged, and it checks three phones' records. |
+| Recovery tests wait for the replicas, not the origins | Yes, now that an origin without the catalog's clips is not ready | Yes; their assertions concern the replicas |
+| `wrong_symbols_are_replaced_by_peers...` starts at 5 s, not 0 | Outdated: it fails, because an urgent segment is now repaired from the origin | Yes, together with the new test of a first segment's repair |
+| `planner_that_sends_orders_but_no_replies...` has 100 pieces, not 4 | Outdated: with 4 pieces the planner is now reported earlier than the test allows | The same exact timeout, but only for the larger clip |
+| The report of undecodable frames is due after `URGENT_PROGRESS_INTERVAL` | Outdated | Stricter |
+| The planner's mock phones use segments, report sooner when urgent, and pay the turnaround | Outdated | The assertions are unchanged |
+| The disk space test has 9,000 clips, not 50,000 | Yes: that exceeds the catalog's limit | Yes, but it now needs 180 TB to be unavailable instead of 1 PB |
+
+No seed or minimum share of the stored simulator workloads changed. The two delivery tests were also run with their old values;
+the other verdicts come from reading the diff. Not checked: power loss, clock skew beyond the given example, UDP multicast,
+the bindings, moves on real processes, memory use, and the dashboard.
+
 ## Failures attributed to the machine
 
 In the first check, nine real-process runs had 3 to 43 late requests, by up to 3.9 s, and two had refusals that took over 3 s, at load
@@ -364,7 +425,7 @@ repeated there. The time budget does not cover a machine that lacks CPU for seve
 One run ended because a paused replica disappeared without a log line. A stopped process cannot exit by itself; the
 signal's source was not found.
 
-## Not checked
+## Not checked before release 0.2.0
 
 Power loss, full disks, network partitions, clock skew, lying receivers, UDP multicast, and more than 300 real or 8,020
 simulated phones. That a phone verifies and syncs pieces before it reports them was only read in the code. The records of
