@@ -76,6 +76,10 @@ impl RetainedPieces {
         push_piece(&mut self.fill_buffer, FILL_RELAY_PIECES, term, data);
     }
 
+    pub fn has_fetched_as_relay(&self, term: Term) -> bool {
+        self.relay_buffer.iter().any(|(relayed, _)| *relayed == term)
+    }
+
     pub fn list_relay_pieces(&self, content: ContentId) -> impl Iterator<Item = (PieceIndex, &[u8])> {
         let pieces =
             self.fill_buffer.iter().chain(&self.relay_buffer).rev().filter(move |(term, _)| term.content == content);

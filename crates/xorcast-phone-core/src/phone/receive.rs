@@ -57,9 +57,7 @@ impl Phone {
             let Some(validity) = validity else { return };
             (validity, &self.side_information.symbol[..])
         };
-        let is_coded = header.terms.iter().any(|term| term.content != target.content);
-        let source = if is_coded { Source::Xor } else { Source::Plain };
-        let entry = Entry { piece, source, validity, sender };
+        let entry = Entry { piece, source: self.classify_source(sender, &header, target), validity, sender };
         let Download { segments, auditor, .. } = &mut self.downloads[index];
         segments[segment].audit.has_unchecked_suspects |= auditor.is_suspect(sender);
         let store = &mut segments[segment].store;
@@ -70,6 +68,18 @@ impl Phone {
                 self.report_progress(now, target.content, outputs);
             }
             self.advance_downloads(now, outputs);
+        }
+    }
+
+    /// A phone also receives its own frames. They are no peer traffic: their `target` is a piece that the phone has
+    /// fetched as a relay before the download started, or has stored since.
+    fn classify_source(&self, sender: PhoneId, header: &FrameHeader, target: Term) -> Source {
+        if sender == self.config.phone {
+            if self.retained.has_fetched_as_relay(target) { Source::Origin } else { Source::Cache }
+        } else if header.terms.iter().any(|term| term.content != target.content) {
+            Source::Xor
+        } else {
+            Source::Plain
         }
     }
 

@@ -26,6 +26,22 @@ fn xor_decodes_with_cached_completed_relayed_and_downloading_pieces() {
 }
 
 #[test]
+fn own_frames_count_as_the_source_of_their_piece() {
+    let (mut fixture, clip, cached) = (Fixture::new(), Clip::new(1, 5), Clip::new(2, 4));
+    fixture.storage.store_pieces(&cached, [0]);
+    fixture.send_message(0, clip.build_fetch(1, Priority::Spare, vec![0, 1]));
+    fixture.serve_fetch(&clip);
+    fixture.start_download(1, &clip);
+    fixture.storage.store_pieces(&clip, [2, 3]);
+    fixture.deliver_pieces(PHONE, &clip, [0, 2]);
+    for piece in [1, 3] {
+        fixture.deliver_frames(PHONE, &build_frames(1, &[(&clip, piece), (&cached, 0)]));
+    }
+    fixture.deliver_pieces(PEER, &clip, [4]);
+    assert_eq!(fixture.verify_completion(1, &clip), [2.0, 2.0, 0.0, 1.0]);
+}
+
+#[test]
 fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
     let (mut fixture, clip, unknown) = (Fixture::new(), Clip::new(1, 10), Clip::new(2, 4));
     fixture.start_download(1, &clip);
