@@ -32,7 +32,7 @@ impl ClusterConfig {
         (!differences.is_empty()).then(|| differences.join("; "))
     }
 
-    fn list_shared_settings(&self) -> BTreeMap<String, String> {
+    pub(crate) fn list_shared_settings(&self) -> BTreeMap<String, String> {
         let mut settings = BTreeMap::from([
             ("coordinators".to_owned(), format!("a list of {}", self.coordinators.len())),
             ("origins".to_owned(), format!("a list of {}", self.origins.len())),

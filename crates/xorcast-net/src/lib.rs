@@ -11,6 +11,7 @@ mod framing;
 mod http;
 mod http_server;
 mod init;
+mod live_change;
 mod process;
 mod record_log;
 mod renewal;

@@ -60,21 +60,18 @@ fn check_change(
         check_manifests(state, next).map_err(HttpError::for_invalid_input)?;
     }
     // Servers change one at a time, and accepted requests were planned with the present values.
-    let conflict = if next.origins.len() != current.origins.len() {
-        "add an origin"
-    } else if next.venue.deadline_s != current.venue.deadline_s {
-        "change `venue.deadline_s`"
-    } else if next.venue.origin_mbit_s < current.venue.origin_mbit_s {
-        "lower `venue.origin_mbit_s`"
-    } else {
+    let unsafe_changes = current.list_unsafe_changes(next);
+    if unsafe_changes.is_empty() {
         return Ok(());
-    };
+    }
     match (state.get_phase(), state.count_open_requests()) {
         (Phase::Placement | Phase::Closed, 0) => Ok(()),
         (phase, request_count) => Err(HttpError(
             StatusCode::CONFLICT,
             format!(
-                "cannot {conflict} in the phase {} with {request_count} open requests; set the phase to closed, and let them finish",
+                "cannot {} in the phase {} with {request_count} open requests, because accepted requests could \
+                 miss their deadline; set the phase to closed, let them finish, and repeat the change",
+                unsafe_changes.join(" or "),
                 phase.as_str()
             ),
         )),

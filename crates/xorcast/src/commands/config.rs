@@ -17,6 +17,8 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Change keys of the [venue] table.
+    ///
+    /// In the phase live and while requests are open, a change that can take capacity from accepted requests is refused.
     Set {
         /// Such as `bus_mbit_s=1200`.
         #[arg(value_name = "KEY=VALUE", required = true)]

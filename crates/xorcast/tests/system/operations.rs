@@ -61,6 +61,8 @@ async fn servers_and_phones_follow_changes_and_remember_them() {
         expect_error 'geometry cannot change' xorcast config set stripe_count=2
         xorcast phase live
         expect_error 'set the phase to closed' xorcast config set deadline_s=30
+        expect_error 'cannot lower `venue.bus_mbit_s` or change `venue.scheme` in the phase live' \
+            xorcast config set scheme=origin bus_mbit_s=0.5 bus_loss=0
 
         xorcast config add-cell | grep -x 'The configuration is at revision 1.'
         wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +1$") == 5 ]]'
