@@ -6,7 +6,7 @@ use crate::time_budget::get_usable_time_s;
 
 /// The share of the origin's cap that admission may book in any scenario. The remainder carries framing, symbol
 /// hashes and repairs, and absorbs the error of the measurements (journal/admission.md).
-pub const HEADROOM: f64 = 0.85;
+pub const HEADROOM: f64 = 0.8;
 /// The frame loss that the envelope tolerates at a receiver.
 pub(crate) const MAX_RECEIVER_LOSS: f64 = 0.4;
 

@@ -15,8 +15,14 @@ use crate::{PlacementView, RequestSpec};
 
 /// Time constant of the measured movement. A walk shows a third of its rate after one second.
 const MOVEMENT_MEMORY_S: f64 = 2.5;
-/// At plain multicast. XORs about halve it.
-const MAX_PLAYBACK_DELAY_S: f64 = 7.0;
+/// Plain multicast may miss a playback time by this much, plus [`PLAYBACK_DELAY_SHARE`] of the request's last one.
+/// XORs make up for most of that.
+const PLAYBACK_DELAY_S: f64 = 1.0;
+const PLAYBACK_DELAY_SHARE: f64 = 0.35;
+/// A full bus tolerates no delay once this share of its requests has no playback times.
+const MAX_UNTIMED_SHARE: f64 = 0.125;
+/// The share of a cell's booked origin rate that playback times may always take. The headroom covers it.
+const EARLY_ORIGIN_SHARE: f64 = 0.1;
 
 /// The request would break the invariant, or costs too much for the cell's load.
 pub struct Overloaded;
@@ -83,13 +89,21 @@ impl Admission {
         self.check_feasibility(view, cell, state, &demands, slot, limits).map(Some).ok_or(Overloaded)
     }
 
-    /// Gives up the playback times of `slot` if the bus would miss them by more than [`MAX_PLAYBACK_DELAY_S`].
-    /// Trying would cost the cell its XORs and the other requests their playback times.
+    /// Gives up the playback times of `slot` if the bus would miss them by far. Trying would cost the cell its XORs and
+    /// the other requests their playback times. A full cell that has given up many is too slow for streaming, and gives
+    /// up all, so that it serves as many requests as whole-clip delivery does.
     pub fn check_playback(now: Timestamp, (cell, clock): (&mut Cell, &BusClock), slot: RequestSlot) {
-        let demands = list_playback_demands(&cell.list_demands(clock, now));
+        let demands = cell.list_demands(clock, now);
+        let occupancy =
+            cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), &demands, demands.len().saturating_sub(1));
+        let untimed_count = cell.requests.iter().filter(|(_, request)| !request.is_timed()).count();
+        let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
+        let last_start_time = cell.requests[slot].segments.iter().filter_map(|segment| segment.start_time).max();
+        let tolerance_s = (PLAYBACK_DELAY_S + PLAYBACK_DELAY_SHARE * last_start_time.unwrap_or_default().as_secs_f64())
+            * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE);
+        let demands = list_playback_demands(&demands);
         let Some(position) = demands.iter().position(|demand| demand.request == slot) else { return };
-        let conditions = clock.get_conditions(MAX_PLAYBACK_DELAY_S);
-        if cell.envelope.measure_bus_occupancy(conditions, &demands, position) > 1.0 {
+        if cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) > 1.0 {
             cell.requests[slot].segments.iter_mut().for_each(|segment| segment.start_time = None);
         }
     }
@@ -148,10 +162,13 @@ impl Admission {
         let demands = cell.list_demands(clock, now);
         let (envelope, ledger) = (&cell.envelope, view.get_origin_ledger());
         let load = envelope.assess_demands(self.get_cell_state(now, cell, clock), &demands).load;
+        let booked_rate = load.scenarios[Scenario::Nominal as usize].summed_rate as f64
+            / cell.parameters.geometry.piece_bytes() as f64;
         let get_free_rate = |scenario| envelope.get_free_rate(ledger, load, scenario);
         self.allowance = OriginAllowance {
             rates: GUARDED_SCENARIOS.map(|scenario| envelope.get_allowed_rate(ledger, load, scenario)),
-            free_rate: GUARDED_SCENARIOS.map(get_free_rate).into_iter().fold(f64::INFINITY, f64::min),
+            free_rate: GUARDED_SCENARIOS.map(get_free_rate).into_iter().fold(f64::INFINITY, f64::min)
+                + EARLY_ORIGIN_SHARE * booked_rate,
             has_slack: get_free_rate(Scenario::SharerLoss) > 0.0,
         };
         envelope.is_report_due(ledger, &load).then_some(load)

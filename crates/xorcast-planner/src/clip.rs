@@ -23,6 +23,8 @@ const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
 const RELAY_LOSS_MARGIN: f64 = 0.1;
 const MIN_RELAY_DELIVERY_RATIO: f64 = 0.3;
 pub const MANY_REQUESTERS: usize = 4;
+/// With fewer copies than this in the caches, the slowest of many requesters runs out of new pieces.
+const MIN_SURPLUS_SUPPLY: f64 = 1.3;
 /// A clip's available pieces lag behind its sharers by at most this long.
 const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 
@@ -148,9 +150,9 @@ impl Clip {
     }
 
     /// Returns whether new pieces from the origin should replace lost ones. They serve all requesters, whereas each
-    /// one's losses are repeated separately. A clip that the caches supply books no origin for that.
+    /// one's losses are repeated separately. A clip whose caches hold surplus pieces books no origin for that.
     pub fn can_replace_losses(&self) -> bool {
-        self.requesters.len() >= MANY_REQUESTERS && self.cached_supply < 1.0
+        self.requesters.len() >= MANY_REQUESTERS && self.cached_supply < MIN_SURPLUS_SUPPLY
     }
 
     pub fn load_holders(&mut self) {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use xorcast_admission::time_budget::FAULT_GAP_S;
 use xorcast_admission::{Demand, FlowMaxima, Scenario, compute_schedule};
-use xorcast_proto::{Grant, GrantSerial, PerSegment, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp};
+use xorcast_proto::{
+    Grant, GrantSerial, MAX_SEGMENTS, PerSegment, PieceIndex, Priority, RELAY_BUFFER_PIECES, Timestamp,
+};
 
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
@@ -66,9 +68,8 @@ struct RescueNeed<'a> {
     is_relayed: bool,
     /// When the origin must send the next of them.
     deadline: Timestamp,
-    /// Whether their grants may be due by playback times instead. A first segment always may: it is so small that the
-    /// headroom covers it.
-    is_early: bool,
+    /// The grants of this many segments may be due by playback times instead.
+    early_segment_count: usize,
 }
 
 #[derive(Debug)]
@@ -158,7 +159,8 @@ impl GrantLedger {
         let schedule =
             compute_schedule(&cell.envelope, clock.get_conditions(FAULT_GAP_S / 2.0), Scenario::Nominal, demands);
         let elapsed_s = (now - std::mem::replace(&mut self.credited_at, now)).as_secs_f64();
-        self.early_credit = (self.early_credit + free_rate * elapsed_s).min(free_rate * RESCUE_WINDOW_S);
+        let max_credit = 2.0 * free_rate * RESCUE_WINDOW_S;
+        self.early_credit = (self.early_credit + free_rate * elapsed_s).min(max_credit);
         let (mut relayed_flows, mut relayed_count_sum) = (FlowMaxima::default(), 0.0);
         let mut bus_demands = demands.to_vec();
         let mut works = schedule.iter().zip(&mut bus_demands);
@@ -187,8 +189,18 @@ impl GrantLedger {
             let deadlines = [request.deadline - airtime, request.deadline];
             for ((parts, is_relayed), deadline) in [(relayed, true), (direct, false)].into_iter().zip(deadlines) {
                 if parts.iter().any(|&(_, count)| count > 0.0) {
-                    let is_early = self.early_credit > 0.0;
-                    self.refill_window(now, cell, RescueNeed { parts, is_relayed, deadline, is_early }, outputs);
+                    // The last half of the credit is kept for first segments.
+                    let early_segment_count = if self.early_credit > max_credit / 2.0 {
+                        MAX_SEGMENTS
+                    } else {
+                        usize::from(self.early_credit > 0.0)
+                    };
+                    self.refill_window(
+                        now,
+                        cell,
+                        RescueNeed { parts, is_relayed, deadline, early_segment_count },
+                        outputs,
+                    );
                 }
             }
         }
@@ -197,13 +209,14 @@ impl GrantLedger {
 
     /// Issues as much of `need`, in playback order, as keeps its open pieces within a window.
     fn refill_window(&mut self, now: Timestamp, cell: &mut Cell, need: RescueNeed, outputs: &mut Vec<PlannerOutput>) {
-        let is_early = |demand: &Demand| need.is_early || demand.segment == 0;
+        let is_early = |demand: &Demand| demand.segment < need.early_segment_count;
         let (mut total_count, mut window) =
             (0.0, (cell.envelope.origin_share_rate * RESCUE_SHARE_WINDOW_S).max(MIN_WINDOW));
         for &(demand, piece_count) in &need.parts {
             total_count += piece_count;
-            let time_left_s = if is_early(demand) { demand.due_in_s } else { demand.time_left_s };
-            window = window.max(total_count * RESCUE_WINDOW_S / time_left_s.max(RESCUE_WINDOW_S));
+            let get_window = |time_left_s: f64| total_count * RESCUE_WINDOW_S / time_left_s.max(RESCUE_WINDOW_S);
+            let early_window = f64::from(is_early(demand)) * get_window(demand.due_in_s).min(self.early_credit);
+            window = window.max(get_window(demand.time_left_s)).max(early_window);
         }
         let count_open = |&(demand, piece_count): &(&Demand, f64)| {
             match need.is_relayed {
@@ -306,7 +319,9 @@ impl GrantLedger {
                 && now < grant.deadline + SPARE_LIFETIME
         };
         let mut free_count = 2.0 * cell.envelope.origin_share_rate * SPARE_WINDOW_S - self.count_pieces(is_open);
-        for (demand, work) in demands.iter().zip(schedule).filter(|(_, work)| work.overflow_count >= 1.0) {
+        // Rescue grants fetch a shortfall once for all of its requesters.
+        let works = demands.iter().zip(schedule).filter(|(demand, _)| demand.shortfall == 0.0);
+        for (demand, work) in works.filter(|(_, work)| work.overflow_count >= 1.0) {
             let count = (work.overflow_count - self.count_open_pieces(cell, demand.into(), |_| true)).min(free_count);
             if count >= work.overflow_count.min(8.0) && cell.requests[demand.request].is_reporting(now) {
                 free_count -= count;

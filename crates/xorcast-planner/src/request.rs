@@ -172,6 +172,10 @@ impl Request {
         }
     }
 
+    pub fn is_timed(&self) -> bool {
+        self.segments[0].start_time.is_some()
+    }
+
     pub fn is_active(&self) -> bool {
         self.stage != Stage::Admitted
     }

@@ -150,7 +150,7 @@ impl<'a> RoundPlanner<'a> {
         let mut early = list_playback_demands(demands);
         let playback = find(&early, PLAYBACK_EXTRA_TIME_S);
         early.retain(|demand| demand.segment == 0);
-        let is_exposed = |request: &Request| !has_free_origin || request.segments[0].start_time.is_none();
+        let is_exposed = |request: &Request| !has_free_origin || !request.is_timed();
         find(&early, PLAYBACK_EXTRA_TIME_S)
             .or_else(|| {
                 origin_limits

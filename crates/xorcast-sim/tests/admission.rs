@@ -78,7 +78,6 @@ fn crowd_for_a_partly_cached_clip_is_served_with_a_small_origin() {
 }
 
 #[test]
-#[ignore = "known defect: admission refuses most of a crowd if the sharers hold just over one copy of the clip"]
 fn crowd_for_a_barely_cached_clip_is_served_with_a_small_origin() {
     assert_crowds_are_served(&[2_000_000, 2_100_000, 2_200_000]);
 }
