@@ -94,8 +94,8 @@ impl Cell {
         let shortfall_after_loss = (direct.piece_count - supply * piece_yield * clip.surviving_share).max(0.0);
         let supplied_count = f64::from(clip.can_replace_losses()) * (direct.piece_count - shortfall).max(0.0);
         let replacement_count = (supplied_count * fetches_per_piece - supply.max(supplied_count)).max(0.0);
-        let is_last = direct.segment + 1 == request.segments.len();
-        let riding_count = f64::from(is_last) * request.riding_share * bus_piece_count;
+        let is_riding = request.get_riding_segments().contains(&direct.segment);
+        let riding_count = f64::from(is_riding) * request.riding_share * bus_piece_count;
         Demand {
             bus_piece_count,
             riding_count,

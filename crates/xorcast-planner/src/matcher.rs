@@ -81,7 +81,7 @@ impl Matcher {
             let (clip, start) = (&cell.clips[term.clip], self.random.usize(..term.set.len()));
             let append_pieces = |set: &[u64], pieces: &mut Vec<PieceIndex>| {
                 let count = candidate_limit - pieces.len();
-                pieces.extend(bits::iterate_from(set, start).take(count).map(|piece| piece as PieceIndex));
+                bits::iterate_from(set, start).take(count).for_each(|piece| pieces.push(piece as PieceIndex));
             };
             term.pieces.clear();
             match filters.iter().find(|filter| filter.clip == term.clip) {

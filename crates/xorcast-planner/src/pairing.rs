@@ -13,7 +13,7 @@ use crate::segments::Part;
 /// Limit on the partners that are tested for one request.
 const MAX_PARTNER_COUNT: usize = 128;
 
-/// One request's last segment, which is most of its work.
+/// One request's riding segments, which are most of its work.
 struct Candidate<'a> {
     slot: RequestSlot,
     clip: &'a Clip,
@@ -24,7 +24,7 @@ struct Candidate<'a> {
     riding_count: f64,
 }
 
-/// Returns, for some requests, the share of the last segment's remainder that rides on other requests' transmissions.
+/// Returns, for some requests, the share of the riding segments' remainder that rides on other requests' transmissions.
 pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(RequestSlot, f64)> {
     let mut candidates: Vec<_> = cell.queue.iter().filter_map(|&slot| build_candidate(cell, slot)).collect();
     // Scarce clips have the fewest possible partners, so they choose first.
@@ -61,7 +61,8 @@ pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
     }
     let to_share = |candidate: &Candidate| {
         let request = &cell.requests[candidate.slot];
-        let remaining_count = request.estimate_remaining(request.segments.len() - 1);
+        let remaining_count: f64 =
+            request.get_riding_segments().map(|segment| request.estimate_remaining(segment)).sum();
         (candidate.slot, candidate.riding_count * request.delivery_ratio / remaining_count)
     };
     candidates.iter().map(to_share).collect()
@@ -69,20 +70,24 @@ pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
 
 fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
     let request = &cell.requests[slot];
-    let (clip, segment) = (&cell.clips[request.clip], request.segments.len() - 1);
+    let (clip, segments) = (&cell.clips[request.clip], request.get_riding_segments());
     // The role groups of the `grouped` scheme leave most pairs without a sender.
     let is_usable =
         request.stage == Stage::Searched && cell.is_on_bus(request) && clip.get_role_group(request.phone).is_none();
     // What the clip's other requesters need as well has to reach them too.
     let free_count = if is_usable && clip.mean_holder_count > 1.0 {
-        cell.count_unshared_pieces(Part { request: slot, segment })
+        segments.clone().map(|segment| cell.count_unshared_pieces(Part { request: slot, segment })).sum()
     } else {
         0.0
     };
     (free_count >= 1.0).then(|| {
         let mut free_pieces = clip.available.clone();
         bits::intersect(&mut free_pieces, &request.unsent);
-        bits::intersect(&mut free_pieces, clip.segments.mask(segment));
+        for segment in
+            (0..segments.end).filter(|&segment| segment < segments.start || request.estimate_remaining(segment) <= 0.0)
+        {
+            bits::subtract(&mut free_pieces, clip.segments.mask(segment));
+        }
         Candidate { slot, clip, free_pieces, free_count, riding_count: 0.0 }
     })
 }

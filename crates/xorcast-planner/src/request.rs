@@ -4,6 +4,7 @@
 //! reflect yet. Nothing is acknowledged per frame.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_proto::timing::PROGRESS_INTERVAL;
@@ -104,7 +105,7 @@ pub struct Request {
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
     pub unsent: Vec<u64>,
-    /// The share of the last segment's remainder that [`crate::pairing`] has found XORs for.
+    /// The share of the riding segments' remainder that [`crate::pairing`] has found XORs for.
     pub riding_share: f64,
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
@@ -172,6 +173,12 @@ impl Request {
         }
     }
 
+    /// Returns the segments that can wait for an XOR partner: the last one, or all without playback times.
+    pub fn get_riding_segments(&self) -> Range<usize> {
+        usize::from(self.is_timed()) * (self.segments.len() - 1)..self.segments.len()
+    }
+
+    /// Returns whether the planner aims at the playback times of the segments.
     pub fn is_timed(&self) -> bool {
         self.segments[0].start_time.is_some()
     }

@@ -27,11 +27,14 @@ const STALE_KEY_RATIO: f32 = 0.97;
 /// Groups worth less than this share of the best plain multicast are not ranked.
 const MIN_RELATIVE_VALUE: f32 = 0.7;
 /// Factor on the value of plain multicast. It remains possible later, whereas an XOR's partners may have finished.
+/// journal/pricing.md compares other values.
 const PLAIN_DISCOUNT: f32 = 0.75;
 /// A sender is preferred until its order has this many transmissions, so that no phone sends a whole round.
 const PREFERRED_ORDER_LENGTH: usize = 24;
 /// A turnaround counts this many times its airtime, because the XOR may be free of one in a later round.
 const TURNAROUND_COST: f64 = 2.0;
+/// Factor on the value of an XOR that needs a further sender, even without a turnaround. Each order wakes a phone.
+const NEW_SENDER_DISCOUNT: f64 = 0.98;
 /// Plain multicast needs few turnarounds, but counts this power of one's discount so that it does not displace XORs.
 const PLAIN_TURNAROUND_EXPONENT: f32 = 0.7;
 /// Candidates per term when transmissions are taken from a group.
@@ -87,8 +90,9 @@ impl<'a> RoundPlanner<'a> {
         weights: Weights,
     ) -> Self {
         let senders = vec![0; cell.phones.sharers().len()];
-        let turnaround_discount =
-            (1.0 + TURNAROUND_COST * clock.turnaround_s() / clock.get_airtime_s(1)).recip() as f32;
+        let turnaround_discount = (1.0 + TURNAROUND_COST * clock.turnaround_s() / clock.get_airtime_s(1))
+            .recip()
+            .min(NEW_SENDER_DISCOUNT) as f32;
         Self {
             cell,
             pool,
@@ -218,14 +222,10 @@ impl<'a> RoundPlanner<'a> {
             if value > threshold
                 && group.members().any(|member| leading_segments[member.request()] & member.segments() != 0)
             {
-                choices.push((value.to_bits(), Choice::Xor(index as u32, self.get_first_sender_set())));
+                choices.push((value.to_bits(), Choice::Xor(index as u32, SenderSet::Current)));
             }
         }
         choices.into()
-    }
-
-    fn get_first_sender_set(&self) -> SenderSet {
-        if self.turnaround_discount < 1.0 { SenderSet::Current } else { SenderSet::Any }
     }
 
     fn evaluate_choice(&self, choice: Choice) -> f32 {
@@ -312,7 +312,7 @@ impl<'a> RoundPlanner<'a> {
         if senders == SenderSet::Current {
             self.matcher.restrict_senders(&self.preferred_senders);
         }
-        let mut next_senders = self.get_first_sender_set();
+        let mut next_senders = SenderSet::Current;
         while !is_exhausted && count < limit && self.get_free_airtime_s() > 0.0 {
             let Some(found) = self.matcher.take_match(self.cell, &self.preferred_senders) else {
                 (is_exhausted, next_senders) = (senders == SenderSet::Any, SenderSet::Any);
@@ -323,7 +323,7 @@ impl<'a> RoundPlanner<'a> {
             if parts.iter().any(|&part| self.weights.count_usable(part) == 0) {
                 break;
             }
-            if senders == SenderSet::Any && self.turnaround_discount < 1.0 {
+            if senders == SenderSet::Any {
                 senders = SenderSet::Current;
                 self.matcher.restrict_senders(&self.preferred_senders);
             }
