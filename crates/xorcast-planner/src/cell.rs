@@ -112,7 +112,7 @@ impl Cell {
         }
         self.set_request_times(&mut request);
         if !self.is_peering {
-            request.airtime_allowance = 0;
+            request.allowances.airtime = 0;
         }
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
@@ -227,6 +227,6 @@ impl Cell {
 
     /// Returns whether transmissions may be ordered for `request`.
     pub fn is_on_bus(&self, request: &Request) -> bool {
-        self.phones[request.phone].has_radio && request.airtime_allowance > 0
+        self.phones[request.phone].has_radio && request.allowances.airtime > 0
     }
 }

@@ -139,7 +139,7 @@ impl GrantLedger {
         if let Some(request) = grant.request.map(|slot| &mut cell.requests[slot]) {
             request.record_fetch(grant.segment, fetched.len() as u32);
             unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
-            request.grant_allowance += if grant.priority == Priority::Spare { unfetched.len() as i64 } else { 0 };
+            request.allowances.grant += if grant.priority == Priority::Spare { unfetched.len() as i64 } else { 0 };
         }
     }
 
@@ -282,11 +282,11 @@ impl GrantLedger {
     /// Chooses who fetches the shortfall of `part`: its own phone, unless that does not share and others wait too.
     fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Fetcher {
         let slot = part.request;
-        let Request { phone, clip, deadline, .. } = cell.requests[slot];
+        let Request { phone, clip, deadline, allowances, .. } = cell.requests[slot];
         let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
         let mut waiting =
             requests.filter(|(_, other)| other.is_active() && other.estimate_remaining(part.segment) > 0.0);
-        if cell.phones.can_relay(phone) || waiting.clone().count() <= 1 {
+        if cell.phones.can_relay(phone) || allowances.relay <= 0 || waiting.clone().count() <= 1 {
             return Fetcher::SharingRequester(slot);
         }
         if let Some(relay) = self.relays.find_free_relay(cell, clip, piece_count) {
@@ -349,7 +349,7 @@ impl GrantLedger {
         let evaluate_demand = |demand: &Demand| {
             let request = &cell.requests[demand.request];
             if !request.is_reporting(now)
-                || request.grant_allowance <= 0
+                || request.allowances.grant <= 0
                 || demand.shortfall > 0.0
                 || demand.due_in_s <= 2.0
             {
@@ -386,12 +386,15 @@ impl GrantLedger {
             Fetcher::Relay(phone) => (None, phone, RELAY_BUFFER_PIECES),
         };
         let is_relayed = !matches!(fetcher, Fetcher::Requester);
-        let count = count.min(limit).min(cell.requests[slot].grant_allowance.max(0) as usize);
+        let allowances = cell.requests[slot].allowances;
+        let is_own = request == Some(slot);
+        let count = count.min(limit).min(if is_own { allowances.grant } else { allowances.relay }.max(0) as usize);
         let pieces = self.select_pieces(cell, part, count, is_relayed);
         if pieces.is_empty() {
             return;
         }
-        cell.requests[slot].grant_allowance -= pieces.len() as i64;
+        let allowances = &mut cell.requests[slot].allowances;
+        *if is_own { &mut allowances.grant } else { &mut allowances.relay } -= pieces.len() as i64;
         if let Some(own) = request {
             pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
         }

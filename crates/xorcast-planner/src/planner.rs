@@ -16,7 +16,7 @@ use crate::grants::GrantLedger;
 use crate::groups::GroupPool;
 use crate::matcher::Matcher;
 use crate::prober::Prober;
-use crate::request::{Request, RequestSlot, Stage};
+use crate::request::{Allowances, Request, RequestSlot, Stage};
 use crate::round::{RoundPlan, RoundPlanner};
 use crate::weights::{PACING_BACKLOG_SHARE, Weights};
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
@@ -48,8 +48,7 @@ const MAX_TESTED_SETS: f64 = 6000.0;
 struct DepartedRequest {
     id: RequestId,
     deadline: Timestamp,
-    airtime_allowance: i64,
-    grant_allowance: i64,
+    allowances: Allowances,
 }
 
 /// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
@@ -121,14 +120,11 @@ impl Planner {
     pub fn remove_phone(&mut self, phone: PhoneId) {
         let Some(slot) = self.cell.phones.find_slot(phone) else { return };
         let requests = self.cell.requests.iter().filter(|(_, request)| request.phone == slot);
-        self.departed_requests.extend(requests.map(
-            |(_, &Request { id, deadline, airtime_allowance, grant_allowance, .. })| DepartedRequest {
-                id,
-                deadline,
-                airtime_allowance,
-                grant_allowance,
-            },
-        ));
+        self.departed_requests.extend(requests.map(|(_, &Request { id, deadline, allowances, .. })| DepartedRequest {
+            id,
+            deadline,
+            allowances,
+        }));
         self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
         self.remove_requests(|request| request.phone == slot);
         self.ledger.remove_phone(slot);
@@ -251,9 +247,7 @@ impl Planner {
             .extract_if(.., |departed| departed.id == spec.id)
             .filter(|departed| now < departed.deadline)
         {
-            let request = &mut self.cell.requests[slot];
-            (request.airtime_allowance, request.grant_allowance) =
-                (departed.airtime_allowance, departed.grant_allowance);
+            self.cell.requests[slot].allowances = departed.allowances;
         }
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
@@ -335,7 +329,7 @@ impl Planner {
         self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
         if self.cell.is_peering() {
             // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
-            self.remove_requests(|request| request.airtime_allowance <= 0 && request.deadline <= now);
+            self.remove_requests(|request| request.allowances.airtime <= 0 && request.deadline <= now);
         }
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);

@@ -1,7 +1,7 @@
 //! Keeps the end of a cell's window for requests that cost little airtime, and for low renditions.
 //!
-//! Pricing only refuses what would be feasible, so no deadline depends on it. journal/pricing.md gives what each
-//! constant gains.
+//! No request joins a bus that already overflows, however little it costs. journal/pricing.md gives what each constant
+//! gains.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,7 +23,7 @@ const RIDING_RESERVE: f64 = 1.0;
 /// The reserve grows by the work that is refused in this time.
 const OVERLOAD_RESERVE_S: f64 = 2.5;
 /// Limit on the reserve, so that the bus stays busy.
-const MAX_RESERVED_SHARE: f64 = 0.75;
+const MAX_RESERVED_SHARE: f64 = 0.6;
 /// Time constant of the rate of refused work.
 const REFUSAL_MEMORY_S: f64 = 20.0;
 /// The reserve shrinks to 0 over at most this time before the forecast end of the burst.

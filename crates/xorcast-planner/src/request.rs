@@ -27,9 +27,10 @@ const MIN_REPLACEMENT_TIME: Duration = Duration::from_secs(1);
 const PRIOR_WEIGHT: f64 = 48.0;
 /// Weight that reception samples keep over one [`PROGRESS_INTERVAL`].
 const SAMPLE_DECAY: f64 = 0.85;
-/// Limits on what one request can cost whatever its phone reports, as multiples of its clip.
+/// The initial [`Allowances`], as multiples of the clip.
 const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
+const RELAY_ALLOWANCE: f64 = 1.5;
 /// A file of up to 2% of a typical clip, such as a poster or a playlist, is due at once.
 const MAX_SMALL_FILE_PIECES: u32 = TYPICAL_SOURCE_PIECES.div_ceil(50) as u32;
 
@@ -43,6 +44,16 @@ pub enum Stage {
     /// The phone listens, and its XOR partners have not been searched yet.
     Activated,
     Searched,
+}
+
+/// The pieces that one request can still cost, whatever its phone reports.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowances {
+    pub airtime: i64,
+    /// For its own fetches.
+    pub grant: i64,
+    /// For other phones' fetches. It is separate, so that failed relays leave the request its own.
+    pub relay: i64,
 }
 
 /// One round's transmissions of the request's clip.
@@ -112,8 +123,7 @@ pub struct Request {
     pub reported_at: Timestamp,
     pub piece_set_reported_at: Timestamp,
     /// Transmissions and granted pieces that the request may still cost.
-    pub airtime_allowance: i64,
-    pub grant_allowance: i64,
+    pub allowances: Allowances,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
@@ -164,8 +174,11 @@ impl Request {
             samples: ReceptionSamples::default(),
             reported_at: now,
             piece_set_reported_at: now,
-            airtime_allowance: get_allowance(AIRTIME_ALLOWANCE),
-            grant_allowance: get_allowance(GRANT_ALLOWANCE),
+            allowances: Allowances {
+                airtime: get_allowance(AIRTIME_ALLOWANCE),
+                grant: get_allowance(GRANT_ALLOWANCE),
+                relay: get_allowance(RELAY_ALLOWANCE),
+            },
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,
@@ -235,7 +248,7 @@ impl Request {
             self.segments[segment].unsettled_count += 1;
             self.segments[segment].in_flight_count += 1.0;
             self.in_flight_pieces.push_back(piece);
-            self.airtime_allowance -= 1;
+            self.allowances.airtime -= 1;
             bits::remove(&mut self.unsent, piece.into());
         }
     }
