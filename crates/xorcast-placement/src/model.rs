@@ -122,6 +122,8 @@ impl<'a> CellModel<'a> {
                 calibration.sender_efficiency * (1.0 - conditions.refusal_share),
             )
         });
+        // Few phones can send an XOR, so most XORs need a change of sender.
+        let xor_airtime = 1.0 + parameters.bus_turnaround_us * 1e-6 * self.bus_rate;
         let mut accepted_counts: Vec<_> = flows.iter().map(|flow| flow.request_count).collect();
         let mut acceptances = [(); 3].map(|()| vec![1.0; flows.len()]);
         for _ in 0..FIXED_POINT_STEP_COUNT {
@@ -131,8 +133,10 @@ impl<'a> CellModel<'a> {
                 let multicast_gain =
                     multicast_efficiency * concurrent_counts[index] / classes[index].ranks.len() as f64;
                 let order = calibration.gain_norm_order;
-                let add_coding_gain =
-                    |gains: &Vec<f64>| (multicast_gain.powf(order) + gains[index].powf(order)).powf(order.recip());
+                let add_coding_gain = |gains: &Vec<f64>| {
+                    let coding_gain = ((1.0 + gains[index]) / xor_airtime - 1.0).max(0.0);
+                    (multicast_gain.powf(order) + coding_gain.powf(order)).powf(order.recip())
+                };
                 flows[index].deficit / (1.0 + coding_gains.as_ref().map_or(multicast_gain, add_coding_gain))
             };
             accepted_counts =

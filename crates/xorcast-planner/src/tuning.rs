@@ -23,7 +23,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             counts_found_xors: true,
-            low_reserve: 0.2,
+            low_reserve: 0.15,
             reserved_share: 0.4,
             max_group_size: MAX_GROUP_SIZE,
             is_paced: true,
