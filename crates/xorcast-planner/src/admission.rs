@@ -17,7 +17,7 @@ use crate::{PlacementView, RequestSpec};
 const MOVEMENT_MEMORY_S: f64 = 2.5;
 /// Plain multicast may miss a playback time by this much, plus [`PLAYBACK_DELAY_SHARE`] of the request's last one.
 /// XORs make up for most of that.
-const PLAYBACK_DELAY_S: f64 = 1.0;
+const PLAYBACK_DELAY_S: f64 = 0.5;
 const PLAYBACK_DELAY_SHARE: f64 = 0.35;
 /// A full bus tolerates no delay once this share of its requests has no playback times.
 const MAX_UNTIMED_SHARE: f64 = 0.125;

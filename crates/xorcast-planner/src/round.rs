@@ -34,7 +34,7 @@ const PREFERRED_ORDER_LENGTH: usize = 24;
 /// A turnaround counts this many times its airtime, because the XOR may be free of one in a later round.
 const TURNAROUND_COST: f64 = 2.0;
 /// Factor on the value of an XOR that needs a further sender, even without a turnaround. Each order wakes a phone.
-const NEW_SENDER_DISCOUNT: f64 = 0.98;
+const NEW_SENDER_DISCOUNT: f64 = 0.99;
 /// Plain multicast needs few turnarounds, but counts this power of one's discount so that it does not displace XORs.
 const PLAIN_TURNAROUND_EXPONENT: f32 = 0.7;
 /// Candidates per term when transmissions are taken from a group.
