@@ -131,7 +131,7 @@ pub struct VenueParameters {
     pub tolerated_sharer_loss: f64,
     /// Fault envelope: the number of cells that can lose their radio at once.
     pub tolerated_cell_outages: u32,
-    /// Envelope: the share of the requesters that can move to random cells before their deadlines.
+    /// Fault envelope: the share of the phones that can move at once, to any cells.
     pub tolerated_moving_share: f64,
     pub geometry: Geometry,
 }
