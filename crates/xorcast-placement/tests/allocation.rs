@@ -130,7 +130,7 @@ fn half_filled_phones_store_the_clips_with_the_largest_fractions_first() {
             ..100 => assert!(early_share > 0.99, "{clip:?}"),
             // The tail clips are equal, so none is missing from all partial fills.
             500.. => assert!((0.05..0.5).contains(&early_share), "{early_share} of {clip:?}"),
-            _ => {}
+            _ => assert!(early_share > 0.04, "{early_share} of {clip:?}"),
         }
     }
 }
@@ -219,10 +219,8 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
         let source_count = f64::from(highlight.layout.source_piece_count);
         assert!(highlight.estimate_available_pieces(1000, 0.77) >= source_count, "{scheme}, rank {rank}");
         assert!(f64::from(highlight.layout.placed_piece_count) <= (MAX_TOP_UP_EXPANSION * source_count).ceil());
-        // At most 10 clips shrink for each 6% of the highlight that a phone stores.
         let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
-        let max_changed_count = 10.0 * (highlight.get_mean_piece_count() / source_count / 0.06).max(1.0);
-        assert!(changed_count as f64 <= max_changed_count, "{scheme}, rank {rank}: {changed_count} clips");
+        assert!(changed_count <= 10, "{scheme}, rank {rank}: {changed_count} clips");
     }
 }
 
