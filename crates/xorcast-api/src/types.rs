@@ -112,7 +112,7 @@ pub struct PlacementProgress {
     /// The allocation reflects the current catalog and forecast.
     pub is_allocation_current: bool,
     pub enrolled_phone_count: usize,
-    /// Phones whose records cover their whole assignment.
+    /// Phones whose records cover their whole assignment. During a live match, 99% of the earlier clips' pieces suffice.
     pub complete_phone_count: usize,
     pub assigned_piece_count: u64,
     pub recorded_piece_count: u64,

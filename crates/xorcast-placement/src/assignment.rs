@@ -19,10 +19,18 @@ const FRACTION_BITS: u32 = 26;
 const TYPICAL_SCALE: u64 = (1_u64 << FRACTION_BITS).div_ceil(MILLIPIECES_PER_PIECE as u64);
 /// The product of this scale and any `millipiece_count` fits `u64`.
 const MAX_SCALE: u64 = 1 << 31;
+const FINISHED_FILL_PERCENT: u64 = 99;
 
 /// Returns the quota that `entries` use, all overhead included.
 pub fn count_cache_bytes(piece_bytes: u64, entries: &[AssignmentEntry]) -> u64 {
     CACHE_OVERHEAD_BYTES + entries.iter().map(|entry| count_entry_bytes(piece_bytes, entry.piece_count)).sum::<u64>()
+}
+
+/// Returns whether a phone stops filling during a live match. Both counts are pieces of the clip versions that predate
+/// the match. A top-up changes how every clip's piece count is rounded, and following that would cost a broadcast and a
+/// signature for each clip.
+pub fn is_live_fill_finished(stored_count: u64, assigned_count: u64) -> bool {
+    100 * stored_count >= FINISHED_FILL_PERCENT * assigned_count
 }
 
 pub(crate) fn count_entry_bytes(piece_bytes: u64, piece_count: u32) -> u64 {

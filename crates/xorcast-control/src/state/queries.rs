@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
-use xorcast_placement::ClipAllocation;
+use xorcast_placement::{ClipAllocation, is_live_fill_finished};
 use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId};
 
 use super::VenueState;
@@ -144,16 +144,23 @@ impl VenueState {
         let mut phones: Vec<_> =
             self.phones.entries.iter().map(|(&phone, entry)| ((entry.role, entry.quota_bytes), phone)).collect();
         phones.sort_unstable();
+        let count_pieces =
+            |entries: &[AssignmentEntry]| entries.iter().map(|entry| u64::from(entry.piece_count)).sum::<u64>();
         // Phones with the same role and quota have the same assignment.
         for group in phones.chunk_by(|first, second| first.0 == second.0) {
             let (role, quota_bytes) = group[0].0;
             let assignment = self.get_allocation().build_assignment(role, quota_bytes);
-            let assigned_count: u64 = assignment.iter().map(|entry| u64::from(entry.piece_count)).sum();
+            let assigned_count = count_pieces(&assignment);
+            let (prematch_entries, other_entries): (Vec<_>, Vec<_>) = (assignment.into_iter())
+                .partition(|entry| self.phase == Phase::Live && entry.layout.content < self.first_live_content);
+            let prematch_count = count_pieces(&prematch_entries);
             for &(_, phone) in group {
-                let missing_count = self.count_missing_pieces(phone, &assignment);
+                let [prematch_missing_count, other_missing_count] =
+                    [&prematch_entries, &other_entries].map(|entries| self.count_missing_pieces(phone, entries));
+                let is_finished = is_live_fill_finished(prematch_count - prematch_missing_count, prematch_count);
                 progress.assigned_piece_count += assigned_count;
-                progress.recorded_piece_count += assigned_count - missing_count;
-                progress.complete_phone_count += usize::from(missing_count == 0);
+                progress.recorded_piece_count += assigned_count - prematch_missing_count - other_missing_count;
+                progress.complete_phone_count += usize::from(is_finished && other_missing_count == 0);
             }
         }
         progress

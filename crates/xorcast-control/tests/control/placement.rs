@@ -147,6 +147,29 @@ fn readiness_follows_the_recorded_holders() {
 }
 
 #[test]
+fn live_match_counts_a_phone_as_complete_where_its_fill_stops() {
+    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 3, ..VenueParameters::reference(50) };
+    let mut state = crate::venue::create_filled_state(&parameters, 100);
+    state.apply(&Command::SetPhase(Phase::Live));
+    state.apply(&Command::Publish(vec![create_publication("new", 100, Some(5.0))]));
+    assert_eq!(state.apply(&state.compute_allocation(&parameters)), Response::Done);
+    // The phones lack one piece of an earlier clip, one piece of the new clip, and over 1% of their pieces.
+    for (phone, content, missing_count) in [(0, 0, 1), (1, 100, 1), (2, 0, 400)] {
+        let mut report = crate::venue::create_full_report(&state, PhoneId(phone));
+        let Command::RecordPlacement { holdings, .. } = &mut report else { panic!("expected RecordPlacement") };
+        holdings.iter_mut().find(|holding| holding.content.0 == content).unwrap().prefix_length -= missing_count;
+        assert_eq!(state.apply(&report), Response::Done);
+    }
+    let progress = state.get_placement_progress();
+    assert_eq!(
+        (progress.complete_phone_count, progress.assigned_piece_count - progress.recorded_piece_count),
+        (1, 402)
+    );
+    state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!(state.get_placement_progress().complete_phone_count, 0);
+}
+
+#[test]
 fn missing_piece_is_ordered_only_from_a_sharer_with_spare_upload_budget() {
     let mut cluster = Cluster::start();
     cluster.state.apply(&Command::SetPhase(Phase::Live));

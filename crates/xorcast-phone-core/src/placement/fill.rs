@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use xorcast_placement::{CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, list_pieces};
+use xorcast_placement::{
+    CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES, is_live_fill_finished, list_pieces,
+};
 use xorcast_proto::{Assignment, AssignmentEntry, ContentId, FillGrant, PieceIndex, Role, Signed};
 
 use super::PlacementConfig;
@@ -11,9 +13,6 @@ use super::inventory::Inventory;
 
 /// Limit on the pieces of one batch. A batch costs one disk sync and one Raft entry; a typical fill has three.
 const MAX_BATCH_PIECES: u32 = 8192;
-/// During a live match, a fill that has reached this share of its target does not continue. A top-up changes how every
-/// clip's piece count is rounded, and following that would cost a broadcast and a signature for each clip.
-const FINISHED_FILL_SHARE: f64 = 0.99;
 
 /// Consecutive pieces of the role's list for one clip version.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,13 +91,13 @@ impl FillPlan {
 
         let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
         let limited_entries = entries.iter().filter(|entry| is_limited(entry));
-        let limited_count = f64::from(limited_entries.clone().map(|entry| entry.piece_count).sum::<u32>());
+        let limited_count = limited_entries.clone().map(|entry| u64::from(entry.piece_count)).sum();
         let count_stored =
             |entry: &AssignmentEntry| inventory.get_prefix_length(entry.layout.content).min(entry.piece_count);
-        let is_finished =
-            f64::from(limited_entries.map(count_stored).sum::<u32>()) >= FINISHED_FILL_SHARE * limited_count;
+        let is_finished = is_live_fill_finished(limited_entries.map(count_stored).map(u64::from).sum(), limited_count);
         let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
-        let mut fraction_budget = if is_stopped { 0 } else { (limited_count * config.fill_fraction).round() as u64 };
+        let mut fraction_budget =
+            if is_stopped { 0 } else { (limited_count as f64 * config.fill_fraction).round() as u64 };
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
