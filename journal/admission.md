@@ -1,5 +1,7 @@
 # Admission and the origin budget
 
+This is the model of version 0.1.0. [admission-model.md](admission-model.md) replaced it.
+
 ## Problem
 
 An accepted request must finish under any fault of the envelope, but the origin carries only 5% of the demand, and forty planners on different replicas share it.

@@ -27,7 +27,7 @@ const STALE_KEY_RATIO: f32 = 0.97;
 /// Groups worth less than this share of the best plain multicast are not ranked.
 const MIN_RELATIVE_VALUE: f32 = 0.7;
 /// Factor on the value of plain multicast. It remains possible later, whereas an XOR's partners may have finished.
-/// journal/pricing.md compares other values.
+/// Of the factors in journal/delivery-tuning.md, this one raises the coded share and keeps the served share.
 const PLAIN_DISCOUNT: f32 = 0.75;
 /// A sender is preferred until its order has this many transmissions, so that no phone sends a whole round.
 const PREFERRED_ORDER_LENGTH: usize = 24;
