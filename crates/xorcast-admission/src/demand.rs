@@ -30,7 +30,7 @@ pub struct Demand {
     pub shortfall_after_loss: f64,
     /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
     pub fetches_per_piece: f64,
-    /// Further pieces with which the origin replaces the lost ones of the sharers' supply.
+    /// Further pieces with which the origin replaces the lost ones of the sharers' supply, and those of failed relays.
     pub replacement_count: f64,
     /// Whether a copy that another phone fetches for the flow can reach this receiver.
     pub is_reachable: bool,
