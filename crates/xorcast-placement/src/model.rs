@@ -21,6 +21,8 @@ const ORIGIN_PAYLOAD_SHARE: f64 = 0.95;
 
 /// Acceptance and coding gain depend on each other. They converge in this many steps.
 const FIXED_POINT_STEP_COUNT: usize = 4;
+/// Few phones can send an XOR, so the sender changes this often per XOR.
+const TURNAROUNDS_PER_XOR: f64 = 0.4;
 
 /// What happens in a burst, which can differ from the forecast.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -122,8 +124,7 @@ impl<'a> CellModel<'a> {
                 calibration.sender_efficiency * (1.0 - conditions.refusal_share),
             )
         });
-        // Few phones can send an XOR, so most XORs need a change of sender.
-        let xor_airtime = 1.0 + parameters.bus_turnaround_us * 1e-6 * self.bus_rate;
+        let xor_airtime = 1.0 + TURNAROUNDS_PER_XOR * parameters.bus_turnaround_us * 1e-6 * self.bus_rate;
         let mut accepted_counts: Vec<_> = flows.iter().map(|flow| flow.request_count).collect();
         let mut acceptances = [(); 3].map(|()| vec![1.0; flows.len()]);
         for _ in 0..FIXED_POINT_STEP_COUNT {

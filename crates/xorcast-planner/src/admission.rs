@@ -19,8 +19,10 @@ const MOVEMENT_MEMORY_S: f64 = 2.5;
 /// XORs make up for most of that.
 const PLAYBACK_DELAY_S: f64 = 0.5;
 const PLAYBACK_DELAY_SHARE: f64 = 0.35;
-/// A full bus tolerates no delay once this share of its requests has no playback times.
+/// A full and slow bus tolerates no delay once this share of its requests has no playback times.
 const MAX_UNTIMED_SHARE: f64 = 0.125;
+/// A bus is slow if a first segment takes this long, so that it carries only about seven streams.
+const SLOW_FIRST_SEGMENT_S: f64 = 0.15;
 /// The share of a cell's booked origin rate that playback times may always take. The headroom covers it.
 const EARLY_ORIGIN_SHARE: f64 = 0.1;
 
@@ -90,7 +92,7 @@ impl Admission {
     }
 
     /// Gives up the playback times of `slot` if the bus would miss them by far. Trying would cost the cell its XORs and
-    /// the other requests their playback times. A full cell that has given up many is too slow for streaming, and gives
+    /// the other requests their playback times. A slow, full cell that has given up many cannot stream, and gives
     /// up all, so that it serves as many requests as whole-clip delivery does.
     pub fn check_playback(now: Timestamp, (cell, clock): (&mut Cell, &BusClock), slot: RequestSlot) {
         let demands = cell.list_demands(clock, now);
@@ -98,9 +100,12 @@ impl Admission {
             cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), &demands, demands.len().saturating_sub(1));
         let untimed_count = cell.requests.iter().filter(|(_, request)| !request.is_timed()).count();
         let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
+        let first_segment_s =
+            f64::from(cell.requests[slot].segments[0].source_piece_count) / clock.get_transmission_rate();
+        let pressure = occupancy.min(1.0).powi(3) * (first_segment_s / SLOW_FIRST_SEGMENT_S).min(1.0);
         let last_start_time = cell.requests[slot].segments.iter().filter_map(|segment| segment.start_time).max();
         let tolerance_s = (PLAYBACK_DELAY_S + PLAYBACK_DELAY_SHARE * last_start_time.unwrap_or_default().as_secs_f64())
-            * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE);
+            * (1.0 - untimed_share * pressure / MAX_UNTIMED_SHARE);
         let demands = list_playback_demands(&demands);
         let Some(position) = demands.iter().position(|demand| demand.request == slot) else { return };
         if cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) > 1.0 {
