@@ -17,7 +17,7 @@ const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
 /// Nor is it counted on below this delivery ratio, at which a relayed piece would cost the origin more than a copy each.
 const MIN_DELIVERY_RATIO: f64 = 0.2;
 /// The share of a shortfall that is fetched twice, because relays opt out, crash or lie before they have sent it.
-const RELAY_MARGIN: f64 = 0.15;
+const RELAY_MARGIN: f64 = 0.12;
 /// A supply is short unless it exceeds the expected need by this factor.
 const SUPPLY_MARGIN: f64 = 1.02;
 

@@ -15,11 +15,11 @@ use crate::request::RequestSlot;
 
 const HISTORY_LENGTH: usize = 128;
 /// Requests up to this quantile of cost may fill the whole window. It falls as the reserve grows with overload.
-const FREE_QUANTILE: f64 = 0.55;
+const FREE_QUANTILE: f64 = 0.6;
 /// So may, increasingly, those that cost less than this many transmissions per piece, whatever their quantile.
 const NEGLIGIBLE_COST: f64 = 0.03;
 /// Reserved share of the window for each share of the pieces that rides on found XORs.
-const RIDING_RESERVE: f64 = 1.0;
+const RIDING_RESERVE: f64 = 1.4;
 /// The reserve grows by the work that is refused in this time.
 const OVERLOAD_RESERVE_S: f64 = 2.5;
 /// Limit on the reserve, so that the bus stays busy.
@@ -33,7 +33,7 @@ const FILLING_SHARE: f64 = 0.5;
 /// Time constant of the rate at which requests with a low rendition arrive.
 const LOW_RATE_MEMORY_S: f64 = 3.0;
 /// The part of the bus's reserve that the origin keeps too, for requests without and with a need of it.
-const ORIGIN_RESERVE_FACTORS: [f64; 2] = [0.4, 0.6];
+const ORIGIN_RESERVE_FACTORS: [f64; 2] = [0.2, 0.3];
 
 #[derive(Debug)]
 pub struct Pricing {

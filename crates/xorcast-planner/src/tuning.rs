@@ -24,7 +24,7 @@ impl Default for Tuning {
         Self {
             counts_found_xors: true,
             low_reserve: 0.15,
-            reserved_share: 0.4,
+            reserved_share: 0.45,
             max_group_size: MAX_GROUP_SIZE,
             is_paced: true,
             uses_spare_origin: true,
