@@ -52,7 +52,9 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
     };
     let plan = planner.compute_plan().unwrap();
     for sweep in &plan.sweeps {
-        let gain = sweep.rows.last().unwrap().served_shares[0] - sweep.rows[0].served_shares[0];
+        // The smallest cell has too few phones to hold the catalog, so its load does not limit it.
+        let rows = &sweep.rows[usize::from(sweep.parameter == Parameter::PhonesPerCell)..];
+        let gain = rows.last().unwrap().served_shares[0] - rows[0].served_shares[0];
         let is_resource = matches!(sweep.parameter, Parameter::BusMbitS | Parameter::StorageMb);
         assert!(if is_resource { gain > 0.1 } else { gain < -0.1 }, "{sweep:?}");
     }

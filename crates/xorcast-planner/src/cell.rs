@@ -25,6 +25,8 @@ const PAIRING_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Cell {
     pub parameters: VenueParameters,
     pub tuning: Tuning,
+    /// From 0 to 1.
+    pub search_effort: f64,
     pub envelope: Envelope,
     pub phones: PhoneTable,
     pub clips: Slab<Clip>,
@@ -45,6 +47,7 @@ impl Cell {
         let mut cell = Self {
             parameters: parameters.clone(),
             tuning,
+            search_effort: 1.0,
             envelope: Envelope::new(parameters, false),
             phones: PhoneTable::default(),
             clips: Slab::new(),
@@ -213,7 +216,9 @@ impl Cell {
             self.paired_at = now;
             let shares = find_riding_shares(self, survival_probability);
             self.requests.iter_mut().for_each(|(_, request)| request.riding_share = 0.0);
-            shares.into_iter().for_each(|(slot, share)| self.requests[slot].riding_share = share);
+            // Larger groups make up for the pairs that the rounds miss, and a reduced search finds fewer of them.
+            let factor = (1.0 + self.search_effort) / 2.0;
+            shares.into_iter().for_each(|(slot, share)| self.requests[slot].riding_share = factor * share);
         }
     }
 

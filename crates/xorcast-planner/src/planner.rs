@@ -62,7 +62,6 @@ pub struct Planner {
     matcher: Matcher,
     ledger: GrantLedger,
     admission: Admission,
-    search_effort: f64,
     /// The airtime of the plain schedule at the last round, as a share of the venue's deadline.
     backlog_share: f64,
     next_round_at: Timestamp,
@@ -99,7 +98,6 @@ impl Planner {
             // A random start keeps the grant serials of different planners apart.
             ledger: GrantLedger::new(random.u64(..1 << 55)),
             admission: Admission::new(cell),
-            search_effort: 1.0,
             backlog_share: 0.0,
             next_round_at: now,
             estimated_at: now,
@@ -166,7 +164,7 @@ impl Planner {
 
     /// Sets the search effort, from 0 (least) to 1 (the default). The driver lowers it when it is short of CPU.
     pub fn set_search_effort(&mut self, effort: f64) {
-        self.search_effort = effort.clamp(0.0, 1.0);
+        self.cell.search_effort = effort.clamp(0.0, 1.0);
     }
 
     /// Reserves capacity for a request of a known phone while its admission commits.
@@ -470,7 +468,7 @@ impl Planner {
 
     /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
     fn search_groups(&mut self) {
-        let test_limit = 1 + (MAX_TESTED_SETS * self.search_effort) as usize;
+        let test_limit = 1 + (MAX_TESTED_SETS * self.cell.search_effort) as usize;
         let mut test_count = 0;
         for position in 0..self.cell.queue.len() {
             let slot = self.cell.queue[position];
