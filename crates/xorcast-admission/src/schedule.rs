@@ -171,7 +171,9 @@ fn add_moves(envelope: &Envelope, conditions: Conditions, demands: &[Demand], sc
         let foreign_mover_count =
             conditions.moving_share * (other_cell_count - 1.0).max(0.0) * demand.foreign_request_count;
         let first_share = (1.0 - conditions.moving_share).powf(*earlier_count) / (1.0 + foreign_mover_count / 2.0);
-        work.moving_count = probability * first_share * demand.airtime_price * demand.bus_piece_count;
+        // A cell that most of the venue enters overflows too fast to find the usual XORs.
+        let price = demand.airtime_price + (1.0 - demand.airtime_price) * conditions.moving_share.powi(2);
+        work.moving_count = probability * first_share * price * demand.bus_piece_count;
         // A clip that no cell holds needs one more copy for each further cell that its requesters reach.
         if *earlier_count > 0.0 && demand.shortfall > 0.0 {
             let copy_count = copy_counts.get_count(demand.flow);

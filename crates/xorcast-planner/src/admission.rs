@@ -18,7 +18,7 @@ const MOVEMENT_MEMORY_S: f64 = 2.5;
 /// Plain multicast may miss a playback time by this much, plus [`PLAYBACK_DELAY_SHARE`] of the request's last one.
 /// XORs make up for most of that.
 const PLAYBACK_DELAY_S: f64 = 0.5;
-const PLAYBACK_DELAY_SHARE: f64 = 0.45;
+const PLAYBACK_DELAY_SHARE: f64 = 0.35;
 /// A full and slow bus tolerates no delay once this share of its requests has no playback times.
 const MAX_UNTIMED_SHARE: f64 = 0.125;
 /// A bus is slow if a first segment takes this long, so that it carries only about seven streams.

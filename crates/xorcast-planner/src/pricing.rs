@@ -33,7 +33,7 @@ const FILLING_SHARE: f64 = 0.5;
 /// Time constant of the rate at which requests with a low rendition arrive.
 const LOW_RATE_MEMORY_S: f64 = 3.0;
 /// The part of the bus's reserve that the origin keeps too, for requests without and with a need of it.
-const ORIGIN_RESERVE_FACTORS: [f64; 2] = [0.2, 0.3];
+const ORIGIN_RESERVE_FACTORS: [f64; 2] = [0.4, 0.6];
 
 #[derive(Debug)]
 pub struct Pricing {

@@ -116,7 +116,7 @@ fn movers_of_one_flow_share_the_bus_of_another_cell() {
         // 10% of the 10 requests in each of the 2 remaining cells move too, so this one is the first half of the time.
         Demand { foreign_request_count: 10.0, ..build_demand(3, 2, 100.0) },
     ];
-    for (scenario, expected) in [(Scenario::Moves, [10.0, 9.0, 5.0, 5.0]), (Scenario::Nominal, [0.0; 4])] {
+    for (scenario, expected) in [(Scenario::Moves, [10.0, 9.0, 5.05, 5.0]), (Scenario::Nominal, [0.0; 4])] {
         assert_near(schedule_demands(conditions, scenario, &demands).iter().map(|work| work.moving_count), &expected);
     }
 }
