@@ -1,6 +1,6 @@
 //! `xorcast status`
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -11,6 +11,8 @@ use crate::api_command::{ApiArguments, format_table};
 
 /// A new connection takes three round trips.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,7 +29,7 @@ enum ReplicaReport {
 
 pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
     let replica_count = api.load_credentials()?.0.coordinators.len();
-    let reports = api.call_api(async |client| fetch_reports(client, replica_count).await)?;
+    let reports = api.call_api(async |client| fetch_settled_reports(client, replica_count).await)?;
     let serving: Vec<_> = reports.iter().filter_map(get_serving_status).collect();
     api.print_result(&reports, |reports| {
         let newest = serving.iter().copied().max_by_key(|status| status.applied_log_index);
@@ -42,6 +44,20 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
         serving.len()
     );
     Ok(())
+}
+
+/// Repeats the query for up to [`ELECTION_TIMEOUT`] while a majority serves without a serving leader.
+async fn fetch_settled_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
+    let deadline = Instant::now() + ELECTION_TIMEOUT;
+    loop {
+        let reports = fetch_reports(client.clone(), replica_count).await?;
+        let mut serving = reports.iter().filter_map(get_serving_status);
+        let has_majority = serving.clone().count() > replica_count / 2;
+        if !has_majority || serving.any(|status| status.leader == Some(status.replica)) || Instant::now() >= deadline {
+            return Ok(reports);
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
 }
 
 async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<ReplicaReport>, ApiError> {
