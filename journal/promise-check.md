@@ -414,6 +414,45 @@ No seed or minimum share of the stored simulator workloads changed. The two deli
 the other verdicts come from reading the diff. Not checked: power loss, clock skew beyond the given example, UDP multicast,
 the bindings, moves on real processes, memory use, and the dashboard.
 
+## Repetition of the 0.2.0 check at 4b3a9e2, 14ce0f6 and e1f4d15
+
+The planner, admission and the allocation changed after ca4f3dc. The nine scenarios above and further configuration changes were
+repeated at the first two commits, at load averages of up to 62. At e1f4d15, only the scenarios with leader, origin, phone and mass
+faults were repeated. None had a violation, and the longest wait was 18.7 s. The 13 reproductions of the faults of 0.1.0 other
+than mass moves passed at the first two commits.
+
+| Earlier finding | Result |
+| --- | --- |
+| Configuration changes during a match | Fixed. Changes of 13 keys were refused, including the three that had made requests late. Permitted changes, and `scheme=origin` in the phase `closed`, made none late. |
+| Disagreement on a complete fill | Fixed in af103d7. During a match a phone stops at 99% of the earlier clips' pieces, but the coordinator required all. Both now use one rule, and their counts agreed in 2 of 2 runs. |
+| The harmless error of an empty cache | Not examined again |
+
+Late requests in the simulator when 60% of the phones move, one seed each. The setting is `tolerated_moving_share`.
+
+| Move | Setting | 4b3a9e2 | 14ce0f6 | e1f4d15 |
+| --- | --- | --- | --- | --- |
+| 40 cells to three, over 20 s | 0.1 | 0 | 0 | not run |
+| 8 cells to one, over 10 s | 0.6 | **60** | **47** | 0 |
+| The same | 1 | 0 | 0 | 0 |
+| 8 cells to a lossy one, over 20 s | 0.6 and 1 | 0 | 0 | 0 |
+
+New seeds of `workload stress` at af103d7 had late requests in 2 of 550 `random-crowds` schedules (910118 and 920178, up to 21.3 s)
+and in none of 1,800 of four other presets. At 14ce0f6 those two passed, but 1 of 400 further `random-crowds` seeds failed (930138,
+20.3 s). All three pass at e1f4d15, where no new seeds were run, so that failure kind is not shown to be gone.
+
+After `clip segment`, the allocation took about 10 s or more under load. Where the next match began first, it stayed outdated while
+requests were open, and the phones stored no piece of the new encodings. Those runs checked no recorded piece, and had no late request.
+
+| Test change | Is the new one as strict? |
+| --- | --- |
+| A top-up may shrink 10 clips for each 6% of the highlight, not 10 in all | No: the limit became 31 and 166 where 6 and 2 change. It is 10 again. The limit on direct downloads now covers only the `origin` scheme, because the others fill over the radio. |
+| A half fill stores the largest fractions first, not half of each clip | The old test was outdated, but the new one had no bound for ranks 100 to 499. It has one now. |
+| A low rendition has at least 280 available pieces, not more than 280 | Yes in effect: 280 rebuild it |
+| `plan_varies_each_parameter...` omits the cell of 30 phones | No. Cells of 30, 60, 120 and 240 phones serve 82%, 95%, 86% and 73%, so the old comparison of the two ends fails. The smallest cell is now unchecked. |
+| The schedule test for moves has a new expected value | It follows the changed model |
+
+The other changes to existing tests only add cases.
+
 ## Failures attributed to the machine
 
 In the first check, nine real-process runs had 3 to 43 late requests, by up to 3.9 s, and two had refusals that took over 3 s, at load
