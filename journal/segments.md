@@ -46,7 +46,8 @@ share of five small venues, one seed each:
 | A request loses its playback times at a plain delay of 7 s | 63, 45, 82, 82, 76 |
 | Limited windows; the tolerance grows with the clip's last playback time | 68, 84, 84, 73, 85 |
 | The tolerance also falls with the share of such requests in the cell | 74, 92, 98, 87, 92; but p50 rose from 0.5 to 2.8 s in a venue that served all |
-| **The same, only as far as the bus is full; found XORs count in all of their segments** | 87, 95, 97, 91, 93 |
+| The same, only as far as the bus is full; found XORs count in all of their segments | 87, 95, 97, 91, 93; but p99 was 17 s in the reference venue with `--zipf 0` |
+| **The same, only on a slow bus, and with the margin for failed relays** | 81, 81, 91, 92, 92 |
 
 ## Senders per round
 

@@ -57,6 +57,8 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
         let gain = rows.last().unwrap().served_shares[0] - rows[0].served_shares[0];
         let is_resource = matches!(sweep.parameter, Parameter::BusMbitS | Parameter::StorageMb);
         assert!(if is_resource { gain > 0.1 } else { gain < -0.1 }, "{sweep:?}");
+        let total_gain = gain + rows[0].served_shares[0] - sweep.rows[0].served_shares[0];
+        assert!(is_resource || total_gain < -0.05, "{sweep:?}");
     }
     let [Some(required_rate), None] = plan.required_bus_mbit_s[..] else { panic!("{plan:?}") };
     for row in &plan.sweeps[0].rows {
