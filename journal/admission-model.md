@@ -12,8 +12,8 @@ The envelope is a list of scenarios. `compute_schedule` maps demands and a scena
 
 | | Version 0.1.0 | Now |
 | --- | --- | --- |
-| Lines without tests: the admission crate, and the planner's admission, guard and flow | 781 | 1,510 |
-| Named constants in them | 27 | 35 |
+| Lines without tests: the admission crate, and the planner's admission, guard and flow | 781 | 1,520 |
+| Named constants in them | 27 | 34 |
 | Constants that size the origin's reserves | 11: efficiency, minimum time, outage factor, two outage limits, utilization, survivor share, movers per cell, deviations, overflow, borrowing | 3: headroom, relay margin, receiver loss |
 | Reference venue, served | 87.4% | 88.1% |
 | `realistic` | 71.8% | 71.6% |
