@@ -1,6 +1,7 @@
 """The examples that stream, against an origin that needs about 5 s for their clip."""
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -37,7 +38,8 @@ class ExamplesTest(unittest.TestCase):
             command + arguments, cwd=self.cluster.directory, env=environment, text=True, timeout=TIMEOUT_S
         )
         self.assertRegex(output, "^goal: Opening goal, video/mp4, [0-9]+ bytes\nplaying the original rendition\n")
-        self.assertEqual(output.count("\n0,"), FRAME_COUNT)
+        # The example and its player share stdout, so a frame's record can precede the example's newline.
+        self.assertEqual(len(re.findall(", 0x[0-9a-f]{8}", output)), FRAME_COUNT)
         self.assertLess(output.index("\n0,"), output.index("\ndownloaded:"))
 
     def test_python_example_lists_the_catalog_and_streams(self) -> None:
