@@ -147,4 +147,5 @@ pub enum RefusalReason {
     TooManyRequests,
     Unavailable,
     Closed,
+    RateLimited,
 }

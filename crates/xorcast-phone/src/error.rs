@@ -47,9 +47,11 @@ pub enum RequestError {
 impl RequestError {
     /// Returns the time after which the same request can succeed, or `None` if a retry is useless.
     pub fn get_retry_delay(&self) -> Option<Duration> {
-        use RefusalReason::{Overloaded, TooManyRequests, Unavailable};
+        use RefusalReason::{Overloaded, RateLimited, TooManyRequests, Unavailable};
         match *self {
-            Self::Refused { reason: Overloaded | TooManyRequests | Unavailable, retry_after } => Some(retry_after),
+            Self::Refused { reason: Overloaded | RateLimited | TooManyRequests | Unavailable, retry_after } => {
+                Some(retry_after)
+            }
             _ => None,
         }
     }

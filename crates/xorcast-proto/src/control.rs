@@ -209,12 +209,14 @@ pub enum RefusalReason {
     UnknownClip,
     #[error("the cell cannot deliver the clip before the deadline")]
     Overloaded,
-    #[error("the phone has too many open requests")]
+    #[error("the phone's open requests are at their limit in count or in bytes")]
     TooManyRequests,
     #[error("no coordinator majority is reachable")]
     Unavailable,
     #[error("the match is closed")]
     Closed,
+    #[error("the phone has exceeded its limit on requests per second")]
+    RateLimited,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

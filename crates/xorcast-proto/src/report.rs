@@ -53,6 +53,7 @@ impl RefusalReason {
             Self::TooManyRequests => "too_many_requests",
             Self::Unavailable => "unavailable",
             Self::Closed => "closed",
+            Self::RateLimited => "rate_limited",
         }
     }
 }

@@ -54,10 +54,11 @@ impl OpenRequests {
         let range = get_request_range(id.phone);
         let open_count = self.active_requests.range(range.clone()).count() + self.pending_requests.range(range).count();
         let refilled_at = self.rate_limits.entry(id.phone).or_default();
-        if open_count >= MAX_OPEN_REQUESTS_PER_PHONE
-            || *refilled_at - context.now >= MAX_REQUEST_BURST * MIN_REQUEST_INTERVAL
-        {
+        if open_count >= MAX_OPEN_REQUESTS_PER_PHONE {
             return self.refuse_with_jitter(context, id, RefusalReason::TooManyRequests);
+        }
+        if *refilled_at - context.now >= MAX_REQUEST_BURST * MIN_REQUEST_INTERVAL {
+            return self.refuse_with_jitter(context, id, RefusalReason::RateLimited);
         }
         *refilled_at = context.now.max(*refilled_at) + MIN_REQUEST_INTERVAL;
         if clip_id.len() > MAX_CLIP_ID_BYTES {
