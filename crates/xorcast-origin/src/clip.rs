@@ -13,7 +13,8 @@ use crate::codeword::{Codeword, Purpose};
 use crate::inventory::Inventory;
 use crate::lock_mutex;
 use crate::region::Region;
-use crate::store::{Damage, Store, StoreError};
+use crate::store::Store;
+use crate::store_error::{Damage, StoreError};
 
 pub struct StoredClip {
     pub file: ClipFile,

@@ -13,7 +13,7 @@ use xorcast_coding::{validate_clip_size, validate_manifest};
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, count_code_pieces};
 
 use crate::region::Region;
-use crate::store::Damage;
+use crate::store_error::Damage;
 use crate::stripes::{StripeGroup, list_groups};
 
 const LENGTH_BYTES: u64 = 4;

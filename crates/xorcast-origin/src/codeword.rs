@@ -11,7 +11,7 @@ use xorcast_coding::{Coder, digest_piece, get_stripe_range};
 use xorcast_proto::{Hash, Manifest, PieceIndex};
 
 use crate::region::Region;
-use crate::store::{Damage, StoreError};
+use crate::store_error::{Damage, StoreError};
 use crate::stripes::{StripeGroup, list_groups};
 
 /// Pieces that one read takes for hashing.

@@ -13,7 +13,7 @@ use xorcast_proto::Hash;
 
 use crate::library::Library;
 use crate::lock_mutex;
-use crate::store::StoreError;
+use crate::store_error::StoreError;
 
 pub struct GarbageCollector {
     retention: Duration,

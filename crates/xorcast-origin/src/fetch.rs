@@ -10,8 +10,8 @@ use xorcast_net::{Acceptor, ConnectError, accept_connection};
 use xorcast_origin_client::protocol::MAX_REQUEST_BYTES;
 use xorcast_origin_core::{OriginOutput, verify_request};
 
+use crate::context::Context;
 use crate::pacer::Command;
-use crate::server::Context;
 
 /// Further connections are closed at once.
 const MAX_CONNECTIONS: usize = 200_000;

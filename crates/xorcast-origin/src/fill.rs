@@ -22,9 +22,9 @@ use xorcast_proto::{FetchRejection, Hash, OriginResponse, PieceIndex};
 
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
-use crate::http::{HttpError, parse_path_hash};
+use crate::context::Context;
+use crate::http_error::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
-use crate::server::Context;
 
 /// Upper bound on a response's status line and headers.
 const HTTP_HEADER_BYTES: usize = 200;

@@ -9,7 +9,7 @@ use xorcast_proto::Hash;
 
 use crate::region::Region;
 use crate::run_blocking;
-use crate::store::StoreError;
+use crate::store_error::StoreError;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const WRITE_BYTES: usize = 1 << 20;

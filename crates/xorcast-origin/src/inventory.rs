@@ -7,7 +7,8 @@ use tokio::sync::Notify;
 use xorcast_proto::Hash;
 
 use crate::lock_mutex;
-use crate::store::{FileStamp, StoreError};
+use crate::store::FileStamp;
+use crate::store_error::StoreError;
 
 #[derive(Default)]
 pub struct Inventory {

@@ -7,10 +7,12 @@ mod clip;
 mod clip_file;
 mod codeword;
 mod collector;
+mod context;
 mod egress_log;
 mod fetch;
 mod fill;
 mod http;
+mod http_error;
 mod ingest;
 mod inventory;
 mod library;
@@ -21,12 +23,14 @@ mod pacer;
 mod region;
 mod server;
 mod store;
+mod store_error;
 mod stripes;
 mod survey;
+mod surveyor;
 mod upload;
 
 pub use server::{DEFAULT_RETENTION, OriginOptions, OriginServer, StartError};
-pub use store::{Damage, StoreError};
+pub use store_error::{Damage, StoreError};
 
 use std::sync::{Mutex, MutexGuard};
 

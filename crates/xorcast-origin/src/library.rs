@@ -17,7 +17,8 @@ use crate::codeword::Purpose;
 use crate::ingest::receive_content;
 use crate::inventory::Inventory;
 use crate::region::Region;
-use crate::store::{Store, StoreError};
+use crate::store::Store;
+use crate::store_error::StoreError;
 use crate::{lock_mutex, run_blocking};
 
 const MAX_OPEN_CLIPS: u64 = 3000;

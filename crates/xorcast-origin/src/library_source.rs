@@ -12,7 +12,7 @@ use crate::clip::StoredClip;
 use crate::codeword::Purpose;
 use crate::library::Library;
 use crate::lock_mutex;
-use crate::store::StoreError;
+use crate::store_error::StoreError;
 
 /// Fetches of a clip are rejected for this long after it has failed to load.
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);

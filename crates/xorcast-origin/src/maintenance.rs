@@ -11,9 +11,9 @@ use xorcast_api::OriginClip;
 use xorcast_proto::{PieceIndex, count_primary_pieces};
 
 use crate::codeword::Purpose;
+use crate::context::Context;
 use crate::run_blocking;
-use crate::server::Context;
-use crate::survey::Survey;
+use crate::surveyor::Survey;
 
 /// Encoding on demand delays a fetch by about 3 ms per MB of the segment. Smaller clips save the disk space instead.
 const MIN_PRE_ENCODED_BYTES: u64 = 10_000_000;

@@ -7,7 +7,6 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
-use xorcast_coding::SigningKey;
 use xorcast_net::{
     Acceptor, ClusterConfig, ConfigError, HttpsListener, NODE_REPORT_PATH, NodeReport, OriginSecrets, ServerRole,
     build_https_client, create_https_client_builder, serve_http,
@@ -17,14 +16,17 @@ use xorcast_proto::ReplicaIndex;
 
 use crate::access::AccessControl;
 use crate::collector::GarbageCollector;
+use crate::context::Context;
 use crate::egress_log::EgressLog;
 use crate::library::Library;
 use crate::library_source::LibrarySource;
 use crate::maintenance::{prepare_clips, repair_store};
 use crate::metrics::Metrics;
-use crate::pacer::{Pacer, PacerHandle};
-use crate::store::{Store, StoreError};
-use crate::survey::{Surveyor, follow_catalog, report_to_replica, survey_store};
+use crate::pacer::Pacer;
+use crate::store::Store;
+use crate::store_error::StoreError;
+use crate::survey::{follow_catalog, report_to_replica, survey_store};
+use crate::surveyor::Surveyor;
 use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
@@ -63,20 +65,6 @@ pub enum StartError {
     HttpClient(#[from] reqwest::Error),
     #[error(transparent)]
     Store(#[from] StoreError),
-}
-
-/// What request handlers share.
-pub(crate) struct Context {
-    pub config: Arc<ClusterConfig>,
-    pub signing_key: SigningKey,
-    pub access: Arc<AccessControl>,
-    pub library: Arc<Library>,
-    pub collector: GarbageCollector,
-    pub surveyor: Surveyor,
-    pub pacer: PacerHandle,
-    /// Upper bound on the bytes that this origin sends to open a fetch connection.
-    pub handshake_bytes: u64,
-    pub metrics: Metrics,
 }
 
 /// A running origin. Dropping it aborts its tasks.

@@ -17,53 +17,16 @@ use std::sync::Arc;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 use xorcast_coding::{format_hash, hash_encoding, parse_hash};
-use xorcast_proto::{Geometry, Hash, Manifest, StripeIndex};
+use xorcast_proto::{Geometry, Hash, Manifest};
 
 use crate::clip_file::{ClipFile, count_file_bytes};
 use crate::region::Region;
+use crate::store_error::StoreError;
 
 /// Version 1 had no segmented clips, so an upgrade changes only the `format` file.
 const FORMAT_VERSION: u32 = 2;
 /// Limit on the data that stays in memory because the disk is full.
 const MAX_HEAP_CACHE_MIB: usize = 4096;
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("cannot access {}: {cause}", path.display())]
-    Io { path: PathBuf, cause: io::Error },
-    #[error("{} has format {actual:?}; this program and venue require {expected:?}", path.display())]
-    Format { path: PathBuf, expected: String, actual: String },
-    #[error("{} is not empty and is not an origin's data directory", .0.display())]
-    NotAStore(PathBuf),
-    #[error("another process has {} open", .0.display())]
-    Locked(PathBuf),
-    #[error("the origin does not have clip {}", format_hash(.0))]
-    Missing(Hash),
-    #[error("the stored copy of clip {} is damaged: {}", format_hash(.0), .1)]
-    Damaged(Hash, Damage),
-    #[error("cannot use a temporary file: {0}")]
-    Scratch(io::Error),
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Damage {
-    #[error("a read fails: {0}")]
-    Read(#[from] io::Error),
-    #[error("its header is invalid")]
-    Header,
-    #[error("it has {actual} bytes; expected {expected}")]
-    Length { expected: u64, actual: u64 },
-    #[error("stripe {0} does not match its hash")]
-    Stripe(StripeIndex),
-    #[error("a piece fails its checksum")]
-    Checksum,
-}
-
-impl StoreError {
-    fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
-        move |cause| Self::Io { path: path.to_owned(), cause }
-    }
-}
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use xorcast_coding::{get_stripe_range, hash_bytes};
 use xorcast_proto::{Geometry, Manifest, StripeIndex};
 
 use crate::region::{Region, Rows};
-use crate::store::Damage;
+use crate::store_error::Damage;
 
 /// Limit on the groups of a pass, unless one stripe is larger.
 const MAX_PASS_BYTES: usize = 384 << 20;

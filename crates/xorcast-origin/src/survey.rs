@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use xorcast_api::{ApiClient, ORIGIN_REPORT_INTERVAL, OriginClip, OriginReport};
 
+use crate::context::Context;
 use crate::library::Library;
 use crate::run_blocking;
-use crate::server::Context;
+use crate::surveyor::Survey;
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
 /// The catalog is also read whenever a replica announces a publication.
@@ -18,50 +18,6 @@ const CATALOG_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits the CPU time of surveys while many clips change.
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Each list has the most popular clip first.
-#[derive(Default, PartialEq)]
-pub struct Survey {
-    pub catalog: Arc<[OriginClip]>,
-    /// Absent or damaged.
-    pub missing: Vec<OriginClip>,
-    /// Files that have changed since their verification, or have had none.
-    pub unverified: Vec<OriginClip>,
-    /// Every file that the origin had at its start has been verified.
-    pub is_start_complete: bool,
-}
-
-#[derive(Default)]
-pub struct Surveyor {
-    /// `None` until the catalog has arrived.
-    pub survey: watch::Sender<Option<Arc<Survey>>>,
-    /// The first read of the catalog has failed, or every missing clip has been copied or tried.
-    pub is_caught_up: watch::Sender<bool>,
-    catalog: watch::Sender<Option<Arc<[OriginClip]>>>,
-    publication_signal: Notify,
-}
-
-impl Surveyor {
-    pub fn get_survey(&self) -> Option<Arc<Survey>> {
-        self.survey.borrow().clone()
-    }
-
-    /// Returns why the origin is not ready, unless it holds every clip.
-    pub fn check_completeness(&self) -> Result<(), String> {
-        let survey = self.get_survey().ok_or("the origin has not read the catalog yet")?;
-        match (&survey.missing[..], survey.unverified.len()) {
-            (missing @ [first, ..], _) => Err(format!(
-                "{} of the catalog's files are missing or damaged, first {:?}",
-                missing.len(),
-                first.clip_id
-            )),
-            (_, count) if !survey.is_start_complete => {
-                Err(format!("{count} of the catalog's files await verification"))
-            }
-            _ => Ok(()),
-        }
-    }
-}
 
 pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
     let (Context { surveyor, library, .. }, mut is_failing) = (&*context, false);

@@ -14,10 +14,10 @@ use xorcast_origin_client::protocol::{format_playback_header, parse_playback_hea
 use xorcast_proto::{Manifest, Signed};
 
 use crate::clip_file::{ContentReader, draft_manifest};
-use crate::http::{HttpError, parse_path_hash};
+use crate::context::Context;
+use crate::http_error::{HttpError, parse_path_hash};
 use crate::ingest::receive_content;
 use crate::run_blocking;
-use crate::server::Context;
 
 /// Stores a clip durably and returns its signed manifest. Repeating an upload replaces a damaged copy.
 ///

@@ -1,0 +1,26 @@
+//! What the request handlers and the background tasks share.
+
+use std::sync::Arc;
+
+use xorcast_coding::SigningKey;
+use xorcast_net::ClusterConfig;
+
+use crate::access::AccessControl;
+use crate::collector::GarbageCollector;
+use crate::library::Library;
+use crate::metrics::Metrics;
+use crate::pacer::PacerHandle;
+use crate::surveyor::Surveyor;
+
+pub struct Context {
+    pub config: Arc<ClusterConfig>,
+    pub signing_key: SigningKey,
+    pub access: Arc<AccessControl>,
+    pub library: Arc<Library>,
+    pub collector: GarbageCollector,
+    pub surveyor: Surveyor,
+    pub pacer: PacerHandle,
+    /// Upper bound on the bytes that this origin sends to open a fetch connection.
+    pub handshake_bytes: u64,
+    pub metrics: Metrics,
+}
