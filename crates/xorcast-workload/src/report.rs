@@ -56,7 +56,13 @@ impl Report {
     pub fn summarize_violations(&self) -> String {
         let violations = self.verdicts.iter().flat_map(|verdict| &verdict.violations);
         let counts: Vec<_> = violations.map(|violation| format!("{} x {}", violation.count, violation.rule)).collect();
-        format!("{}; longest wait {:.2} s", counts.join(", "), self.figures.latency_max_s)
+        let suffix = self.get_envelope_excess().map(|excess| format!("; outside the envelope: {excess}"));
+        format!("{}; longest wait {:.2} s{}", counts.join(", "), self.figures.latency_max_s, suffix.unwrap_or_default())
+    }
+
+    /// Returns a limit of the fault envelope that the workload exceeds, if every late request meets such a fault.
+    pub fn get_envelope_excess(&self) -> Option<&str> {
+        self.verdicts.iter().find_map(|verdict| verdict.envelope_excess.as_deref())
     }
 
     pub fn count_violations(&self, promise: Promise) -> u64 {
@@ -134,6 +140,9 @@ impl fmt::Display for Report {
             write!(formatter, "\n{:<48}{status}", verdict.promise.get_description())?;
             for violation in &verdict.violations {
                 write!(formatter, "\n     {violation}")?;
+            }
+            if let Some(excess) = &verdict.envelope_excess {
+                write!(formatter, "\n     outside the envelope: {excess}")?;
             }
         }
         Ok(())

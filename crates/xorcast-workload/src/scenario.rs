@@ -107,6 +107,10 @@ impl Scenario {
         Ok(scenario)
     }
 
+    pub(crate) fn count_tolerated_outages(&self) -> u32 {
+        self.tolerated_cell_outages.unwrap_or(self.cell_count / 20)
+    }
+
     /// Returns the playback time of an original that has `size_bytes` at full scale.
     pub(crate) fn compute_duration_s(&self, size_bytes: u64) -> f64 {
         size_bytes as f64 / to_bytes_per_second(1.0) / self.clip_mbit_s

@@ -213,7 +213,7 @@ impl Workload {
             forecast_refusal_share: scenario.forecast_refusal_share,
             tolerated_sharer_loss: scenario.tolerated_sharer_loss,
             tolerated_moving_share: scenario.tolerated_moving_share,
-            tolerated_cell_outages: scenario.tolerated_cell_outages.unwrap_or(scenario.cell_count / 20),
+            tolerated_cell_outages: scenario.count_tolerated_outages(),
             geometry: self.choose_geometry(),
         }
     }

@@ -229,3 +229,38 @@ fn phone_pause_suspends_half_of_the_requesters_and_postpones_their_events() {
     assert!((0.3..0.55).contains(&paused_share), "{paused_share}");
     assert_eq!(workload.events.len(), original.events.len() + 2 * pause_count);
 }
+
+#[test]
+fn every_requester_stalls_once_and_no_other_event_changes() {
+    let options = GeneratorOptions { cell_count: 4, ..GeneratorOptions::from_preset(Preset::Churn) };
+    let stalled_options =
+        GeneratorOptions { stalled_requester_share: 1.0, stalled_radio_share: 1.0, ..options.clone() };
+    let (original, workload) = (generate_workload(&options).unwrap(), generate_workload(&stalled_options).unwrap());
+    let (mut stall_starts, mut radio_event_count, mut other_events) = (HashMap::new(), 0, Vec::new());
+    for &event in &workload.events {
+        match event.kind {
+            EventKind::PhonePause { phone } => assert!(stall_starts.insert(phone, event.time_s).is_none()),
+            EventKind::PhoneResume { phone } => assert!((event.time_s - stall_starts[&phone] - 1.5).abs() < 1e-6),
+            EventKind::BusRate { .. } => radio_event_count += 1,
+            _ => other_events.push(event),
+        }
+    }
+    assert_eq!((other_events, radio_event_count), (original.events.clone(), 8));
+    assert!(original.list_requests().all(|(_, phone, _)| stall_starts.contains_key(&phone)));
+    let directory = tempfile::tempdir().unwrap();
+    workload.save(directory.path()).unwrap();
+    assert_eq!(Workload::load(directory.path(), &[], 1).unwrap(), workload);
+}
+
+#[test]
+fn busiest_cell_outage_selects_the_cells_by_their_requests() {
+    let cell_sizes = (0..40).map(|cell| if cell % 20 == 7 { 400 } else { 40 }).collect();
+    let faults = vec!["busiest-cell-outage@20".parse().unwrap()];
+    let options = GeneratorOptions { cell_sizes, faults, ..GeneratorOptions::from_preset(Preset::Reference) };
+    let events = generate_workload(&options).unwrap().events.into_iter();
+    let changes = events.filter_map(|event| match event.kind {
+        EventKind::BusRate { cell, mbit_s } => Some((event.time_s as u32, cell?.0, mbit_s as u32)),
+        _ => None,
+    });
+    assert_eq!(changes.collect::<BTreeSet<_>>(), [(20, 7, 0), (20, 27, 0), (45, 7, 1600), (45, 27, 1600)].into());
+}

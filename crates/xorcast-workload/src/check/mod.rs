@@ -1,5 +1,6 @@
 //! The promise checker. It reads only the workload and the result files, never the state of the system under test.
 
+mod envelope;
 mod placement;
 mod playback;
 mod requests;
@@ -16,7 +17,7 @@ pub(crate) use traffic::get_window_index;
 use crate::{Figures, Workload, WorkloadError, read_records};
 
 /// A real process replays an event up to this long after its nominal time.
-const EVENT_TOLERANCE_S: f64 = 0.25;
+pub(crate) const EVENT_TOLERANCE_S: f64 = 0.25;
 
 /// The five promises, and the two conditions under which the figures are meaningful.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +65,9 @@ pub struct Verdict {
     #[serde(default)]
     pub missing_records: Vec<String>,
     pub violations: Vec<Violation>,
+    /// A limit of the fault envelope that the workload exceeds, if every late request meets such a fault.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub envelope_excess: Option<String>,
 }
 
 impl Verdict {
@@ -109,6 +113,7 @@ impl Findings {
                     is_checked: true,
                     missing_records: Vec::new(),
                     violations: Vec::new(),
+                    envelope_excess: None,
                 })
                 .into(),
         )
@@ -119,6 +124,10 @@ impl Findings {
         for &promise in promises.iter().filter(|_| !has_file) {
             self.0[promise as usize].add_missing_records(file_name);
         }
+    }
+
+    fn count_violations(&self, promise: Promise) -> u64 {
+        self.0[promise as usize].violations.iter().map(|violation| violation.count).sum()
     }
 
     /// Records a violation of `rule` unless `is_satisfied`.

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::{CellId, Rendition};
 
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
+use super::envelope::ExcessHistory;
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
 use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings};
@@ -67,6 +68,7 @@ pub(super) fn check_requests<'a>(
             _ => {}
         }
     }
+    let mut late_requests = Vec::new();
     let summarize = |(index, ((start_s, phone, clip), record)): (usize, ((f64, usize, usize), &'a RequestRecord))| {
         let is_before_deadline = |time_s: &f64| (0.0..=workload.scenario.deadline_s).contains(&(time_s - start_s));
         let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
@@ -78,10 +80,18 @@ pub(super) fn check_requests<'a>(
             RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, startup_s: None };
         let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
+        let late_count = findings.count_violations(Deadline);
         summary.startup_s = check_request(workload, phone, &summary, versions, progress, findings);
+        late_requests.extend((findings.count_violations(Deadline) > late_count).then_some((start_s, phone)));
         summary
     };
-    Ok(workload.list_requests().zip(records).enumerate().map(summarize).collect())
+    let summaries = workload.list_requests().zip(records).enumerate().map(summarize).collect();
+    if !late_requests.is_empty() {
+        let history = ExcessHistory::new(workload);
+        let excesses = late_requests.iter().map(|&(start_s, phone)| history.describe_excess(start_s, &cells[phone]));
+        findings.0[Deadline as usize].envelope_excess = excesses.reduce(|first, other| other.and(first)).flatten();
+    }
+    Ok(summaries)
 }
 
 /// Returns the startup time if the request was played: the right bytes of a current version, by the deadline.

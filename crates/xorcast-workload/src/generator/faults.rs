@@ -1,5 +1,6 @@
 //! Named faults and the events that they expand to.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -9,7 +10,7 @@ use xorcast_proto::CellId;
 use super::{Generator, round_time};
 use crate::EventKind::{
     BusLoss, BusRate, CoordinatorCrash, CoordinatorHeal, CoordinatorPartition, CoordinatorPause, CoordinatorRecover,
-    OriginCrash, OriginRecover, PhoneCrash, PhoneRestart,
+    Move, OriginCrash, OriginRecover, PhoneCrash, PhoneRestart,
 };
 use crate::PartitionDirection::{Both, Inbound, Outbound};
 use crate::ReplicaTarget::{Follower, Index, Leader};
@@ -58,6 +59,8 @@ pub enum FaultKind {
     PhonePause,
     /// The tolerated number of cells lose their radio.
     CellOutage,
+    /// Like `CellOutage`, in the cells that requested the most bytes within the last deadline.
+    BusiestCellOutage,
     /// The tolerated number of cells fall to a quarter of their rate.
     CellSlowdown,
     /// The tolerated number of cells lose half of their frames.
@@ -102,7 +105,10 @@ impl FaultKind {
     pub const EXCESSIVE_FAULTS: &[Self] = &[Self::QuorumLoss, Self::TotalOptOut, Self::TotalCrash, Self::TotalOutage];
 
     pub(super) fn is_cell_fault(self) -> bool {
-        matches!(self, Self::CellOutage | Self::CellSlowdown | Self::CellInterference | Self::CellOptOut)
+        matches!(
+            self,
+            Self::CellOutage | Self::BusiestCellOutage | Self::CellSlowdown | Self::CellInterference | Self::CellOptOut
+        )
     }
 
     /// Returns every kind's name, separated by commas.
@@ -153,9 +159,9 @@ impl Generator<'_> {
         let start_s = period.start;
         let scenario = self.workload.scenario.clone();
         let mut cells: Vec<_> = (0..scenario.cell_count).map(CellId).collect();
-        if fault.kind.is_cell_fault() {
+        if fault.kind.is_cell_fault() && fault.kind != FaultKind::BusiestCellOutage {
             self.rng.shuffle(&mut cells);
-            cells.truncate(scenario.tolerated_cell_outages.unwrap_or(0) as usize);
+            cells.truncate(scenario.count_tolerated_outages() as usize);
         }
         let recover = CoordinatorRecover { is_wiped: false };
         let partition = |target, direction| (CoordinatorPartition { target, direction }, CoordinatorHeal);
@@ -184,8 +190,8 @@ impl Generator<'_> {
                 }
                 return;
             }
-            // The stages `add_moves` and `add_phone_pauses` add these.
-            FaultKind::MassMove | FaultKind::PhonePause => return,
+            // The stages `add_moves`, `add_phone_pauses` and `add_busiest_cell_outages` add these.
+            FaultKind::MassMove | FaultKind::PhonePause | FaultKind::BusiestCellOutage => return,
             FaultKind::SenderCrash => return self.crash_sharers(0.1, period, 10.0, 0.0),
             FaultKind::MassCrash => {
                 return self.crash_sharers(scenario.tolerated_sharer_loss, period, 1.0, scenario.deadline_s);
@@ -205,6 +211,34 @@ impl Generator<'_> {
         };
         self.add_event(period.start, start_event);
         self.add_event(period.end, end_event);
+    }
+
+    pub(super) fn add_busiest_cell_outages(&mut self) {
+        let options = self.options;
+        self.sort_events();
+        for fault in options.faults.iter().filter(|fault| fault.kind == FaultKind::BusiestCellOutage) {
+            let period = fault.get_period(options.burst_s);
+            let (mut phone_cells, mut requested_bytes) = (
+                self.workload.phones.iter().map(|phone| phone.cell).collect::<Vec<_>>(),
+                vec![0; options.cell_count as usize],
+            );
+            let past_events = self.workload.events.iter().filter(|event| event.time_s <= period.start);
+            for event in past_events {
+                if let Move { phone, cell } = event.kind {
+                    phone_cells[phone] = Some(cell);
+                }
+            }
+            for (time_s, phone, clip) in self.workload.list_requests() {
+                let is_recent = (period.start - options.deadline_s..=period.start).contains(&time_s);
+                if let Some(cell) = phone_cells[phone].filter(|_| is_recent) {
+                    requested_bytes[cell.0 as usize] += self.workload.clips[clip].size_bytes;
+                }
+            }
+            let mut cells: Vec<_> = (0..options.cell_count).map(CellId).collect();
+            cells.sort_by_key(|cell| Reverse(requested_bytes[cell.0 as usize]));
+            cells.truncate(self.workload.scenario.count_tolerated_outages() as usize);
+            self.reduce_bus_rate(0.0, &cells, period);
+        }
     }
 
     /// Shifts `period` by up to `max_delay_s`.

@@ -8,6 +8,7 @@ mod moves;
 mod options;
 mod pauses;
 mod random_presets;
+mod stalls;
 
 use std::ops::Range;
 
@@ -90,6 +91,9 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_republications,
         Generator::add_phone_pauses,
         Generator::add_slow_decoders,
+        Generator::add_busiest_cell_outages,
+        Generator::add_requester_stalls,
+        Generator::add_radio_stalls,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);

@@ -162,6 +162,15 @@ pub struct GeneratorOptions {
     /// Number of cells to which the mass-move fault moves phones
     #[arg(long = "mass-move-cells", help_heading = "Faults")]
     pub mass_move_cell_count: u32,
+    /// Share of the requesters that stall once, at a random time between a request and its deadline
+    #[arg(long, help_heading = "Faults")]
+    pub stalled_requester_share: f64,
+    /// Share of the cells whose radio stalls once, at a random time
+    #[arg(long, help_heading = "Faults")]
+    pub stalled_radio_share: f64,
+    /// Duration of each stall
+    #[arg(long, help_heading = "Faults")]
+    pub stall_s: f64,
     /// Inject a fault, by default at 40% of the burst for 25 s (mass-move: 20 s); repeatable
     #[arg(long = "fault", value_name = "KIND[@START_S[+DURATION_S]]", help_heading = "Faults")]
     pub faults: Vec<Fault>,
@@ -276,6 +285,9 @@ impl GeneratorOptions {
         corrupt_share: 0.0,
         mass_move_share: 0.6,
         mass_move_cell_count: 3,
+        stalled_requester_share: 0.0,
+        stalled_radio_share: 0.0,
+        stall_s: 1.5,
         faults: Vec::new(),
     };
 
@@ -396,6 +408,9 @@ impl GeneratorOptions {
             ("--lossy-share", self.lossy_share, 0.0, 1.0),
             ("--malicious-share", self.malicious_share, 0.0, 1.0),
             ("--corrupt-share", self.corrupt_share, 0.0, 1.0),
+            ("--stalled-requester-share", self.stalled_requester_share, 0.0, 1.0),
+            ("--stalled-radio-share", self.stalled_radio_share, 0.0, 1.0),
+            ("--stall-s", self.stall_s, 0.001, 86_400.0),
             ("the estimated event count", event_count.round(), 0.0, MAX_EVENT_COUNT),
         ]
         .into_iter()

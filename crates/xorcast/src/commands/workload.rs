@@ -36,7 +36,7 @@ enum Command {
         /// The preset that each seed draws from.
         #[arg(long, default_value = "random", conflicts_with_all = ["beyond_envelope", "phone_pauses"])]
         preset: Preset,
-        /// Print one line for each failed schedule, instead of its report.
+        /// Print only one line for each failed schedule, without its report.
         #[arg(long)]
         brief: bool,
         /// Add faults beyond the envelope, and accept late requests and publications that wait for a majority.
@@ -113,21 +113,22 @@ fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &ArgMatc
         options.update_from_arg_matches(overrides)?;
         let report = simulate_schedule(&GeneratorOptions { seed, ..options })
             .with_context(|| format!("--preset {preset_name} --seed {seed}"))?;
-        let has_failed = has_schedule_failed(&report, is_inside_envelope);
-        if has_failed {
-            let details =
-                if is_brief { format!(": {}", report.summarize_violations()) } else { format!("\n{report}\n") };
-            progress.suspend(|| println!("FAILED: --preset {preset_name} --seed {seed}{details}"));
+        let has_failed = has_schedule_failed(&report, is_inside_envelope && report.get_envelope_excess().is_none());
+        let is_outside = !has_failed && has_schedule_failed(&report, is_inside_envelope);
+        if has_failed || is_outside {
+            let (label, summary) = (if has_failed { "FAILED" } else { "OUTSIDE" }, report.summarize_violations());
+            let details = if is_brief || is_outside { String::new() } else { format!("\n{report}\n") };
+            progress.suspend(|| println!("{label}: --preset {preset_name} --seed {seed}: {summary}{details}"));
         }
         progress.inc(1);
-        anyhow::Ok((has_failed, report.figures))
+        anyhow::Ok((has_failed, is_outside, report.figures))
     };
     // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
     let seeds = (*overrides.get_one("seed").unwrap_or(&1)..=u64::MAX).take(count as usize).par_bridge();
     let results = seeds.map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
     progress.finish_and_clear();
     let compute_mean = |get_share: fn(&Figures) -> f64| {
-        100.0 * results.iter().map(|(_, figures)| get_share(figures)).sum::<f64>() / f64::from(count)
+        100.0 * results.iter().map(|(.., figures)| get_share(figures)).sum::<f64>() / f64::from(count)
     };
     println!(
         "Mean shares: {:.2}% served, {:.2}% played, {:.2}% started within 1 s",
@@ -135,7 +136,11 @@ fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &ArgMatc
         compute_mean(|figures| figures.played_share),
         compute_mean(|figures| figures.started_share)
     );
-    let failure_count = results.iter().filter(|(has_failed, _)| *has_failed).count();
+    let outside_count = results.iter().filter(|(_, is_outside, _)| *is_outside).count();
+    if outside_count > 0 {
+        println!("{outside_count} of {count} schedules have late requests outside the envelope");
+    }
+    let failure_count = results.iter().filter(|(has_failed, ..)| *has_failed).count();
     anyhow::ensure!(failure_count == 0, "{failure_count} of {count} schedules failed");
     println!("All {count} schedules passed");
     Ok(())
