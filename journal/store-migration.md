@@ -21,3 +21,14 @@ allocations), state against state after every 40: no difference. A run of 400 co
 
 A first version converted only at the first new batch. Origins read their policy from replicas that are not ready, and
 would have seen the snapshot's phase with a later log index. The conversion is now published after each replayed run.
+
+## Format version 3
+
+Version 2 is frozen in the same way, and the two versions share the allocation, the phone table and the write revisions.
+The conversion from 1 to 2 is frozen too, because a log can hold batches of both. Sharing the current rules with version
+2 would have saved about 600 lines, and would have let any later rule change make replicas diverge silently.
+
+The frozen rules were compared with release 0.2.0's code on 30,000 random commands (6,498 rejected, 2,003 refused), half
+of them on top of a converted version 1 state, state against state after every command: no difference. The conversion to
+version 3 was the identity at that commit. A run of 600 commands is the test fixture. The comparison did not reach the
+limits on clips, posters, tags and viewers.

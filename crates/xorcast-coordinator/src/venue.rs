@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
-use xorcast_control::{Command, Response, VenueState, Version1State};
+use xorcast_control::{Command, LegacyState, Response, VenueState};
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
@@ -14,7 +14,7 @@ use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
 pub struct SharedVenue {
     state: RwLock<VenueState>,
     /// Until the first batch of the current format, this is the replicated state, and `state` is its conversion.
-    version_1_state: Mutex<Option<Version1State>>,
+    legacy_state: Mutex<Option<LegacyState>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
 }
@@ -43,38 +43,40 @@ impl Application for SharedVenue {
     type Response = Response;
 
     fn apply_commands(&self, commands: &[Command]) -> Vec<Response> {
-        if let Some(old_state) = self.version_1_state.lock().take() {
+        if let Some(old_state) = self.legacy_state.lock().take() {
             self.replace_state(old_state.into());
         }
         self.update_state(|state| commands.iter().map(|command| state.apply(command)).collect())
     }
 
-    fn replay_version_1(&self, commands: &[Bytes]) -> io::Result<()> {
-        let mut old_state = self.version_1_state.lock();
+    fn replay_commands(&self, format_version: u32, commands: &[Bytes]) -> io::Result<()> {
+        let mut old_state = self.legacy_state.lock();
         let old_state = old_state.get_or_insert_default();
-        commands.iter().try_for_each(|bytes| old_state.replay_command(bytes)).map_err(io::Error::other)
+        commands.iter().try_for_each(|bytes| old_state.replay_command(format_version, bytes)).map_err(io::Error::other)
     }
 
     fn publish_replayed_state(&self) {
-        if let Some(old_state) = self.version_1_state.lock().clone() {
+        if let Some(old_state) = self.legacy_state.lock().clone() {
             self.replace_state(old_state.into());
         }
     }
 
     fn capture_state(&self) -> StateEncoder {
-        if let Some(old_state) = self.version_1_state.lock().clone() {
-            return Box::new(move || (1, encode_message(&old_state)));
+        if let Some(old_state) = self.legacy_state.lock().clone() {
+            return Box::new(move || old_state.encode_state());
         }
         let state = self.read_state().clone();
         Box::new(move || (FORMAT_VERSION, encode_message(&state)))
     }
 
     fn restore_state(&self, format_version: u32, bytes: &[u8]) -> io::Result<()> {
-        let old_state: Option<Version1State> =
-            (format_version == 1).then(|| decode_message(bytes)).transpose().map_err(io::Error::other)?;
+        let old_state = (format_version < FORMAT_VERSION)
+            .then(|| LegacyState::decode_state(format_version, bytes))
+            .transpose()
+            .map_err(io::Error::other)?;
         let state = old_state.clone().map_or_else(|| decode_message(bytes), |old_state| Ok(old_state.into()));
         self.replace_state(state.map_err(io::Error::other)?);
-        *self.version_1_state.lock() = old_state;
+        *self.legacy_state.lock() = old_state;
         Ok(())
     }
 }

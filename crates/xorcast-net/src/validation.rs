@@ -50,6 +50,7 @@ pub fn validate_venue(venue: &VenueParameters) -> Result<(), InvalidSetting> {
         ("forecast_refusal_share", venue.forecast_refusal_share, 0.0, 1.0),
         ("tolerated_sharer_loss", venue.tolerated_sharer_loss, 0.0, 1.0),
         ("tolerated_moving_share", venue.tolerated_moving_share, 0.0, 1.0),
+        ("tolerated_stall_s", venue.tolerated_stall_s, 0.0, 5.0),
         ("tolerated_cell_outages", venue.tolerated_cell_outages.into(), 0.0, venue.cell_count.into()),
         ("geometry.symbol_bytes", symbol_bytes.into(), 64.0, MAX_SYMBOL_BYTES.into()),
         ("geometry.stripe_count", venue.geometry.stripe_count.into(), 1.0, 1024.0),

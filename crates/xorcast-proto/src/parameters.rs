@@ -133,7 +133,14 @@ pub struct VenueParameters {
     pub tolerated_cell_outages: u32,
     /// Fault envelope: the share of the phones that can move at once, to any cells.
     pub tolerated_moving_share: f64,
+    /// Fault envelope: the longest stall of a requester or of a cell's radio.
+    #[serde(default = "get_default_stall_s")]
+    pub tolerated_stall_s: f64,
     pub geometry: Geometry,
+}
+
+fn get_default_stall_s() -> f64 {
+    1.5
 }
 
 impl VenueParameters {
@@ -156,6 +163,7 @@ impl VenueParameters {
             tolerated_sharer_loss: 0.67,
             tolerated_cell_outages: 2,
             tolerated_moving_share: 0.1,
+            tolerated_stall_s: get_default_stall_s(),
             geometry: Geometry::for_clip_size(150_000_000 / scale),
         }
     }

@@ -36,6 +36,7 @@ pub struct Scenario {
     pub forecast_refusal_share: f64,
     pub tolerated_sharer_loss: f64,
     pub tolerated_moving_share: f64,
+    pub tolerated_stall_s: f64,
     /// Defaults to `cell_count / 20`.
     pub tolerated_cell_outages: Option<u32>,
     pub bus_turnaround_us: f64,
@@ -76,6 +77,7 @@ fn build_defaults() -> Table {
         ("forecast_refusal_share", reference.forecast_refusal_share),
         ("tolerated_sharer_loss", reference.tolerated_sharer_loss),
         ("tolerated_moving_share", reference.tolerated_moving_share),
+        ("tolerated_stall_s", reference.tolerated_stall_s),
         ("bus_turnaround_us", reference.bus_turnaround_us),
         ("clip_mbit_s", DEFAULT_CLIP_MBIT_S),
         ("low_rendition_ratio", 0.0),
@@ -132,6 +134,7 @@ impl Scenario {
             ("forecast_refusal_share", self.forecast_refusal_share, 0.0, 1.0),
             ("tolerated_sharer_loss", self.tolerated_sharer_loss, 0.0, 1.0),
             ("tolerated_moving_share", self.tolerated_moving_share, 0.0, 1.0),
+            ("tolerated_stall_s", self.tolerated_stall_s, 0.0, 5.0),
             ("tolerated_cell_outages", self.tolerated_cell_outages.unwrap_or(0).into(), 0.0, self.cell_count.into()),
             ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
             ("clip_mbit_s", self.clip_mbit_s, 0.001, MAX_MBIT_S),

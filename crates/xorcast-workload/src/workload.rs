@@ -214,6 +214,7 @@ impl Workload {
             tolerated_sharer_loss: scenario.tolerated_sharer_loss,
             tolerated_moving_share: scenario.tolerated_moving_share,
             tolerated_cell_outages: scenario.count_tolerated_outages(),
+            tolerated_stall_s: scenario.tolerated_stall_s,
             geometry: self.choose_geometry(),
         }
     }

@@ -3,6 +3,7 @@
 mod catalog;
 mod cluster;
 mod demand;
+mod legacy;
 mod origins;
 mod ownership;
 mod placement;
@@ -10,4 +11,3 @@ mod renditions;
 mod requests;
 mod stored_format;
 mod venue;
-mod version1;

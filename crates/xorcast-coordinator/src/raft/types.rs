@@ -64,10 +64,10 @@ pub trait Application: Send + Sync + 'static {
     /// Returns one response for each command.
     fn apply_commands(&self, commands: &[Self::Command]) -> Vec<Self::Response>;
 
-    /// Applies commands that a log of format version 1 holds. Nothing waits for their responses.
-    fn replay_version_1(&self, commands: &[Bytes]) -> io::Result<()>;
+    /// Applies commands of an earlier `format_version`. Nothing waits for their responses.
+    fn replay_commands(&self, format_version: u32, commands: &[Bytes]) -> io::Result<()>;
 
-    /// Shows the effect of [`Self::replay_version_1`] to readers. It can take as long as restoring a snapshot.
+    /// Shows the effect of [`Self::replay_commands`] to readers. It can take as long as restoring a snapshot.
     fn publish_replayed_state(&self) {}
 
     /// Captures the current state. The returned function encodes it while later commands are applied.

@@ -133,6 +133,7 @@ fn build_scenario(options: &GeneratorOptions) -> Scenario {
         forecast_refusal_share: reference.forecast_refusal_share,
         tolerated_sharer_loss: reference.tolerated_sharer_loss,
         tolerated_moving_share: reference.tolerated_moving_share,
+        tolerated_stall_s: reference.tolerated_stall_s,
         tolerated_cell_outages: Some(outage_count),
         bus_turnaround_us: options.bus_turnaround_us,
         clip_mbit_s: options.clip_mbit_s,

@@ -110,7 +110,7 @@ impl LogDatabase {
             content.entries.insert(index.value(), decode_entry(format_version, bytes.value())?);
         }
         // The entries and the format version change in one transaction.
-        if format_version != FORMAT_VERSION {
+        if format_version == 1 {
             for (&index, entry) in &content.entries {
                 entry_table.insert(index, encode_message(entry).as_slice())?;
             }

@@ -27,7 +27,7 @@ pub use snapshot_file::{decode_snapshot, encode_snapshot};
 pub use state_machine::{ResponseSlot, StateMachine, restore_application};
 
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Returns a function that adds the operation and `path` to an error.
 fn describe_error<E: std::fmt::Display>(operation: &str, path: &Path) -> impl Fn(E) -> io::Error {

@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 use xorcast_proto::wire::{decode_message, encode_message};
 
-use super::describe_error;
 use super::snapshot_file::SnapshotFile;
+use super::{FORMAT_VERSION, describe_error};
 use crate::raft::types::{Application, Batch, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
 
 /// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
@@ -88,8 +88,8 @@ impl<A: Application> StateMachine<A> {
         }
         let application = self.application.clone();
         let apply_commands = move || {
-            if batch.format_version == 1 {
-                return application.replay_version_1(&batch.commands).map(|()| Vec::new());
+            if batch.format_version < FORMAT_VERSION {
+                return application.replay_commands(batch.format_version, &batch.commands).map(|()| Vec::new());
             }
             let commands: Result<Vec<_>, _> = batch.commands.iter().map(|bytes| decode_message(bytes)).collect();
             commands.map(|commands| application.apply_commands(&commands)).map_err(io::Error::other)
@@ -118,12 +118,12 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
-        let mut has_version_1_batch = false;
+        let mut has_legacy_batch = false;
         while let Some((entry, responder)) = entries.try_next().await? {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(batch) => {
-                    has_version_1_batch |= batch.format_version == 1;
+                    has_legacy_batch |= batch.format_version < FORMAT_VERSION;
                     self.apply_batch(batch).await?;
                 }
                 EntryPayload::Membership(membership) => {
@@ -135,7 +135,7 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
                 responder.send(());
             }
         }
-        if has_version_1_batch {
+        if has_legacy_batch {
             let application = self.application.clone();
             spawn_blocking(move || application.publish_replayed_state()).await?;
         }

@@ -1,29 +1,17 @@
 //! The effect of each command. A method returns `None` if its command was rejected.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use xorcast_proto::wire::{DecodeError, decode_message};
+use std::collections::BTreeSet;
 
 use super::types::*;
-
-const MAX_CLIP_COUNT: usize = 10_000;
-const MAX_CLIP_ID_BYTES: usize = 255;
-const MAX_RETRACTED_PIECES: usize = 1 << 16;
-const CHANGED_PHONES_CAPACITY: usize = 4096;
+use crate::state::legacy::common::*;
 
 impl State {
-    /// Applies one encoded command of format version 1.
-    pub fn replay_command(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        self.apply_command(decode_message(bytes)?);
-        Ok(())
-    }
-
-    fn apply_command(&mut self, command: Command) -> Option<()> {
+    pub fn apply_command(&mut self, command: Command) -> Option<()> {
         match command {
             Command::SetPhase(phase) => {
                 match phase {
                     Phase::Placement if self.phase != phase => self.purge_versions(),
-                    Phase::Live => self.allocation_update.allocation.download_ledger = (0, 0),
+                    Phase::Live => self.allocation.update.allocation.download_ledger = (0, 0),
                     _ => {}
                 }
                 self.phase = phase;
@@ -43,25 +31,18 @@ impl State {
                 contents.into_iter().zip(clips).for_each(|(content, (_, weight))| self.set_weight(content, weight));
                 self.sum_weights();
             }
-            Command::ImportSeats(seats) => {
-                let map: BTreeMap<_, _> = seats.iter().cloned().collect();
-                self.seats = seats.iter().all(|(seat, cell)| map[seat] == *cell).then_some(map)?;
-            }
+            Command::ImportSeats(seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken(token_id) => _ = self.revoked_token_ids.insert(token_id),
-            Command::SetAllocation(update) => self.set_allocation(update)?,
-            Command::Enrol { phone, ticket_cell, quota_bytes } => self.enrol_phone(phone, ticket_cell, quota_bytes),
-            Command::RecordPlacement { phone, sequence, is_full, holdings } => {
-                let entry = self.phones.get_mut(&phone).filter(|entry| entry.report_sequence <= sequence)?;
-                entry.report_sequence = sequence;
-                let cleared_count = if is_full { entry.prefix_lengths.len() as u32 / 2 } else { 0 };
-                let records = holdings.into_iter().filter_map(|holding| {
-                    Some((self.versions.get(&holding.content)?.slot, holding.prefix_length, holding.retracted))
-                });
-                let cleared = (0..cleared_count).map(|slot| (slot, 0, Vec::new()));
-                entry.set_records(&mut self.holder_counts, cleared.chain(records));
-                self.placement_revision += 1;
-                self.changed_phones.push_front(phone);
-                self.changed_phones.truncate(CHANGED_PHONES_CAPACITY);
+            Command::SetAllocation(update) => {
+                let is_requested = |content| self.open_requests.values().any(|open| open.content == content);
+                self.allocation.apply_update(update, &self.phones, is_requested)?;
+            }
+            Command::Enrol { phone, ticket_cell, quota_bytes } => {
+                self.phones.enrol_phone(phone, ticket_cell, quota_bytes)
+            }
+            Command::RecordPlacement(report) => {
+                let find_slot = |content| Some(self.versions.get(&content)?.slot);
+                self.phones.record_placement(report, &mut self.placement_changes, find_slot)?;
             }
             Command::Admit { request, clip_id, content, deadline, booking } => {
                 if self.phase != Phase::Closed
@@ -75,7 +56,7 @@ impl State {
                 self.open_requests.retain(|_, open| open.deadline >= deadline_before);
             }
             Command::SkipIdentifiers { now } => {
-                self.allocation_revision = self.allocation_revision.max(now / 1_000_000);
+                self.allocation.revision = self.allocation.revision.max(now / 1_000_000);
                 self.next_content = self.next_content.saturating_add(MAX_CLIP_COUNT as u32);
             }
             Command::RecordLoad(load) => load.record_in(&mut self.loads),
@@ -94,19 +75,9 @@ impl State {
             Command::TakeDown(clip_ids) => clip_ids.iter().cloned().map(Target::Clip).collect(),
             _ => Vec::new(),
         };
-        let get_revision = |target| *self.write_revisions.get(target).unwrap_or(&self.default_write_revision);
-        if targets.iter().any(|target| get_revision(target) > base_revision) {
-            return None;
-        }
+        self.write_revisions.check_conflicts(&targets, base_revision)?;
         let result = self.apply_command(command);
-        self.latest_write_revision += 1;
-        for target in targets {
-            if result.is_some() || self.write_revisions.contains_key(&target) {
-                self.write_revisions.insert(target, self.latest_write_revision);
-            } else {
-                self.default_write_revision = self.latest_write_revision;
-            }
-        }
+        self.write_revisions.record_write(targets, result.is_some());
         result
     }
 
@@ -181,82 +152,10 @@ impl State {
 
     fn purge_versions(&mut self) {
         let requested: BTreeSet<_> = self.open_requests.values().map(|open| open.content).collect();
-        let is_used = |content: &u32| requested.contains(content) || self.allocation_indexes.contains_key(content);
+        let is_used = |content: &u32| requested.contains(content) || self.allocation.clip_indexes.contains_key(content);
         let purged = self.versions.extract_if(.., |content, entry| entry.is_retired && !is_used(content));
         let slots: BTreeSet<_> = purged.map(|(_, entry)| entry.slot).collect();
-        for phone in self.phones.values_mut() {
-            let lengths = phone.prefix_lengths.as_chunks::<2>().0;
-            if slots.iter().any(|&slot| lengths.get(slot as usize).is_some_and(|&length| length != [0; 2])) {
-                phone.set_records(&mut self.holder_counts, slots.iter().map(|&slot| (slot, 0, Vec::new())));
-            }
-        }
+        self.phones.clear_slots(&slots);
         self.free_slots.extend(slots);
     }
-
-    fn set_allocation(&mut self, update: AllocationUpdate) -> Option<()> {
-        let is_stale = |clip: &ClipAllocation| {
-            self.allocation_indexes.get(&clip.content).is_some_and(|&index| {
-                let current = self.allocation_update.allocation.clips[index as usize];
-                (current.layout != clip.layout && !self.phones.is_empty())
-                    || (clip.millipiece_count < current.millipiece_count
-                        && self.open_requests.values().any(|open| open.content == clip.content))
-            })
-        };
-        if update.base_revision != self.allocation_revision || update.allocation.clips.iter().any(is_stale) {
-            return None;
-        }
-        self.allocation_revision += 1;
-        self.allocation_indexes = update.allocation.clips.iter().map(|clip| clip.content).zip(0..).collect();
-        self.allocation_update = update;
-        Some(())
-    }
-
-    fn enrol_phone(&mut self, phone: u64, ticket_cell: u32, quota_bytes: u64) {
-        let previous = self.phones.remove(&phone);
-        if let Some(entry) = &previous {
-            self.role_counts.entry(entry.ticket_cell).or_default()[entry.role as usize] -= 1;
-        }
-        let counts = self.role_counts.entry(ticket_cell).or_default();
-        let free_role = counts.iter().take_while(|&&count| count > 0).count() as u32;
-        let entry = previous.unwrap_or(Phone { role: free_role, ..Phone::default() });
-        *extend_to(counts, entry.role) += 1;
-        self.phones.insert(phone, Phone { ticket_cell, quota_bytes, ..entry });
-    }
-}
-
-impl Phone {
-    /// A record is a slot, its prefix length and its retracted pieces.
-    fn set_records(&mut self, holder_counts: &mut Vec<u32>, records: impl Iterator<Item = (u32, u32, Vec<u16>)>) {
-        let mut lengths: Vec<[u8; 2]> = self.prefix_lengths.as_chunks().0.to_vec();
-        let mut free_count = MAX_RETRACTED_PIECES - self.retracted.values().map(Vec::len).sum::<usize>();
-        for (slot, length, retracted) in records {
-            free_count += self.retracted.remove(&slot).unwrap_or_default().len();
-            let length = if retracted.len() > free_count { 0 } else { length.min(u16::MAX.into()) as u16 };
-            if length > 0 && !retracted.is_empty() {
-                free_count -= retracted.len();
-                self.retracted.insert(slot, retracted);
-            }
-            let previous = std::mem::replace(extend_to(&mut lengths, slot), length.to_le_bytes());
-            let holder_count = extend_to(holder_counts, slot);
-            *holder_count = *holder_count + u32::from(length > 0) - u32::from(previous != [0; 2]);
-        }
-        self.prefix_lengths = lengths.into_flattened().into();
-    }
-}
-
-/// Returns the element at `index`, after appending default elements up to it.
-fn extend_to<T: Clone + Default>(elements: &mut Vec<T>, index: u32) -> &mut T {
-    elements.resize(elements.len().max(index as usize + 1), T::default());
-    &mut elements[index as usize]
-}
-
-fn validate_clips<'a>(mut clips: impl Iterator<Item = (&'a String, Option<f64>)>) -> Option<()> {
-    let mut seen_ids = BTreeSet::new();
-    let is_valid = |(clip_id, weight): (&'a String, Option<f64>)| {
-        (1..=MAX_CLIP_ID_BYTES).contains(&clip_id.len())
-            && !clip_id.contains(char::is_control)
-            && weight.is_none_or(|weight| (0.0..=1e300).contains(&weight))
-            && seen_ids.insert(clip_id)
-    };
-    clips.all(is_valid).then_some(())
 }

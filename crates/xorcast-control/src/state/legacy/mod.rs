@@ -1,0 +1,72 @@
+//! The replicated state and the commands of earlier format versions (journal/store-migration.md).
+//!
+//! The old part of a log is replayed by the rules under which it was written, and the result is converted once. Every
+//! replica therefore reaches the same [`VenueState`], wherever its snapshot is and however the current commands change.
+//! Only `convert` follows the current types; never edit the other modules.
+//!
+//! Postcard encodes neither names nor nesting, so only the order of the frozen types' fields and variants matters.
+
+mod common;
+mod convert;
+mod version1;
+mod version2;
+
+use xorcast_proto::wire::{DecodeError, decode_message, encode_message};
+
+use super::VenueState;
+
+/// The replicated state of format version 1 (release 0.1.0) or 2 (release 0.2.0). It converts into a [`VenueState`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct LegacyState(VersionedState);
+
+#[derive(Clone, Debug, PartialEq)]
+enum VersionedState {
+    Version1(Box<version1::State>),
+    Version2(Box<version2::State>),
+}
+
+impl Default for LegacyState {
+    fn default() -> Self {
+        Self(VersionedState::Version1(Box::default()))
+    }
+}
+
+impl LegacyState {
+    /// `format_version` is 1 or 2.
+    pub fn decode_state(format_version: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
+        Ok(Self(match format_version {
+            1 => VersionedState::Version1(decode_message(bytes)?),
+            _ => VersionedState::Version2(decode_message(bytes)?),
+        }))
+    }
+
+    /// Returns the format version of the last replayed command, and the state in that format.
+    pub fn encode_state(&self) -> (u32, Vec<u8>) {
+        match &self.0 {
+            VersionedState::Version1(state) => (1, encode_message(state)),
+            VersionedState::Version2(state) => (2, encode_message(state)),
+        }
+    }
+
+    /// Applies one encoded command. `format_version` is 1 or 2, and never decreases.
+    pub fn replay_command(&mut self, format_version: u32, bytes: &[u8]) -> Result<(), DecodeError> {
+        match &mut self.0 {
+            VersionedState::Version1(state) if format_version > 1 => {
+                self.0 = VersionedState::Version2(Box::new(std::mem::take(&mut **state).into()));
+                return self.replay_command(format_version, bytes);
+            }
+            VersionedState::Version1(state) => state.apply_command(decode_message(bytes)?),
+            VersionedState::Version2(state) => state.apply_command(decode_message(bytes)?),
+        };
+        Ok(())
+    }
+}
+
+impl From<LegacyState> for VenueState {
+    fn from(state: LegacyState) -> Self {
+        convert::convert_state(match state.0 {
+            VersionedState::Version1(state) => (*state).into(),
+            VersionedState::Version2(state) => *state,
+        })
+    }
+}
