@@ -3,17 +3,17 @@
 //! Every command is idempotent, so a proposer can repeat one whose outcome is unknown.
 //! The log stores this encoding: append new variants, and change the store's format version for any other change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{Booking, CellLoad};
 use xorcast_api::{ClipUpdate, Forecast, Phase, Publication};
+use xorcast_placement::Allocation;
 use xorcast_proto::{
     CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
-    RefusalReason, Rendition, ReplicaIndex, RequestId, Role, Signed, Timestamp, format_unknown_clips,
+    RefusalReason, Rendition, ReplicaIndex, RequestId, RequestStage, Role, Signed, Timestamp, format_unknown_clips,
 };
-
-use crate::{AllocationUpdate, AnonymousReport, StoredConfig};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -80,13 +80,58 @@ pub enum Command {
     /// Skips the manifests that are not the stored ones. The proposer has verified the signatures.
     ReplaceSignatures(Vec<(ContentId, Signed<Manifest>)>),
     /// Indexed by origin.
-    SetOriginHealth(Vec<crate::OriginHealth>),
+    SetOriginHealth(Vec<OriginHealth>),
     /// Adds the reports that `replica` has received to the statistics and the demand.
     RecordRequests {
         replica: ReplicaIndex,
         now: Timestamp,
         reports: Vec<AnonymousReport>,
     },
+}
+
+/// The optimizer's result, with what it assumed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AllocationUpdate {
+    pub(crate) allocation: Allocation,
+    pub(crate) base_revision: u64,
+    pub(crate) catalog_revision: u64,
+    /// It was computed during a live match, and so moves as few pieces as possible.
+    pub(crate) is_top_up: bool,
+}
+
+impl AllocationUpdate {
+    /// Overrides the optimizer, to simulate another allocation.
+    pub fn replace_allocation(&mut self, allocation: Allocation) {
+        self.allocation = allocation;
+    }
+}
+
+/// The default, revision 0, stands for the file with which every node starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredConfig {
+    pub revision: u64,
+    /// The text of `cluster.toml`. The proposer has validated it.
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginHealth {
+    pub is_alive: bool,
+    /// According to its latest report. A clip that is newer than the report has just been uploaded, and counts as held.
+    pub missing_contents: BTreeSet<ContentId>,
+}
+
+/// A report with keyed hashes in place of the phone's ID. The key is in neither the log nor a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousReport {
+    /// Equal for the repetitions of one report.
+    pub report_tag: u64,
+    /// Equal for one phone's reports about one clip in one match.
+    pub viewer_tag: u64,
+    /// `None` for an ID that is not in the catalog.
+    pub clip_id: Option<String>,
+    pub cell: CellId,
+    pub stage: RequestStage,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

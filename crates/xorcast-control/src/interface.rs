@@ -58,6 +58,12 @@ impl ProposalId {
     }
 }
 
+impl AllocationJob {
+    pub fn run(self) -> Output {
+        Output::Replica(ReplicaInput::Optimized(self.compute_update()))
+    }
+}
+
 /// Identifies a phone's connection. A phone's later connection to the same replica process has a higher ID.
 pub type SessionId = u64;
 

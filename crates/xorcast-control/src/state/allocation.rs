@@ -10,27 +10,10 @@ use xorcast_proto::{ContentId, VenueParameters};
 
 use super::VenueState;
 use super::catalog::VersionEntry;
-use crate::{Command, CommandError, Output, Phase, ReplicaInput};
+use crate::{AllocationUpdate, Command, CommandError, Phase};
 
 /// A live venue is in a burst while it has more than one open request per this many phones.
 const BURST_PHONES_PER_REQUEST: usize = 200;
-
-/// The optimizer's result, with what it assumed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AllocationUpdate {
-    pub(super) allocation: Allocation,
-    pub(super) base_revision: u64,
-    pub(super) catalog_revision: u64,
-    /// It was computed during a live match, and so moves as few pieces as possible.
-    pub(super) is_top_up: bool,
-}
-
-impl AllocationUpdate {
-    /// Overrides the optimizer, to simulate another allocation.
-    pub fn replace_allocation(&mut self, allocation: Allocation) {
-        self.allocation = allocation;
-    }
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct CommittedAllocation {
@@ -58,11 +41,7 @@ pub struct AllocationJob {
 }
 
 impl AllocationJob {
-    pub fn run(self) -> Output {
-        Output::Replica(ReplicaInput::Optimized(self.compute_update()))
-    }
-
-    fn compute_update(self) -> Box<AllocationUpdate> {
+    pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
         let previous = &self.update.allocation;
         let allocation = if self.update.is_top_up {
             allocate_top_up(&self.parameters, &self.clips, previous)

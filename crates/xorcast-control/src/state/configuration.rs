@@ -2,19 +2,10 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Manifest, Signed};
 
 use super::VenueState;
-use crate::CommandError;
-
-/// The default, revision 0, stands for the file with which every node starts.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredConfig {
-    pub revision: u64,
-    /// The text of `cluster.toml`. The proposer has validated it.
-    pub text: String,
-}
+use crate::{CommandError, StoredConfig};
 
 impl VenueState {
     pub fn get_config(&self) -> &StoredConfig {

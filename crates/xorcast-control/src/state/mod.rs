@@ -18,23 +18,20 @@ mod write_revisions;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use allocation::AllocationJob;
 use allocation::CommittedAllocation;
-pub use allocation::{AllocationJob, AllocationUpdate};
 use catalog::Catalog;
-pub use configuration::StoredConfig;
 pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
-pub use origins::OriginHealth;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
-pub use totals::AnonymousReport;
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{Booking, OriginLedger};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
-use crate::{Command, CommandError, MAX_CLIP_COUNT, Phase, Response};
+use crate::{Command, CommandError, MAX_CLIP_COUNT, OriginHealth, Phase, Response, StoredConfig};
 
 /// A planner that has missed more placement reports than this rereads the records of all its phones.
 const CHANGED_PHONES_CAPACITY: usize = 4096;

@@ -2,20 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
 use xorcast_api::{OriginClip, OriginStatus};
 use xorcast_coding::hash_encoding;
 use xorcast_proto::ContentId;
 
 use super::VenueState;
 use super::catalog::VersionEntry;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OriginHealth {
-    pub is_alive: bool,
-    /// According to its latest report. A clip that is newer than the report has just been uploaded, and counts as held.
-    pub missing_contents: BTreeSet<ContentId>,
-}
+use crate::OriginHealth;
 
 impl VenueState {
     /// Indexed by origin. It is empty until the first leader has observed the origins.

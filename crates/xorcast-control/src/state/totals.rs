@@ -4,26 +4,14 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, ReplicaIndex, RequestCounts, RequestStage, Timestamp};
+use xorcast_proto::{CellId, ReplicaIndex, RequestCounts, Timestamp};
 
 use super::VenueState;
 use super::demand::Demand;
+use crate::AnonymousReport;
 
 /// A duplicate is recognized until at least this many other reports have been recorded.
 const TAG_GENERATION_SIZE: usize = 1 << 16;
-
-/// A report with keyed hashes in place of the phone's ID. The key is in neither the log nor a backup.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AnonymousReport {
-    /// Equal for the repetitions of one report.
-    pub report_tag: u64,
-    /// Equal for one phone's reports about one clip in one match.
-    pub viewer_tag: u64,
-    /// `None` for an ID that is not in the catalog.
-    pub clip_id: Option<String>,
-    pub cell: CellId,
-    pub stage: RequestStage,
-}
 
 /// The requests since the last match ended, which is when the phase returned to `placement`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

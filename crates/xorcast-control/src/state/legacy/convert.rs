@@ -10,10 +10,10 @@ use xorcast_proto::{CellId, ContentId, Geometry, Manifest, PhoneId, RequestId, R
 
 use super::common::{Peering, Phone};
 use super::version2 as old;
-use crate::ClipVersion;
 use crate::state::catalog::{Catalog, ClipEntry, VersionEntry};
 use crate::state::phones::{PhoneEntry, PhoneTable};
-use crate::state::{OpenRequest, StoredConfig, VenueState};
+use crate::state::{OpenRequest, VenueState};
+use crate::{ClipVersion, StoredConfig};
 
 /// Converts a value whose encoding has not changed. To append a field to its type, pass a tuple.
 fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
