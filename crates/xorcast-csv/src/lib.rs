@@ -8,6 +8,7 @@ mod field;
 mod formula;
 mod identifier;
 mod line_ending;
+mod quotes;
 mod totals;
 
 use std::cell::OnceCell;
@@ -22,6 +23,7 @@ pub use field::Field;
 pub use formula::{escape_text, is_formula};
 pub use identifier::{IdIndex, normalize_id};
 use line_ending::LineFeedReader;
+use quotes::QuoteChecker;
 use totals::TotalsCheck;
 
 /// The header must end within this many bytes of the start of the file.
@@ -41,7 +43,7 @@ pub enum CsvError {
 }
 
 /// The preamble, the rest of the file, and an LF that ends the last row.
-type Input<R> = Chain<Chain<Cursor<Vec<u8>>, LineFeedReader<R>>, &'static [u8]>;
+type Input<R> = QuoteChecker<Chain<Chain<Cursor<Vec<u8>>, LineFeedReader<R>>, &'static [u8]>>;
 
 /// Yields the rows below the header, one at a time.
 pub struct CsvReader<R> {
@@ -82,8 +84,11 @@ impl<R: Read> CsvReader<R> {
             .map_err(|error| make_read_error(name, error))?;
         let (separator, row_index, header) = find_header(&preamble, required_columns)
             .map_err(|columns| CsvError::MissingColumns { name: name.to_owned(), columns })?;
-        let mut reader = build_reader(Cursor::new(preamble).chain(input).chain(&b"\n"[..]), separator);
-        let record = reader.byte_records().nth(row_index).and_then(Result::ok).unwrap_or_default();
+        let input = QuoteChecker::new(Cursor::new(preamble).chain(input).chain(&b"\n"[..]), separator);
+        let (mut reader, mut record) = (build_reader(input, separator), ByteRecord::new());
+        for _ in 0..=row_index {
+            reader.read_byte_record(&mut record).map_err(|error| make_read_error(name, error))?;
+        }
         let line = find_first_line(&reader, &record);
         let row = Row { name: name.to_owned(), separator, line, header, ..Row::default() };
         let is_repeated =

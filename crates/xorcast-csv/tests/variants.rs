@@ -122,3 +122,13 @@ fn decimals_accept_only_unambiguous_grouping() {
     assert_eq!(["1,240,000", "1.240.000", "1 240 000"].map(parse), [Some(1_240_000.0); 3]);
     assert_eq!(["1,240", "1,240%", "1,24.5", "1,240.5.0", "12 5", "1.5%%"].map(parse), [None; 6]);
 }
+
+#[test]
+fn unclosed_quote_swallows_no_row() {
+    for rows in ["a,1,\"x\nb,2,y\n", "a,1,\"x\nb,2,\"y\"\n", "a,1,\"x\nb,2,\"y\nc,3,z", "a,1,\"x"] {
+        let message = read_weights(format!("clip_id,weight,title\n{rows}").as_bytes()).unwrap_err().to_string();
+        assert!(message.contains("weights.csv: line 2 opens a quote that is not closed"), "{rows:?}: {message}");
+    }
+    let text = "clip_id,weight,title\na,1,\"two\n\"\"lines\"\"\"\nb,2,a 5\" gap\n";
+    assert_eq!(read_weights(text.as_bytes()).unwrap().len(), 2);
+}

@@ -32,7 +32,7 @@ impl Draft {
 }
 
 /// Converts a clip's duration from seconds.
-pub fn parse_duration(duration_s: f64) -> Result<Duration, String> {
+pub(crate) fn parse_duration(duration_s: f64) -> Result<Duration, String> {
     if DURATION_RANGE_S.contains(&duration_s) {
         return Ok(Duration::from_secs_f64(duration_s));
     }
@@ -41,4 +41,23 @@ pub fn parse_duration(duration_s: f64) -> Result<Duration, String> {
         DURATION_RANGE_S.start(),
         DURATION_RANGE_S.end()
     ))
+}
+
+/// Parses a clip's duration in the form `SECONDS`, `M:SS` or `H:MM:SS`. The seconds can have a fraction.
+pub fn parse_clock_duration(text: &str) -> Result<Duration, String> {
+    let parse_seconds = || {
+        let Some((head, seconds)) = text.rsplit_once(':') else { return text.parse().ok() };
+        let minutes = match head.split_once(':') {
+            Some((hours, minutes)) => {
+                60 * u64::from(hours.parse::<u32>().ok()?)
+                    + minutes.parse().ok().filter(|&minutes: &u64| minutes < 60)?
+            }
+            None => head.parse().ok()?,
+        };
+        let seconds: f64 = seconds.replace(',', ".").parse().ok().filter(|seconds| (0.0..60.0).contains(seconds))?;
+        Some(60.0 * minutes as f64 + seconds)
+    };
+    parse_duration(
+        parse_seconds().ok_or_else(|| format!("the duration is {text:?}; expected seconds, M:SS or H:MM:SS"))?,
+    )
 }

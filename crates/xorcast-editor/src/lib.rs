@@ -13,7 +13,7 @@ mod selection;
 mod table;
 
 pub use batch::Batch;
-pub use draft::{Draft, parse_duration};
+pub use draft::{Draft, parse_clock_duration};
 pub use editor::{Editor, Segmentation};
 pub use error::{DraftError, EditorError};
 pub use selection::{Selection, select_new_clips, select_stored_clips};

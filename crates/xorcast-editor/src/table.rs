@@ -1,13 +1,14 @@
 //! The editor's CSV file: one row per clip.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use xorcast_api::{Clip, Forecast};
 use xorcast_csv::{CsvError, CsvReader, IdIndex, Row};
 use xorcast_proto::{validate_title, validate_weight};
 
-use crate::{Draft, EditorError, parse_duration};
+use crate::draft::parse_duration;
+use crate::{Draft, EditorError, parse_clock_duration};
 
 pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster", "low_rendition", "duration_s"];
 
@@ -16,19 +17,22 @@ pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
     let drafts = read_table(path, &["clip_id"], |row| {
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
-        let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| path.with_file_name(name)));
+        let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
         let title: Option<String> = row.parse_field("title")?;
         let title = title.map(|title| title.replace(['\n', '\t'], " "));
         title.as_deref().map_or(Ok(()), validate_title).map_err(|error| row.make_error(error))?;
-        let duration = row.parse_field::<Option<f64>>("duration_s")?.map(parse_duration).transpose();
+        let duration = match row.get_text("duration_s") {
+            text if text.contains(':') => Some(parse_clock_duration(text)),
+            _ => row.parse_field::<Option<f64>>("duration_s")?.map(parse_duration),
+        };
         let has_weight = !row.get_text("forecast_weight").is_empty();
         Ok(Draft {
             low_rendition: parse_path("low_rendition")?,
             poster: parse_path("poster")?,
             title,
             forecast_weight: has_weight.then(|| parse_weight(row)).transpose()?,
-            duration: duration.map_err(|error| row.make_error(error))?,
+            duration: duration.transpose().map_err(|error| row.make_error(error))?,
             ..Draft::default()
         })
     })?;
@@ -66,4 +70,35 @@ fn read_table(
 fn parse_weight(row: &Row) -> Result<f64, CsvError> {
     let weight = row.parse_field("forecast_weight")?;
     validate_weight(weight).map(|()| weight).map_err(|error| row.make_error(error))
+}
+
+/// A backslash separates directories, as on Windows, unless a file has it in its name.
+fn resolve_path(table_path: &Path, name: &str) -> PathBuf {
+    let path = table_path.with_file_name(name);
+    if path.exists() { path } else { table_path.with_file_name(name.replace('\\', "/")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn clock_times_and_windows_paths_are_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("clips.csv");
+        let read_duration = |text: &str| {
+            std::fs::write(&path, format!("clip_id;duration_s;poster\na;{text};posters\\a.jpg")).unwrap();
+            let draft = read_drafts(&path).ok()?.remove(0);
+            assert_eq!(draft.poster, Some(directory.path().join("posters/a.jpg")));
+            draft.duration
+        };
+        for text in ["90,5", "1:30.5", "00:01:30,5"] {
+            assert_eq!(read_duration(text), Some(Duration::from_millis(90_500)), "{text}");
+        }
+        for text in ["1:75", "00:01:30:12", "-1:30", "1:", "1.5:00"] {
+            assert_eq!(read_duration(text), None, "{text}");
+        }
+    }
 }

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
-    Draft, Editor, EditorError, Selection, parse_duration, read_forecast, select_new_clips, select_stored_clips,
+    Draft, Editor, EditorError, Selection, parse_clock_duration, read_forecast, select_new_clips, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
 
@@ -59,7 +59,7 @@ enum Action {
         /// [default: every clip without a duration]
         clip_ids: Vec<String>,
         /// The duration of files that state none.
-        #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_duration_option)]
+        #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_clock_duration)]
         duration: Option<Duration>,
     },
     /// Refuse new requests for clips, and purge them from phones.
@@ -103,7 +103,7 @@ struct FileOptions {
     #[command(flatten)]
     details: DetailOptions,
     /// The duration of files that state none. MP4 and MOV files state theirs.
-    #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_duration_option)]
+    #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_clock_duration)]
     duration: Option<Duration>,
     /// Let a file replace another kind of content, such as an image that replaces a video.
     #[arg(long)]
@@ -120,10 +120,6 @@ impl DetailOptions {
 fn parse_weight_option(text: &str) -> anyhow::Result<f64> {
     let weight = text.parse()?;
     Ok(validate_weight(weight).map(|()| weight)?)
-}
-
-fn parse_duration_option(text: &str) -> anyhow::Result<Duration> {
-    parse_duration(text.parse()?).map_err(anyhow::Error::msg)
 }
 
 pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
