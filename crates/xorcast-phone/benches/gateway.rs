@@ -8,7 +8,7 @@ use divan::counter::BytesCount;
 use xorcast_phone::gateway::{ClipSource, Gateway};
 use xorcast_phone::{ClipRequest, ClipVersion, Rendition, SourceBytes, create_buffer};
 use xorcast_phone_core::CompletedClip;
-use xorcast_proto::ContentId;
+use xorcast_proto::{ContentId, Geometry};
 
 const CLIP_SIZES: [usize; 3] = [1000, 3_000_000, 150_000_000];
 
@@ -45,7 +45,8 @@ fn measure_requests(bencher: Bencher, url: &str, size_bytes: usize) {
 #[divan::bench(args = CLIP_SIZES, sample_count = 30)]
 fn read_from_gateway(bencher: Bencher, size_bytes: usize) {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (gateway, listener) = runtime.block_on(async { Gateway::bind(0) }).unwrap();
+    let (gateway, listener) =
+        runtime.block_on(async { Gateway::bind(0, Geometry::for_clip_size(size_bytes as u64)) }).unwrap();
     runtime.spawn(gateway.clone().serve(listener, UnusedSource));
     let buffer = create_buffer(&std::env::temp_dir(), size_bytes as u64).unwrap();
     buffer.write_at(0, &vec![7; size_bytes]).unwrap();
@@ -57,6 +58,7 @@ fn read_from_gateway(bencher: Bencher, size_bytes: usize) {
         media_type: Default::default(),
     };
     let clip = gateway
+        .get_registry()
         .register_clip(CompletedClip { clip, buffer, source_bytes: SourceBytes::default() }, Rendition::Original);
     measure_requests(bencher, &clip.url, size_bytes);
 }

@@ -1,95 +1,17 @@
 //! The app's handle of a running phone.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{ClusterConfig, Rejection, Token, get_timestamp};
+use xorcast_net::get_timestamp;
 use xorcast_phone_core::Battery;
-use xorcast_phone_core::placement::FillProgress;
-use xorcast_proto::{CellId, Holding, Role};
+use xorcast_proto::CellId;
 
 use crate::driver::Driver;
-use crate::{
-    Catalog, Clip, ClipRequest, FillError, InvalidOrigin, RadioBackEnd, RequestError, SharingLimits, StartError,
-};
-
-/// The default of [`PhoneOptions::min_free_bytes`] in pieces: the buffers of one typical request.
-const DEFAULT_MIN_FREE_PIECES: u64 = 3 * xorcast_proto::TYPICAL_SOURCE_PIECES;
-
-#[derive(Clone, Debug)]
-pub struct PhoneOptions {
-    pub cluster: ClusterConfig,
-    pub token: Token,
-    /// Holds the cache, the consent and the clips being played. One phone can use it at a time.
-    pub data_directory: PathBuf,
-    pub ticket_cell: CellId,
-    /// Limit on everything stored except requested clips and the catalog's listing. Posters take precedence.
-    pub quota_bytes: u64,
-    /// The fill leaves this much of the file system free.
-    pub min_free_bytes: u64,
-    /// The index of the origin from which the phone tries to fill first. By default, phones spread evenly.
-    pub fill_origin: Option<usize>,
-    /// The gateway's port on 127.0.0.1. With 0, the default, the operating system chooses one.
-    pub gateway_port: u16,
-    pub radio: RadioBackEnd,
-    /// For tests: the share of its assignment that the phone downloads.
-    pub fill_fraction: f64,
-    /// For tests: receives each acknowledged placement report.
-    pub placement_records: Option<mpsc::UnboundedSender<PlacementRecord>>,
-}
-
-impl PhoneOptions {
-    pub fn new(
-        cluster: ClusterConfig,
-        token: Token,
-        data_directory: PathBuf,
-        ticket_cell: CellId,
-        quota_bytes: u64,
-    ) -> Self {
-        Self {
-            min_free_bytes: DEFAULT_MIN_FREE_PIECES * cluster.venue.geometry.piece_bytes(),
-            cluster,
-            token,
-            data_directory,
-            ticket_cell,
-            quota_bytes,
-            fill_origin: None,
-            gateway_port: 0,
-            radio: RadioBackEnd::default(),
-            fill_fraction: 1.0,
-            placement_records: None,
-        }
-    }
-}
-
-/// A report that a coordinator majority has recorded. Each holding replaces the record of its clip version; with
-/// `is_full`, the record holds nothing else.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlacementRecord {
-    pub role: Role,
-    pub sequence: u64,
-    pub is_full: bool,
-    pub holdings: Vec<Holding>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Status {
-    pub connected_replica_count: usize,
-    /// Why a replica refused the latest connection attempt, such as an expired token.
-    pub rejection: Option<Rejection>,
-    /// `None` without a radio link.
-    pub radio_cell: Option<CellId>,
-    pub has_consent: bool,
-    /// The phone has consent and a radio link, and is within its [`SharingLimits`].
-    pub is_sharing: bool,
-    pub fill: FillProgress,
-    pub fill_error: Option<FillError>,
-}
+use crate::{Catalog, Clip, ClipRequest, InvalidOrigin, PhoneOptions, RequestError, SharingLimits, StartError, Status};
 
 /// A running phone. Dropping it stops the phone.
 pub struct Phone {
@@ -191,7 +113,7 @@ impl Phone {
         self.driver.update_delivery(|delivery, now, outputs| delivery.set_battery(now, battery, outputs));
     }
 
-    /// Tells [`RadioBackEnd::Multicast`] the cell of the phone's access point. With `None`, the initial value, it has
+    /// Tells [`crate::RadioBackEnd::Multicast`] the cell of the phone's access point. With `None`, the initial value, it has
     /// no link.
     pub fn set_cell(&self, cell: Option<CellId>) {
         self.driver.access_point_cell.send_if_modified(|current| std::mem::replace(current, cell) != cell);
@@ -226,6 +148,12 @@ impl Phone {
                 }
             }
         }
+    }
+
+    /// Keeps a completed clip at its URL for a player that the caller cannot observe.
+    pub(crate) fn build_clip_retainer(&self, clip_id: String) -> impl FnOnce(&Clip) + use<> {
+        let gateway = Arc::downgrade(&self.driver.gateway);
+        move |clip| gateway.upgrade().into_iter().for_each(|gateway| gateway.retain_clip(&clip_id, clip))
     }
 
     /// Ends each open request with [`RequestError::Stopped`].

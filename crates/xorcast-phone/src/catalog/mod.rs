@@ -13,6 +13,7 @@ mod types;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::stream::{self, Stream};
 use tokio::sync::watch;
 use xorcast_coding::Listing;
 use xorcast_proto::{ListedClip, ListedFile, ListingSummary, MediaKind, MediaType, PieceMap, Rendition};
@@ -22,8 +23,9 @@ use self::posters::PosterRequests;
 use self::replicas::Replicas;
 use self::store::CatalogStore;
 pub use self::types::{CatalogClip, CatalogRendition, Poster, PosterError};
-use crate::gateway::Gateway;
+use crate::request::Registry;
 use crate::storage::DiskStorage;
+use crate::urls::{VersionKey, format_catalog_url, format_poster_url};
 use crate::{ClipVersion, PhoneOptions};
 
 /// Cheap to clone. It keeps its last listing after the phone has stopped.
@@ -36,7 +38,7 @@ struct Shared {
     poster_requests: PosterRequests,
     store: CatalogStore,
     storage: Weak<DiskStorage>,
-    gateway: Weak<Gateway>,
+    registry: Arc<Registry>,
 }
 
 #[derive(Clone, Default)]
@@ -50,7 +52,7 @@ struct State {
 
 impl Catalog {
     /// Reads the stored listing.
-    pub(crate) async fn open(options: &PhoneOptions, storage: &Arc<DiskStorage>, gateway: &Arc<Gateway>) -> Self {
+    pub(crate) async fn open(options: &PhoneOptions, storage: &Arc<DiskStorage>, registry: &Arc<Registry>) -> Self {
         let store = CatalogStore::new(options, storage);
         let state = State { listing: store.load_listing().await, ..State::default() };
         Self(Arc::new(Shared {
@@ -59,7 +61,7 @@ impl Catalog {
             poster_requests: PosterRequests::default(),
             store,
             storage: Arc::downgrade(storage),
-            gateway: Arc::downgrade(gateway),
+            registry: registry.clone(),
         }))
     }
 
@@ -96,6 +98,28 @@ impl Catalog {
         }
     }
 
+    /// Returns whether the clip that had `version` is known to have been taken down.
+    pub(crate) fn is_taken_down(&self, clip_id: &str, version: &ClipVersion) -> bool {
+        self.find_listed_clip(clip_id).is_none() && self.is_outdated(clip_id, version)
+    }
+
+    /// Returns the listed original of a clip.
+    pub(crate) fn find_current_version(&self, clip_id: &str) -> Option<ClipVersion> {
+        self.find_listed_clip(clip_id).as_ref().map(describe_original)
+    }
+
+    /// Returns the listed original that `key` names, and its clip ID.
+    pub(crate) fn find_listed_version(&self, key: VersionKey) -> Option<(String, ClipVersion)> {
+        let clip = self.get_listing().list_clips().find(|clip| key.matches(&describe_original(clip)))?;
+        let version = describe_original(&clip);
+        Some((clip.clip_id, version))
+    }
+
+    /// Yields after each change of the listing or its summary.
+    pub(crate) fn watch_changes(&self) -> impl Stream<Item = ()> + use<> {
+        stream::unfold(self.0.state.subscribe(), async |mut state| Some((state.changed().await.ok()?, state)))
+    }
+
     /// Lists the IDs that `name` can mean, in the order in which to request them. It may add a file extension to an ID.
     pub(crate) fn resolve_name<'a>(&self, name: &'a str) -> Vec<&'a str> {
         let Some((clip_id, extension)) = name.rsplit_once('.').filter(|_| self.find_listed_clip(name).is_none()) else {
@@ -113,6 +137,10 @@ impl Catalog {
         self.0.state.send_if_modified(|state| std::mem::replace(&mut state.is_fill_allowed, is_allowed) != is_allowed);
     }
 
+    pub(crate) fn is_synchronized(&self) -> bool {
+        self.0.state.borrow().summary.is_some()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.state.borrow().listing.list_clips().next().is_none()
     }
@@ -126,20 +154,18 @@ impl Catalog {
     }
 
     fn describe_clip(&self, clip: ListedClip) -> CatalogClip {
-        let gateway = self.0.gateway.upgrade();
+        let registry = &self.0.registry;
         let describe_file = |(rendition, file): (Rendition, &ListedFile)| CatalogRendition {
             rendition,
             size_bytes: file.size_bytes,
             media_type: file.media_type,
-            starts_from_cache: self.has_first_segment(file)
-                || gateway.as_ref().is_some_and(|gateway| gateway.has_whole_clip(file.clip_hash)),
+            starts_from_cache: self.has_first_segment(file) || registry.has_whole_clip(file.clip_hash),
         };
         let original = describe_file((Rendition::Original, &clip.original));
         let low_rendition = clip.low_rendition.as_ref().map(|file| describe_file((Rendition::Low, file)));
-        let format_url = |route| crate::gateway::format_url(gateway.as_deref(), route, &clip.clip_id);
         CatalogClip {
-            url: format_url("clips"),
-            poster_url: clip.poster.map(|_| format_url("posters")),
+            url: format_catalog_url(&registry.gateway_url, &describe_original(&clip)),
+            poster_url: clip.poster.map(|poster| format_poster_url(&registry.gateway_url, &clip.clip_id, &poster.hash)),
             clip_id: clip.clip_id,
             version: clip.version,
             title: clip.title,
@@ -159,6 +185,11 @@ impl Catalog {
         storage.cache.list_pieces(file.content, &mut pieces);
         pieces.into_iter().filter(|&piece| piece_map.locate_piece(piece).0 == 0).count() >= needed_count as usize
     }
+}
+
+fn describe_original(clip: &ListedClip) -> ClipVersion {
+    let ListedFile { content, clip_hash, size_bytes, media_type, .. } = clip.original;
+    ClipVersion { content, version: clip.version, clip_hash, size_bytes, media_type }
 }
 
 /// Any other suffix is part of a clip ID. Opaque content can be of any type, or the key of an encrypted HLS stream.

@@ -20,7 +20,7 @@ pub struct CatalogClip {
     pub starts_from_cache: bool,
     /// The original, then any low rendition.
     pub renditions: Vec<CatalogRendition>,
-    /// The gateway's URL of the current version's original. It is valid until the phone stops.
+    /// The gateway's URL of exactly this version's original. Its first read is a request, and later reads are not.
     pub url: String,
     pub poster_url: Option<String>,
 }

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use xorcast_proto::{CellId, Hash, Rendition, SourceBytes};
 
 use super::reader::ClipReader;
-use super::{Command, Event, RequestTag};
+use crate::messages::{Command, Event, RequestTag, encode_line};
 
 /// Limit on commands that wait for a phone to read its standard input.
 const MAX_QUEUED_COMMANDS: usize = 1024;
@@ -90,7 +90,7 @@ impl ConsoleClient {
         let (commands, mut queued_commands) = mpsc::channel(MAX_QUEUED_COMMANDS);
         tokio::spawn(async move {
             while let Some(command) = queued_commands.recv().await {
-                stdin.write_all(&super::messages::encode_line(&command)).await?;
+                stdin.write_all(&encode_line(&command)).await?;
             }
             io::Result::Ok(())
         });

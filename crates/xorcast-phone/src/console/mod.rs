@@ -4,16 +4,13 @@
 //! Only the parent process holds these pipes, so no other program can change the phone's consent.
 
 mod client;
-mod messages;
 mod reader;
-mod reports;
 mod server;
 
 pub use client::{ClientEvent, ConsoleClient, ProcessOptions, ReceivedClip};
-pub(crate) use messages::encode_line;
-pub use messages::{Command, Event, RequestTag};
-pub(crate) use reports::report_request;
 pub use server::Console;
+
+pub use crate::messages::{Command, Event, RequestTag};
 
 /// The environment variable from which `xorcast phone` reads the phone's token.
 pub const TOKEN_VARIABLE: &str = "XORCAST_PHONE_TOKEN";

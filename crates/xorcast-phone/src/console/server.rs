@@ -10,15 +10,16 @@ use futures_util::StreamExt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
-use super::{Command, Event, RequestTag, encode_line, report_request};
+use crate::messages::{Command, Event, RequestTag, encode_line};
 use crate::request::RequestHandle;
-use crate::{ClipRequest, FillProgress, Phone, PlacementRecord, Status};
+use crate::request_events::report_request;
+use crate::{Clip, ClipRequest, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// When this many events wait for the parent to read, the console stops reading commands.
 const MAX_QUEUED_EVENTS: usize = 256;
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-/// The URL of a `Completed` event is valid for at least this long.
+/// The URL of a `Completed` event is valid for at least this long, and afterwards while the gateway retains the clip.
 const CLIP_RETENTION: Duration = Duration::from_secs(30);
 /// At the end, the parent has this long to read the remaining events.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,7 +105,8 @@ impl Interpreter<'_> {
                     false => self.phone.request_clip(&clip_id),
                 };
                 self.requests.insert(tag, Arc::downgrade(&request));
-                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone()));
+                let retain_clip = self.phone.build_clip_retainer(clip_id);
+                tokio::spawn(forward_events(tag, request, is_streaming, self.events.clone(), retain_clip));
             }
             Command::Cancel { tag } => {
                 if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
@@ -132,13 +134,20 @@ impl Interpreter<'_> {
     }
 }
 
-async fn forward_events(tag: RequestTag, request: Arc<RequestHandle>, is_streaming: bool, events: mpsc::Sender<Event>) {
+async fn forward_events(
+    tag: RequestTag,
+    request: Arc<RequestHandle>,
+    is_streaming: bool,
+    events: mpsc::Sender<Event>,
+    retain_clip: impl FnOnce(&Clip),
+) {
     let mut reports = pin!(report_request(tag, request.clone(), is_streaming));
     while let Some(event) = reports.next().await {
         _ = events.send(event).await;
     }
     drop(events);
-    if request.wait_for_clip().await.is_ok() {
+    if let Ok(clip) = request.wait_for_clip().await {
+        retain_clip(&clip);
         tokio::time::sleep(CLIP_RETENTION).await;
     }
 }

@@ -14,7 +14,7 @@ use xorcast_radio::RadioCommand;
 use super::Driver;
 use crate::files::run_blocking;
 use crate::gateway::ClipSource;
-use crate::request::RequestPublisher;
+use crate::request::{RequestControl, RequestPublisher};
 use crate::settings::Settings;
 use crate::{ClipRequest, RequestError, Status};
 
@@ -120,23 +120,14 @@ impl Driver {
             // The clock keeps serials increasing across restarts, even with a wiped disk.
             state.last_serial = now.0.max(state.last_serial + 1);
             let serial = RequestSerial(state.last_serial);
-            let (publisher, request) =
-                RequestPublisher::with_driver(self.gateway.clone(), serial, Arc::downgrade(self));
+            let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
+            let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
             state.requests.insert(serial, publisher);
             state.machine.request_clip(now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
             request
         });
         self.fail_requests_if_rejected();
         request
-    }
-
-    pub fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
-        self.update_delivery_state(|state, now| {
-            if let Some(request) = state.requests.remove(&serial) {
-                state.machine.cancel_request(now, serial, &mut state.outputs);
-                request.publish_error(error);
-            }
-        });
     }
 
     fn fail_requests(&self, error: RequestError) {
@@ -203,6 +194,21 @@ impl Driver {
             self.update_delivery(|delivery, now, outputs| delivery.handle_job_result(now, result, outputs));
             idle_workspace = (!queue.is_empty()).then_some(workspace);
         }
+    }
+}
+
+impl RequestControl for Driver {
+    fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
+        self.update_delivery_state(|state, now| {
+            if let Some(request) = state.requests.remove(&serial) {
+                state.machine.cancel_request(now, serial, &mut state.outputs);
+                request.publish_error(error);
+            }
+        });
+    }
+
+    fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64> {
+        self.update_delivery(|delivery, _, _| delivery.get_received_fraction(serial))
     }
 }
 

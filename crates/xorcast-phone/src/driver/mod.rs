@@ -29,7 +29,6 @@ use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
 use self::quota::Quota;
-pub use self::radio::RadioBackEnd;
 use self::timer::Timer;
 use crate::files::run_blocking;
 use crate::gateway::Gateway;
@@ -68,7 +67,7 @@ impl Driver {
         .await?;
         let (storage, geometry) = (Arc::new(storage), cluster.venue.geometry);
         let decode_mb_s = run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry)).await;
-        let (gateway, listener) = Gateway::bind(options.gateway_port).map_err(StartError::Gateway)?;
+        let (gateway, listener) = Gateway::bind(options.gateway_port, geometry).map_err(StartError::Gateway)?;
 
         let config = PhoneConfig {
             phone,
@@ -90,7 +89,7 @@ impl Driver {
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
-            catalog: Catalog::open(&options, &storage, &gateway).await,
+            catalog: Catalog::open(&options, &storage, gateway.get_registry()).await,
             quota: Mutex::new(Quota { total_bytes: options.quota_bytes, poster_bytes: 0 }),
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),

@@ -1,7 +1,6 @@
 //! The link between the radio and the state machines.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
@@ -10,18 +9,7 @@ use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioCommand, RadioEvent
 
 use super::Driver;
 use super::configuration::Credentials;
-use crate::PhoneOptions;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum RadioBackEnd {
-    /// The origin serves the phone's requests, and the phone never transmits.
-    None,
-    /// The simulated bus of the cluster configuration. If it lists none, the phone has no radio.
-    #[default]
-    Bus,
-    /// UDP multicast. `interface` is a local address, or `0.0.0.0` for the interface that routes `group`.
-    Multicast { group: SocketAddrV4, interface: Ipv4Addr },
-}
+use crate::{PhoneOptions, RadioBackEnd};
 
 impl RadioBackEnd {
     fn is_affected(self, previous: &Credentials, next: &Credentials) -> bool {

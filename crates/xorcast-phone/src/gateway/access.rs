@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{StatusCode, header};
@@ -12,7 +12,7 @@ use xorcast_coding::format_hash;
 use xorcast_net::generate_random_bytes;
 
 use super::body::build_full_body;
-use super::response::{HttpError, Response, VALID_HEADERS};
+use super::response::{ALLOWED_METHODS, HttpError, Response, VALID_HEADERS};
 use crate::InvalidOrigin;
 
 /// 128 random bits.
@@ -55,7 +55,7 @@ fn forbid_request<T>(message: &str) -> Result<T, HttpError> {
     Err(HttpError::new(StatusCode::FORBIDDEN, message))
 }
 
-fn get_header(request: &Parts, name: header::HeaderName) -> Option<&str> {
+fn get_header(request: &Parts, name: HeaderName) -> Option<&str> {
     request.headers.get(name).and_then(|value| value.to_str().ok())
 }
 
@@ -93,6 +93,15 @@ impl AllowedOrigins {
             Some(site) if site != "none" && site != "same-origin" => header::REFERER,
             _ => return Ok(None),
         };
+        // From an HTTPS page, a browser sends no Referer to an HTTP URL. The secret alone then authorizes a media
+        // element, whose response the page cannot read.
+        let destination = get_header(request, HeaderName::from_static("sec-fetch-dest"));
+        if !request.headers.contains_key(&page_header)
+            && matches!(destination, Some("audio" | "image" | "video"))
+            && !self.0.read().is_empty()
+        {
+            return Ok(None);
+        }
         match get_header(request, page_header).and_then(|url| format_origin(&Url::parse(url).ok()?)) {
             Some(origin) if self.0.read().contains(&origin) => Ok(Some(origin)),
             _ => forbid_request("the app has not allowed this web page's origin"),
@@ -104,6 +113,7 @@ pub(super) fn build_preflight_response() -> Response {
     let builder = hyper::Response::builder()
         .status(StatusCode::NO_CONTENT)
         .header(header::ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
+        .header(header::ACCESS_CONTROL_ALLOW_METHODS, ALLOWED_METHODS)
         .header("access-control-allow-private-network", "true");
     builder.body(build_full_body("")).expect(VALID_HEADERS)
 }

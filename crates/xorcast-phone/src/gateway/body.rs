@@ -9,11 +9,11 @@ use futures_util::stream::{self, Stream, TryStreamExt};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Frame;
-use xorcast_phone_core::Buffer;
 
-use super::sessions::Lease;
-use crate::request::{RequestHandle, read_buffer};
-use crate::{ClipStream, ClipVersion, RequestError};
+use super::pins::PinGuard;
+use crate::ClipVersion;
+use crate::request::{Registry, VersionData};
+use crate::urls::VersionKey;
 
 const CHUNK_BYTES: usize = 120 << 10;
 
@@ -27,41 +27,38 @@ pub(super) fn build_streamed_body(chunks: impl Stream<Item = io::Result<Vec<u8>>
     StreamBody::new(chunks.map_ok(|chunk| Frame::data(chunk.into()))).boxed_unsync()
 }
 
-pub(super) enum Content {
-    Complete(Arc<dyn Buffer>),
-    Arriving { stream: ClipStream, _lease: Option<Lease> },
+/// Reads one version. It keeps `data` alive, and with it an unfinished download.
+pub(super) struct VersionReader {
+    pub version: ClipVersion,
+    pub data: VersionData,
+    pub registry: Arc<Registry>,
+    pub _pin: Option<PinGuard>,
 }
 
-impl Content {
-    /// Waits for the acceptance. A request that has failed since then is an error.
-    pub async fn open_stream(
-        request: &Arc<RequestHandle>,
-        lease: Option<Lease>,
-    ) -> Result<(ClipVersion, Self), RequestError> {
-        let stream = request.wait_for_stream().await?;
-        if !request.is_open() {
-            stream.wait_for_clip().await?;
-        }
-        Ok((stream.version, Self::Arriving { stream, _lease: lease }))
-    }
-
-    /// A clip was written moments ago, so reads come from the page cache and do not block.
-    async fn read_chunk(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let max_bytes = (range.end - range.start).min(CHUNK_BYTES as u64) as usize;
-        match self {
-            Self::Complete(buffer) => read_buffer(&**buffer, range, max_bytes),
-            Self::Arriving { stream, .. } => stream.read_bytes(range.start, max_bytes).await.map_err(io::Error::other),
+impl VersionReader {
+    /// Requests for the same version share a URL. When the one being read fails or is cancelled, another takes over.
+    async fn read_chunk(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let key = VersionKey { clip_hash: self.version.clip_hash, content: Some(self.version.content) };
+        loop {
+            let error = match self.data.read_bytes(range.clone(), CHUNK_BYTES).await {
+                Ok(chunk) => return Ok(chunk),
+                Err(error) => error,
+            };
+            match self.data.get_error().and_then(|_| self.registry.find_data(key)) {
+                Some((_, data)) if data.get_error().is_none() => self.data = data,
+                _ => return Err(io::Error::other(error)),
+            }
         }
     }
 
     pub fn into_body(self, range: Range<u64>) -> Body {
-        build_streamed_body(stream::try_unfold((self, range), |(content, range)| async move {
+        build_streamed_body(stream::try_unfold((self, range), |(mut reader, range)| async move {
             if range.is_empty() {
                 return Ok(None);
             }
-            let chunk = content.read_chunk(range.clone()).await?;
+            let chunk = reader.read_chunk(range.clone()).await?;
             let remaining_range = range.start + chunk.len() as u64..range.end;
-            Ok(Some((chunk, (content, remaining_range))))
+            Ok(Some((chunk, (reader, remaining_range))))
         }))
     }
 }

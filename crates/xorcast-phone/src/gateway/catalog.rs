@@ -4,29 +4,21 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
 use hyper::StatusCode;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use super::body::{build_full_body, build_streamed_body};
+use super::names::decode_clip_id;
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
-use super::{Gateway, decode_clip_id};
 use crate::{Catalog, CatalogClip};
 
 /// A phone that has just started, and has no stored clip, waits this long for its first listing.
 const FIRST_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
-/// All but the unreserved characters of RFC 3986.
-const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 #[derive(Serialize)]
 struct CatalogBody {
     /// `false` while the listing is the stored one of an earlier run.
     is_synchronized: bool,
     clips: Vec<CatalogClip>,
-}
-
-/// Without a `gateway`, which has stopped, the result is only a path.
-pub(crate) fn format_url(gateway: Option<&Gateway>, route: &str, clip_id: &str) -> String {
-    format!("{}/{route}/{}", gateway.map_or("", Gateway::get_url), utf8_percent_encode(clip_id, RESERVED_CHARACTERS))
 }
 
 /// Returns `None` if `path` is not one of the catalog's.

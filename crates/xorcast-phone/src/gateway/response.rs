@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use futures_util::stream::{self, StreamExt};
 use headers::{ETag, HeaderMapExt, IfMatch, IfNoneMatch};
 use http_range::{HttpRange, HttpRangeParseError};
 use hyper::header::{self, HeaderName, HeaderValue};
@@ -11,13 +10,13 @@ use hyper::http::response::Builder;
 use hyper::{Method, StatusCode};
 use xorcast_coding::format_hash;
 use xorcast_phone_core::DownloadError;
-use xorcast_proto::RefusalReason;
+use xorcast_proto::{MediaType, RefusalReason};
 
-use super::body::{Body, Content, build_full_body, build_streamed_body};
-use crate::console::{encode_line, report_request};
-use crate::{ClipRequest, ClipVersion, RequestError};
+use super::body::{Body, VersionReader, build_full_body};
+use crate::{ClipVersion, RequestError};
 
 pub(super) const VALID_HEADERS: &str = "the header values are ASCII";
+pub(super) const ALLOWED_METHODS: &str = "GET, HEAD, DELETE";
 
 pub(super) type Response = hyper::Response<Body>;
 
@@ -37,7 +36,7 @@ pub(super) struct HttpError {
 
 impl HttpError {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
-        let header = (status == StatusCode::METHOD_NOT_ALLOWED).then(|| (header::ALLOW, "GET, HEAD".to_owned()));
+        let header = (status == StatusCode::METHOD_NOT_ALLOWED).then(|| (header::ALLOW, ALLOWED_METHODS.to_owned()));
         Self { status, message: message.to_string(), header }
     }
 
@@ -66,13 +65,44 @@ impl From<RequestError> for HttpError {
     }
 }
 
-pub(super) fn build_clip_response(
-    request: &Parts,
-    version: ClipVersion,
-    content: Content,
-) -> Result<Response, HttpError> {
-    let (size_bytes, entity_tag) = (version.size_bytes, format!("\"{}\"", format_hash(&version.clip_hash)));
-    let mut builder = start_response(StatusCode::OK, version.media_type.as_str()).header(header::ETAG, &entity_tag);
+/// The file that a URL names.
+pub(super) struct Representation {
+    pub version: u32,
+    pub media_type: MediaType,
+    /// With its quotes.
+    pub entity_tag: String,
+    /// The file's bytes within the clip.
+    pub range: Range<u64>,
+}
+
+impl From<ClipVersion> for Representation {
+    fn from(ClipVersion { version, clip_hash, size_bytes, media_type, .. }: ClipVersion) -> Self {
+        Self { version, media_type, entity_tag: format!("\"{}\"", format_hash(&clip_hash)), range: 0..size_bytes }
+    }
+}
+
+/// The status and the headers, which need none of the clip's bytes.
+pub(super) struct ResponseHead {
+    builder: Builder,
+    /// The clip's bytes that the body consists of. It is empty for `HEAD` and for status 304.
+    body_range: Range<u64>,
+}
+
+impl ResponseHead {
+    pub fn has_body(&self) -> bool {
+        !self.body_range.is_empty()
+    }
+
+    /// `reader` is required if [`Self::has_body`].
+    pub fn into_response(self, reader: Option<VersionReader>) -> Response {
+        let body = reader.map_or_else(|| build_full_body(""), |reader| reader.into_body(self.body_range));
+        self.builder.body(body).expect(VALID_HEADERS)
+    }
+}
+
+pub(super) fn build_response_head(request: &Parts, file: Representation) -> Result<ResponseHead, HttpError> {
+    let (size_bytes, entity_tag) = (file.range.end - file.range.start, file.entity_tag);
+    let mut builder = start_response(StatusCode::OK, file.media_type.as_str()).header(header::ETAG, &entity_tag);
     // RFC 9110, section 13.2.2. A clip has no modification date, so the conditions on dates do not apply.
     let current_tag: ETag = entity_tag.parse().expect("a quoted hash is an entity tag");
     if request.headers.typed_get::<IfMatch>().is_some_and(|condition| !condition.precondition_passes(&current_tag)) {
@@ -81,7 +111,7 @@ pub(super) fn build_clip_response(
     }
     if request.headers.typed_get::<IfNoneMatch>().is_some_and(|condition| !condition.precondition_passes(&current_tag))
     {
-        return Ok(builder.status(StatusCode::NOT_MODIFIED).body(build_full_body("")).expect(VALID_HEADERS));
+        return Ok(ResponseHead { builder: builder.status(StatusCode::NOT_MODIFIED), body_range: 0..0 });
     }
     let range = select_range(request, size_bytes, &entity_tag)?;
     if let Some(Range { start, end }) = range {
@@ -89,12 +119,12 @@ pub(super) fn build_clip_response(
         builder = builder.status(StatusCode::PARTIAL_CONTENT).header(header::CONTENT_RANGE, content_range);
     }
     let range = range.unwrap_or(0..size_bytes);
-    let response = builder
+    let builder = builder
         .header(header::CONTENT_LENGTH, range.end - range.start)
         .header(header::ACCEPT_RANGES, "bytes")
-        .header("xorcast-version", version.version)
-        .body(content.into_body(range));
-    Ok(response.expect(VALID_HEADERS))
+        .header("xorcast-version", file.version);
+    let body_range = file.range.start + range.start..file.range.start + range.end;
+    Ok(ResponseHead { builder, body_range: if request.method == Method::HEAD { 0..0 } else { body_range } })
 }
 
 /// Returns `None` for the whole clip, which RFC 9110 also permits for a malformed or multipart range.
@@ -113,16 +143,4 @@ fn select_range(request: &Parts, size_bytes: u64, entity_tag: &str) -> Result<Op
         }),
         _ => Ok(None),
     }
-}
-
-/// After the acceptance, writes the console's events of the request, and holds it until the client disconnects.
-pub(super) async fn build_events_response(request: ClipRequest) -> Result<Response, HttpError> {
-    request.wait_for_acceptance().await?;
-    let lines = report_request(0, request.0.clone(), true).map(|event| Ok(encode_line(&event)));
-    let hold_request = stream::once(async move {
-        let _request = request;
-        std::future::pending().await
-    });
-    let body = build_streamed_body(lines.chain(hold_request));
-    Ok(start_response(StatusCode::OK, "application/jsonl").body(body).expect(VALID_HEADERS))
 }

@@ -11,10 +11,10 @@ use reqwest::{Method, Response};
 use tokio::net::TcpStream;
 use xorcast_coding::build_manifest;
 use xorcast_net::build_loopback_client;
-use xorcast_phone::gateway::{ClipSource, Gateway, RequestPublisher};
+use xorcast_phone::gateway::{ClipSource, Gateway, Listener, RequestPublisher};
 use xorcast_phone::{ClipRequest, ClipVersion, RefusalReason, Rendition, SourceBytes};
 use xorcast_phone_core::{AcceptedClip, Buffer, CompletedClip, MemoryBuffer, RequestEvent};
-use xorcast_proto::{ContentId, Geometry, Playback, Signed};
+use xorcast_proto::{ContentId, Geometry, Playback, RequestSerial, Signed};
 
 const CLIP_BYTES: usize = 1_000_000;
 /// A player reads the end of the file first.
@@ -78,7 +78,7 @@ impl FixedSource {
 impl ClipSource for FixedSource {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest {
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        let (publisher, request) = RequestPublisher::new(self.gateway.clone());
+        let (publisher, request) = RequestPublisher::new(self.gateway.get_registry().clone(), RequestSerial(0), None);
         let accepted = build_acceptance(if allows_low_rendition { Rendition::Low } else { Rendition::Original });
         let build_refusal = |reason| RequestEvent::Refused { reason, retry_after: Duration::from_millis(2100) };
         let events = match clip_id {
@@ -96,8 +96,12 @@ impl ClipSource for FixedSource {
     }
 }
 
+fn bind_gateway() -> (Arc<Gateway>, Listener) {
+    Gateway::bind(0, Geometry::for_clip_size(CLIP_BYTES as u64)).unwrap()
+}
+
 fn start_gateway() -> (Arc<Gateway>, FixedSource) {
-    let (gateway, listener) = Gateway::bind(0).unwrap();
+    let (gateway, listener) = bind_gateway();
     let source = FixedSource::new(&gateway);
     tokio::spawn(gateway.clone().serve(listener, source.clone()));
     (gateway, source)
@@ -179,12 +183,45 @@ async fn clip_ids_are_percent_decoded_and_refusals_have_their_status() {
 #[tokio::test]
 async fn version_url_works_while_the_clip_exists() {
     let (gateway, source) = start_gateway();
-    let clip = gateway.register_clip(build_clip(), Rendition::Original);
-    let url = gateway.register_clip(build_clip(), Rendition::Original).url.clone();
+    let clip = gateway.get_registry().register_clip(build_clip(), Rendition::Original);
+    let url = gateway.get_registry().register_clip(build_clip(), Rendition::Original).url.clone();
     assert_eq!(send_request(Method::GET, &url, &[]).await.bytes().await.unwrap(), generate_content());
     drop(clip);
     assert_eq!(send_request(Method::GET, &url, &[]).await.status(), 404);
     assert_eq!(source.count_requests(), 0);
+}
+
+#[tokio::test]
+async fn one_file_under_two_ids_has_two_urls_with_their_own_versions() {
+    let (gateway, _) = start_gateway();
+    let clips = [1, 2].map(|number| {
+        let mut clip = build_clip();
+        (clip.clip.content, clip.clip.version) = (ContentId(number), number);
+        gateway.get_registry().register_clip(clip, Rendition::Original)
+    });
+    for (clip, expected_version) in clips.iter().zip(["1", "2"]) {
+        assert_eq!(send_request(Method::GET, &clip.url, &[]).await.headers()["xorcast-version"], expected_version);
+    }
+    let hash_url = format!("{}/versions/{}.mp4", gateway.get_url(), "ab".repeat(32));
+    assert_eq!(send_request(Method::GET, &hash_url, &[]).await.bytes().await.unwrap(), generate_content());
+}
+
+#[tokio::test]
+async fn media_element_of_an_https_page_needs_no_referer() {
+    let (gateway, _) = start_gateway();
+    let get_status = async |destination, referer: Option<&str>| {
+        let mut headers = vec![("sec-fetch-site", "cross-site"), ("sec-fetch-dest", destination)];
+        headers.extend(referer.map(|referer| ("referer", referer)));
+        get_clip(&gateway, "goal", &headers).await.status()
+    };
+    assert_eq!(get_status("video", None).await, 403);
+    gateway.allow_origin("https://app.example").unwrap();
+    for (destination, expected_status) in
+        [("video", 200), ("audio", 200), ("image", 200), ("script", 403), ("iframe", 403)]
+    {
+        assert_eq!(get_status(destination, None).await, expected_status, "{destination}");
+    }
+    assert_eq!(get_status("video", Some("http://other.example/")).await, 403);
 }
 
 #[tokio::test]

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use tokio::time::timeout;
-use xorcast_phone::DownloadError;
-use xorcast_phone::gateway::{IDLE_DOWNLOAD_TIMEOUT, MAX_IDLE_DOWNLOADS};
+use xorcast_phone::gateway::{IDLE_DOWNLOAD_TIMEOUT, MAX_IDLE_DOWNLOADS, MAX_PAGE_STREAMS};
+use xorcast_phone::{DownloadError, RequestError};
 
 use super::*;
 
@@ -33,8 +33,8 @@ async fn read_until_silence(response: &mut Response) -> Vec<u8> {
 async fn probes_ranges_and_reconnections_share_one_download_and_get_only_verified_bytes() {
     let ((gateway, source), content) = (start_gateway(), generate_content());
     let url = format!("{}/clips/slow", gateway.get_url());
-    assert_eq!(send_request(Method::HEAD, &url, &[]).await.headers()["content-length"], "1000000");
     let mut response = send_request(Method::GET, &url, &[]).await;
+    assert_eq!(send_request(Method::HEAD, &url, &[]).await.headers()["content-length"], "1000000");
     assert!(timeout(SILENCE_DURATION, response.chunk()).await.is_err());
 
     let download = source.take_download();
@@ -84,7 +84,7 @@ async fn downloads_without_a_reader_are_cancelled() {
     let (mut downloads, mut released_at) = (Vec::new(), Instant::now());
     for index in 0..=MAX_IDLE_DOWNLOADS {
         released_at = Instant::now();
-        send_request(Method::HEAD, &format!("{}/clips/slow{index}", gateway.get_url()), &[]).await;
+        drop(get_clip(&gateway, &format!("slow{index}"), &[]).await);
         downloads.push(source.take_download());
     }
     timeout(IDLE_DOWNLOAD_TIMEOUT / 2, downloads[0].publisher.wait_until_dropped()).await.unwrap();
@@ -113,8 +113,67 @@ async fn event_stream_holds_its_request_until_the_client_disconnects() {
 }
 
 #[tokio::test]
+async fn reader_continues_with_another_request_for_its_version_when_one_is_cancelled() {
+    for cancelled_index in 0..2 {
+        let ((_gateway, source), content) = (start_gateway(), generate_content());
+        let (mut streams, mut downloads, mut responses) = (Vec::new(), Vec::new(), Vec::new());
+        for index in 0..2 {
+            streams.push(source.request_clip("slow", false).wait_for_stream().await.unwrap());
+            downloads.push(source.take_download());
+            publish_prefix(&downloads[index], TRAILER_BYTES + 5000);
+            responses.push(send_request(Method::GET, &streams[index].url, &[]).await);
+        }
+        downloads.remove(cancelled_index).publisher.publish_error(RequestError::Cancelled);
+        assert_eq!(send_request(Method::HEAD, &streams[1 - cancelled_index].url, &[]).await.status(), 200);
+        publish_prefix(&downloads[0], CLIP_BYTES as u64);
+        for response in responses {
+            assert!(response.bytes().await.unwrap() == content);
+        }
+    }
+}
+
+#[tokio::test]
+async fn response_without_a_body_leaves_no_download() {
+    let (gateway, source) = start_gateway();
+    for (method, path, headers) in [
+        (Method::HEAD, "clips/slow", &[][..]),
+        (Method::HEAD, "streams/slow", &[]),
+        (Method::GET, "clips/slow", &[("if-none-match", "*")]),
+        (Method::GET, "clips/slow", &[("range", "bytes=2000000-")]),
+    ] {
+        let _response = send_request(method, &format!("{}/{path}", gateway.get_url()), headers).await;
+        timeout(IDLE_DOWNLOAD_TIMEOUT / 2, source.take_download().publisher.wait_until_dropped()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn older_streams_of_a_page_end_and_stay_pinned_until_deleted() {
+    let ((gateway, source), origin) = (start_gateway(), "https://app.example");
+    gateway.allow_origin(origin).unwrap();
+    let mut responses = Vec::new();
+    for _ in 0..8 {
+        let url = format!("{}/streams/slow", gateway.get_url());
+        responses.push(send_request(Method::GET, &url, &[("origin", origin)]).await);
+    }
+    let mut url = String::new();
+    for response in responses.drain(..8 - MAX_PAGE_STREAMS) {
+        let accepted: serde_json::Value = timeout(TIMEOUT, response.json()).await.unwrap().unwrap();
+        url = accepted["url"].as_str().unwrap().to_owned();
+    }
+    drop(responses);
+    let downloads = std::mem::take(&mut *source.downloads.lock());
+    for download in &downloads[8 - MAX_PAGE_STREAMS..] {
+        timeout(TIMEOUT, download.publisher.wait_until_dropped()).await.unwrap();
+    }
+    assert_eq!(send_request(Method::HEAD, &url, &[]).await.status(), 200);
+    assert_eq!(send_request(Method::DELETE, &url, &[("origin", origin)]).await.status(), 204);
+    timeout(TIMEOUT, downloads[0].publisher.wait_until_dropped()).await.unwrap();
+    assert_eq!(send_request(Method::HEAD, &url, &[]).await.status(), 404);
+}
+
+#[tokio::test]
 async fn gateway_binds_its_port_again_after_losing_its_socket() {
-    let (gateway, listener) = Gateway::bind(0).unwrap();
+    let (gateway, listener) = bind_gateway();
     let socket = rustix::io::dup(listener.get_socket().unwrap()).unwrap();
     tokio::spawn(gateway.clone().serve(listener, FixedSource::new(&gateway)));
     assert_eq!(get_clip(&gateway, "goal", &[]).await.status(), 200);

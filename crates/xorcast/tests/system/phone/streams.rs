@@ -1,8 +1,11 @@
 //! Streams of the library, against a cluster.
 
+use std::time::Duration;
+
 use xorcast_harness::{NodeId, PhoneOptions, wait_until};
 use xorcast_net::build_loopback_client;
 use xorcast_phone::console::Command;
+use xorcast_phone::gateway::IDLE_DOWNLOAD_TIMEOUT;
 use xorcast_phone::{Phone, damage_cache};
 
 use super::*;
@@ -91,5 +94,64 @@ async fn corrupting_senders_and_a_damaged_cache_get_no_wrong_byte_to_a_player() 
         peer_bytes += stream.wait_for_clip().await?.source_bytes.plain;
     }
     assert!(peer_bytes > 0);
+    Ok(())
+}
+
+/// Returns the `url` of a listed clip, once the listing has `version` of it.
+async fn wait_for_catalog_url(phone: &Phone, clip_id: &str, version: u32) -> Result<String> {
+    let find_clip = || phone.get_catalog().find_clip(clip_id).filter(|clip| clip.version == version);
+    wait_until("the listing", TIMEOUT, async || Ok(find_clip().is_some())).await?;
+    Ok(find_clip().unwrap().url)
+}
+
+#[tokio::test]
+async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(2).await?;
+    let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
+    let [url, unread_url] = [wait_for_catalog_url(&phone, "0", 1).await?, wait_for_catalog_url(&phone, "1", 1).await?];
+    let mut replacements = Vec::new();
+    for clip_id in ["0", "1"] {
+        replacements.push(cluster.operator.upload_clip(generate_clip(clip_id, 7)).await?);
+    }
+    cluster.operator.start_match().await?;
+
+    // The player leaves before the first byte, for longer than a download of `/clips/{id}` would last.
+    cluster.pause_node(NodeId::Origin(0));
+    assert_eq!(client.get(&url).send().await?.status(), 200);
+    cluster.operator.api.publish_clips(&replacements).await?;
+    tokio::time::sleep(IDLE_DOWNLOAD_TIMEOUT + Duration::from_millis(200)).await;
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    let new_url = wait_for_catalog_url(&phone, "0", 2).await?;
+    // New requests are refused until the origin has its lease again.
+    wait_until("an acceptance", TIMEOUT, async || Ok(client.get(&new_url).send().await?.status() != 503)).await?;
+    assert!(client.get(&new_url).send().await?.bytes().await? == generate_clip("0", 7).content);
+    assert_eq!(client.get(&unread_url).send().await?.status(), 404);
+
+    // More reads than a phone's rate limit admits.
+    let content = generate_clip("0", 0).content;
+    for offset in (0..300).map(|index| index * 1000) {
+        let response = client.get(&url).header("range", format!("bytes={offset}-{}", offset + 999)).send().await?;
+        assert_eq!(response.headers()["xorcast-version"], "1");
+        assert_eq!(response.bytes().await?, content[offset..offset + 1000]);
+    }
+    cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
+    for url in [url, new_url] {
+        wait_until("the takedown", TIMEOUT, async || Ok(client.get(&url).send().await?.status() == 404)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn head_is_answered_without_an_admission() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(1).await?;
+    let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
+    let catalog_url = wait_for_catalog_url(&phone, "0", 1).await?;
+    cluster.stop_nodes().await;
+    for url in [catalog_url, format!("{}/clips/0", phone.get_gateway_url())] {
+        assert_eq!(client.head(url).send().await?.headers()["content-length"], CLIP_BYTES.to_string());
+    }
+    assert_eq!(client.head(format!("{}/streams/0", phone.get_gateway_url())).send().await?.status(), 200);
     Ok(())
 }

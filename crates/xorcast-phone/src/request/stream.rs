@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use xorcast_phone_core::{ClipVersion, DownloadError};
+use xorcast_phone_core::{AcceptedClip, ClipVersion};
 use xorcast_proto::Rendition;
 
-use crate::request::{RequestHandle, RequestState, read_buffer};
-use crate::{Clip, RequestError};
+use super::clip::Clip;
+use super::handle::RequestHandle;
+use crate::error::RequestError;
+use crate::urls::format_version_url;
 
 /// An accepted request. It pins its version, through a replacement or takedown. When the last clone is dropped and no
 /// player reads its URL, an unfinished download is cancelled.
@@ -17,25 +19,24 @@ pub struct ClipStream {
     pub rendition: Rendition,
     /// The gateway serves exactly this version at this URL, each byte as soon as it is verified.
     pub url: String,
-    pub(crate) request: Arc<RequestHandle>,
+    request: Arc<RequestHandle>,
 }
 
 impl ClipStream {
+    /// Waits for the acceptance.
+    pub(crate) async fn open(request: &Arc<RequestHandle>) -> Result<Self, RequestError> {
+        let AcceptedClip { clip: version, rendition, .. } = request.wait_for_acceptance().await?;
+        let url = format_version_url(&request.gateway_url, &version);
+        Ok(Self { version, rendition, url, request: request.clone() })
+    }
+
     /// Waits until the byte at `offset` is verified, and returns up to `max_bytes` from there on. The result is empty
     /// only at the clip's end, or if `max_bytes` is 0.
     pub async fn read_bytes(&self, offset: u64, max_bytes: usize) -> Result<Vec<u8>, RequestError> {
         if offset >= self.version.size_bytes {
             return Ok(Vec::new());
         }
-        let find_readable_end = |state: &RequestState| match &state.result {
-            Some(result) => Some(result.clone().map(|clip| (clip.buffer, clip.version.size_bytes))),
-            None => {
-                let range = state.readable_ranges.iter().find(|range| range.contains(&offset))?;
-                Some(Ok((state.acceptance.as_ref()?.buffer.clone(), range.end)))
-            }
-        };
-        let (buffer, end) = self.request.wait_for_state(find_readable_end).await?;
-        Ok(read_buffer(&*buffer, offset..end, max_bytes).map_err(DownloadError::from)?)
+        self.request.read_bytes(offset..self.version.size_bytes, max_bytes).await
     }
 
     /// Waits until the whole clip has arrived and matches its published hash.

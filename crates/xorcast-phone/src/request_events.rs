@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures_util::stream::{self, Stream};
 
-use super::{Event, RequestTag};
 use crate::RequestError;
-use crate::request::{RequestHandle, RequestState};
+use crate::messages::{Event, RequestTag};
+use crate::request::{ClipStream, RequestHandle, RequestState};
 
 enum Stage {
     Undecided,
@@ -22,7 +22,7 @@ pub(crate) fn report_request(
 ) -> impl Stream<Item = Event> + Send {
     stream::unfold((request, Stage::Undecided), move |(request, stage)| async move {
         let result = match stage {
-            Stage::Undecided => request.wait_for_stream().await.map(|stream| {
+            Stage::Undecided => ClipStream::open(&request).await.map(|stream| {
                 let (version, size_bytes) = (stream.version.version, stream.version.size_bytes);
                 let (serial, rendition, url) = (request.serial, stream.rendition, stream.url);
                 let event = Event::Accepted { tag, serial, version, size_bytes, rendition, url };

@@ -1,4 +1,4 @@
-//! The lines of the console.
+//! The lines of the console. The gateway's `/streams/{id}` writes the events of a request too.
 
 use std::ops::Range;
 

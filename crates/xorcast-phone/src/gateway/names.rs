@@ -1,0 +1,43 @@
+//! `/clips/{id}`: the current version of a clip.
+
+use hyper::StatusCode;
+use hyper::http::request::Parts;
+use percent_encoding::percent_decode_str;
+
+use super::pins::{Pin, PinKind};
+use super::response::{HttpError, Response, build_response_head};
+use super::source::RouteContext;
+use crate::catalog::is_extension_of;
+use crate::{RefusalReason, RequestError};
+
+/// `name` is a clip ID, or one with a file extension that suits the clip, as in an HLS playlist.
+pub(super) async fn serve_named_clip(
+    context: &RouteContext,
+    request: &Parts,
+    name: &str,
+) -> Result<Response, HttpError> {
+    let catalog = context.source.get_catalog();
+    let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
+    if let Some(version) = context.find_version_for_head(request, clip_ids[0]) {
+        return Ok(build_response_head(request, version.into())?.into_response(None));
+    }
+    for clip_id in clip_ids {
+        let (version, data) = match context.request_current_version(clip_id).await {
+            Err(RequestError::Refused { reason: RefusalReason::UnknownClip, .. }) => continue,
+            result => result?,
+        };
+        if name.get(clip_id.len() + 1..).is_none_or(|extension| is_extension_of(extension, version.media_type)) {
+            // A response without a body drops `data`, which cancels a download that nobody else reads.
+            let head = build_response_head(request, version.into())?;
+            let pin = Pin { kind: PinKind::Download, clip_id: clip_id.to_owned(), version, data };
+            let reader = head.has_body().then(|| context.open_pinned_reader(pin));
+            return Ok(head.into_response(reader));
+        }
+    }
+    Err(RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() }.into())
+}
+
+pub(super) fn decode_clip_id(encoded_id: &str) -> Result<String, HttpError> {
+    let clip_id = percent_decode_str(encoded_id).decode_utf8().map(String::from);
+    clip_id.map_err(|_| HttpError::new(StatusCode::BAD_REQUEST, "the clip ID is not UTF-8"))
+}

@@ -1,0 +1,163 @@
+//! The versions that the gateway itself keeps between the HTTP requests of a player.
+//!
+//! A player closes its connection when it pauses, seeks or has read a segment, so the gateway cannot tell when the fan
+//! has left a clip. A pin therefore lasts until a timeout, a limit, a takedown or a `DELETE`. The limits evict the least
+//! recently read pin, and never one that has a reader.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use xorcast_net::{get_timestamp, sleep_until};
+use xorcast_proto::{Geometry, MAX_SEEDS_PER_PHONE, Timestamp, fits_phone_size_limit};
+
+use crate::request::VersionData;
+use crate::urls::VersionKey;
+use crate::{Catalog, ClipVersion};
+
+/// A download of `/clips/{id}` is cancelled this long after its last reader has left. ExoPlayer retries within 2 s.
+pub const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// Limit on the downloads without a reader, so that swiping leaves the phone's open requests available.
+pub const MAX_IDLE_DOWNLOADS: usize = 2;
+/// A version is kept this long after its last reader has left, which covers a pause during halftime.
+const PIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PinKind {
+    /// An open download of `/clips/{id}`. Each read after its end is an admission, so the completed clip is not kept.
+    Download,
+    /// A version whose URL a player has.
+    Version,
+    /// A request of `/streams/{id}` whose response has ended. Like that response, it lasts through a takedown, and its
+    /// download does not count as idle.
+    Stream,
+}
+
+#[derive(Clone)]
+pub(super) struct Pin {
+    pub kind: PinKind,
+    pub clip_id: String,
+    pub version: ClipVersion,
+    pub data: VersionData,
+}
+
+struct Entry {
+    /// Each reader has a [`PinGuard`] with a reference.
+    pin: Arc<Pin>,
+    released_at: Timestamp,
+}
+
+impl Entry {
+    /// Returns `None` while the pin has a reader.
+    fn get_expiry(&self) -> Option<Timestamp> {
+        let timeout = if self.pin.kind == PinKind::Download { IDLE_DOWNLOAD_TIMEOUT } else { PIN_TIMEOUT };
+        (Arc::strong_count(&self.pin) == 1).then(|| self.released_at + timeout)
+    }
+}
+
+pub(super) struct Pins {
+    /// From the least to the most recently used.
+    entries: Mutex<Vec<Entry>>,
+    piece_bytes: u64,
+    insertions: Notify,
+    releases: Notify,
+}
+
+/// Marks a pin as being read.
+pub(super) struct PinGuard {
+    pin: Option<Arc<Pin>>,
+    pins: Arc<Pins>,
+}
+
+impl Drop for PinGuard {
+    fn drop(&mut self) {
+        let (pin, mut entries) =
+            (self.pin.take().expect("only the destructor takes the pin"), self.pins.entries.lock());
+        if let Some(index) = entries.iter().position(|entry| Arc::ptr_eq(&entry.pin, &pin)) {
+            entries.remove(index);
+            entries.push(Entry { pin, released_at: get_timestamp() });
+            self.pins.releases.notify_one();
+        }
+    }
+}
+
+impl Pins {
+    pub fn new(geometry: Geometry) -> Self {
+        Self {
+            entries: Mutex::default(),
+            piece_bytes: geometry.piece_bytes(),
+            insertions: Notify::new(),
+            releases: Notify::new(),
+        }
+    }
+
+    /// Adds `pin`, unless its version has an intact pin of its kind.
+    pub fn acquire_pin(self: &Arc<Self>, pin: Pin) -> PinGuard {
+        let mut entries = self.entries.lock();
+        let is_equivalent = |other: &&Arc<Pin>| {
+            (other.kind, &other.clip_id, other.version) == (pin.kind, &pin.clip_id, pin.version)
+                && other.data.get_error().is_none()
+        };
+        let pin = entries.iter().map(|entry| &entry.pin).find(is_equivalent).cloned().unwrap_or_else(|| {
+            let pin = Arc::new(pin);
+            entries.push(Entry { pin: pin.clone(), released_at: get_timestamp() });
+            self.insertions.notify_one();
+            pin
+        });
+        PinGuard { pin: Some(pin), pins: self.clone() }
+    }
+
+    pub fn find_pin(&self, kind: PinKind, key: VersionKey) -> Option<Pin> {
+        let entries = self.entries.lock();
+        let mut pins = entries.iter().map(|entry| &*entry.pin);
+        pins.find(|pin| pin.kind == kind && key.matches(&pin.version) && pin.data.get_error().is_none()).cloned()
+    }
+
+    pub fn release_pins(&self, key: VersionKey) {
+        self.entries.lock().retain(|entry| !key.matches(&entry.pin.version));
+    }
+
+    /// Runs until the future is dropped.
+    pub async fn run_eviction(&self, catalog: Option<&Catalog>) {
+        let mut catalog_changes = pin!(stream::iter(catalog.map(Catalog::watch_changes)).flatten().fuse());
+        loop {
+            let expiry = self.evict_pins();
+            tokio::select! {
+                () = self.releases.notified() => continue,
+                () = sleep_until(expiry) => continue,
+                () = self.insertions.notified() => {}
+                Some(()) = catalog_changes.next() => {}
+            }
+            let is_taken_down =
+                |pin: &Pin| catalog.is_some_and(|catalog| catalog.is_taken_down(&pin.clip_id, &pin.version));
+            self.entries.lock().retain(|Entry { pin, .. }| pin.kind == PinKind::Stream || !is_taken_down(pin));
+        }
+    }
+
+    /// Applies the timeouts and the limits, which are those of the clips that a phone keeps. Returns the next expiry.
+    fn evict_pins(&self) -> Option<Timestamp> {
+        let (now, mut entries) = (get_timestamp(), self.entries.lock());
+        let (mut idle_download_count, mut piece_counts) = (0, Vec::new());
+        entries.reverse();
+        entries.retain(|entry| {
+            let (pin, Some(expiry)) = (&entry.pin, entry.get_expiry()) else { return true };
+            let is_downloading = pin.data.is_downloading();
+            if expiry <= now || pin.data.get_error().is_some() || (pin.kind == PinKind::Download && !is_downloading) {
+                return false;
+            }
+            if is_downloading && pin.kind != PinKind::Stream {
+                idle_download_count += 1;
+                if idle_download_count > MAX_IDLE_DOWNLOADS {
+                    return false;
+                }
+            }
+            piece_counts.push(pin.version.size_bytes.div_ceil(self.piece_bytes) as u32);
+            piece_counts.len() <= MAX_SEEDS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied())
+        });
+        entries.reverse();
+        entries.iter().filter_map(Entry::get_expiry).min()
+    }
+}

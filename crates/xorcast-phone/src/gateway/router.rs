@@ -1,0 +1,44 @@
+//! Selects the route of an authorized request.
+
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+
+use super::catalog;
+use super::names::{decode_clip_id, serve_named_clip};
+use super::response::{HttpError, Response};
+use super::source::RouteContext;
+use super::streams::{PageStreams, serve_stream};
+use super::versions::serve_version;
+
+/// The state of a running gateway's routes.
+pub(super) struct Router {
+    pub context: RouteContext,
+    pub page_streams: PageStreams,
+}
+
+impl Router {
+    pub async fn route_request(&self, request: &Parts, path: &str) -> Result<Response, HttpError> {
+        let context = &self.context;
+        let catalog_path = path.strip_prefix("/catalog");
+        let version_path = catalog_path.unwrap_or(path).strip_prefix("/versions/");
+        if !matches!((&request.method, version_path), (&Method::GET | &Method::HEAD, _) | (&Method::DELETE, Some(_))) {
+            let message = "the gateway supports only GET and HEAD, and DELETE for the URL of a version";
+            return Err(HttpError::new(StatusCode::METHOD_NOT_ALLOWED, message));
+        }
+        if let Some(version_path) = version_path {
+            serve_version(context, request, version_path, catalog_path.is_some()).await
+        } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
+            serve_named_clip(context, request, &decode_clip_id(encoded_name)?).await
+        } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
+            serve_stream(context, &self.page_streams, request, decode_clip_id(encoded_id)?).await
+        } else if let Some(catalog) = context.source.get_catalog()
+            && let Some(result) = catalog::route_request(catalog.clone(), path).await
+        {
+            result
+        } else {
+            let message =
+                "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /catalog or /posters/{id}";
+            Err(HttpError::new(StatusCode::NOT_FOUND, message))
+        }
+    }
+}

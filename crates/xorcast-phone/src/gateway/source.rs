@@ -1,0 +1,68 @@
+//! The gateway's requests to the phone.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use hyper::Method;
+use hyper::http::request::Parts;
+use parking_lot::Mutex;
+
+use super::body::VersionReader;
+use super::pins::{Pin, Pins};
+use crate::request::{Registry, RequestHandle, VersionData};
+use crate::{Catalog, ClipRequest, ClipVersion, RequestError};
+
+/// Where the gateway gets the current version of a clip.
+pub trait ClipSource: Send + Sync + 'static {
+    fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest;
+
+    fn get_catalog(&self) -> Option<&Catalog> {
+        None
+    }
+}
+
+/// What the routes of one gateway share.
+pub(super) struct RouteContext {
+    pub source: Box<dyn ClipSource>,
+    pub registry: Arc<Registry>,
+    pub pins: Arc<Pins>,
+    /// The latest request for each clip ID, which a player's probes, ranges and reconnections share while it is open.
+    shared_requests: Mutex<BTreeMap<String, Weak<RequestHandle>>>,
+}
+
+impl RouteContext {
+    pub fn new(source: impl ClipSource, registry: Arc<Registry>, pins: Arc<Pins>) -> Self {
+        Self { source: Box::new(source), registry, pins, shared_requests: Mutex::default() }
+    }
+
+    /// Joins the clip's open download, or else waits for a new admission, which alone tells the current version.
+    pub async fn request_current_version(&self, clip_id: &str) -> Result<(ClipVersion, VersionData), RequestError> {
+        let request = self.share_request(clip_id);
+        let (version, data) = (request.wait_for_acceptance().await?.clip, VersionData::Request(request));
+        data.get_error().map_or(Ok((version, data)), Err)
+    }
+
+    /// A listing that has been compared with a replica's answers `HEAD` without an admission.
+    pub fn find_version_for_head(&self, request: &Parts, clip_id: &str) -> Option<ClipVersion> {
+        let catalog = self.source.get_catalog()?;
+        (request.method == Method::HEAD && catalog.is_synchronized()).then(|| catalog.find_current_version(clip_id))?
+    }
+
+    fn share_request(&self, clip_id: &str) -> Arc<RequestHandle> {
+        let mut requests = self.shared_requests.lock();
+        requests.retain(|_, request| request.strong_count() > 0);
+        let is_outdated =
+            |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_outdated(clip_id, &version));
+        let is_current =
+            |request: &Arc<RequestHandle>| request.is_open() && !request.get_version().is_some_and(is_outdated);
+        let request = requests.get(clip_id).and_then(Weak::upgrade).filter(is_current);
+        let request = request.unwrap_or_else(|| self.source.request_clip(clip_id, false).0);
+        requests.insert(clip_id.to_owned(), Arc::downgrade(&request));
+        request
+    }
+
+    pub fn open_pinned_reader(&self, pin: Pin) -> VersionReader {
+        let (version, data, registry) = (pin.version, pin.data.clone(), self.registry.clone());
+        VersionReader { version, data, registry, _pin: Some(self.pins.acquire_pin(pin)) }
+    }
+}

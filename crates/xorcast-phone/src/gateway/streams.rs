@@ -1,0 +1,79 @@
+//! `/streams/{id}`: a request as a response of events, for a web view.
+//!
+//! The open response pins the request. A browser opens at most 6 connections to one host, and needs some for the
+//! catalog's events, the posters and the video. The gateway therefore ends the older responses to pages, and takes over
+//! their pins.
+
+use std::sync::Arc;
+
+use futures_util::stream::{self, StreamExt};
+use hyper::StatusCode;
+use hyper::header::ORIGIN;
+use hyper::http::request::Parts;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::body::build_streamed_body;
+use super::pins::{Pin, PinKind};
+use super::response::{HttpError, Response, VALID_HEADERS, start_response};
+use super::source::RouteContext;
+use crate::messages::encode_line;
+use crate::request::VersionData;
+use crate::request_events::report_request;
+
+/// Limit on the open responses to pages.
+pub const MAX_PAGE_STREAMS: usize = 3;
+
+/// One sender per open response to a page, from the oldest. Dropping a sender ends its response.
+#[derive(Default)]
+pub(super) struct PageStreams(Mutex<Vec<oneshot::Sender<()>>>);
+
+impl PageStreams {
+    fn add_stream(&self) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut senders) = (oneshot::channel(), self.0.lock());
+        senders.retain(|sender| !sender.is_closed());
+        if senders.len() == MAX_PAGE_STREAMS {
+            senders.remove(0);
+        }
+        senders.push(sender);
+        receiver
+    }
+}
+
+pub(super) async fn serve_stream(
+    context: &RouteContext,
+    page_streams: &PageStreams,
+    request: &Parts,
+    clip_id: String,
+) -> Result<Response, HttpError> {
+    let allows_low_rendition = match request.uri.query() {
+        None | Some("" | "allows_low_rendition=false") => false,
+        Some("allows_low_rendition=true") => true,
+        Some(query) => {
+            let message = format!("the query is {query:?}; expected allows_low_rendition=true or false");
+            return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+        }
+    };
+    let builder = start_response(StatusCode::OK, "application/jsonl");
+    if context.find_version_for_head(request, &clip_id).is_some() {
+        return Ok(builder.body(build_streamed_body(stream::empty())).expect(VALID_HEADERS));
+    }
+    let clip_request = context.source.request_clip(&clip_id, allows_low_rendition).0;
+    let version = clip_request.wait_for_acceptance().await?.clip;
+    let mut events = Box::pin(report_request(0, clip_request.clone(), true));
+    // The page gets the URL even if the response is ended at once.
+    let accepted = events.next().await;
+
+    let end_signal = request.headers.contains_key(ORIGIN).then(|| page_streams.add_stream());
+    let pin = Pin { kind: PinKind::Stream, clip_id, version, data: VersionData::Request(clip_request) };
+    let pins = Arc::clone(&context.pins);
+    let transfer_pin = async move {
+        match end_signal {
+            Some(end_signal) => _ = end_signal.await,
+            None => std::future::pending().await,
+        }
+        drop(pins.acquire_pin(pin));
+    };
+    let events = stream::iter(accepted).chain(events.chain(stream::pending()).take_until(transfer_pin));
+    Ok(builder.body(build_streamed_body(events.map(|event| Ok(encode_line(&event))))).expect(VALID_HEADERS))
+}

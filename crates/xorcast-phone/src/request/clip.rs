@@ -1,0 +1,34 @@
+//! A completed clip.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use xorcast_phone_core::{Buffer, ClipVersion};
+use xorcast_proto::{Rendition, SourceBytes};
+
+/// A whole clip that matches its published hash. Its storage is freed when the last clone is dropped and the phone
+/// no longer offers the clip to peers.
+#[derive(Clone, Debug)]
+pub struct Clip {
+    pub version: ClipVersion,
+    pub rendition: Rendition,
+    pub source_bytes: SourceBytes,
+    /// The gateway serves exactly this version at this URL, without network traffic, while the clip exists.
+    pub url: String,
+    pub(crate) buffer: Arc<dyn Buffer>,
+}
+
+impl Clip {
+    /// Returns up to `max_bytes` from `offset` on; fewer only at the clip's end.
+    pub fn read_bytes(&self, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
+        read_buffer(&*self.buffer, offset.min(self.version.size_bytes)..self.version.size_bytes, max_bytes)
+    }
+}
+
+/// Reads up to `max_bytes` from the start of `range`.
+pub(crate) fn read_buffer(buffer: &dyn Buffer, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start).min(max_bytes as u64) as usize];
+    buffer.read_at(range.start, &mut bytes)?;
+    Ok(bytes)
+}

@@ -1,0 +1,110 @@
+//! The state of one request, which the app's objects and the gateway's readers share.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use tokio::sync::watch;
+use xorcast_phone_core::{AcceptedClip, ClipVersion, DownloadError};
+use xorcast_proto::RequestSerial;
+
+use super::clip::{Clip, read_buffer};
+use crate::error::RequestError;
+
+/// The calls from a request to the phone that runs it.
+pub trait RequestControl: Send + Sync {
+    fn cancel_request(&self, serial: RequestSerial, error: RequestError);
+
+    /// Returns `None` unless the request is accepted and open.
+    fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64>;
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RequestState {
+    pub acceptance: Option<AcceptedClip>,
+    /// The verified prefix of the bytes in playback order.
+    pub stream_bytes: u64,
+    /// The parts of the file that `stream_bytes` covers.
+    pub readable_ranges: Vec<Range<u64>>,
+    pub result: Option<Result<Clip, RequestError>>,
+}
+
+/// Shared by a request, its streams and the gateway's readers. Dropping it cancels the request.
+#[derive(Debug)]
+pub(crate) struct RequestHandle {
+    pub serial: RequestSerial,
+    pub state: watch::Receiver<RequestState>,
+    pub(super) gateway_url: Arc<str>,
+    pub(super) control: Option<Weak<dyn RequestControl>>,
+}
+
+impl RequestHandle {
+    pub fn is_open(&self) -> bool {
+        self.state.borrow().result.is_none()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.state.borrow().result, Some(Err(_)))
+    }
+
+    /// Returns `None` before the acceptance.
+    pub fn get_version(&self) -> Option<ClipVersion> {
+        self.state.borrow().acceptance.as_ref().map(|accepted| accepted.clip)
+    }
+
+    /// Waits until `select` returns a value.
+    pub async fn wait_for_state<T>(
+        &self,
+        mut select: impl FnMut(&RequestState) -> Option<Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let (mut receiver, mut result) = (self.state.clone(), None);
+        let is_selected = |state: &RequestState| {
+            result = select(state);
+            result.is_some()
+        };
+        drop(receiver.wait_for(is_selected).await);
+        result.unwrap_or(Err(RequestError::Stopped))
+    }
+
+    pub async fn wait_for_acceptance(&self) -> Result<AcceptedClip, RequestError> {
+        self.wait_for_state(|state| state.acceptance.clone().map(Ok).or_else(|| state.result.clone()?.err().map(Err)))
+            .await
+    }
+
+    pub async fn wait_for_clip(&self) -> Result<Clip, RequestError> {
+        self.wait_for_state(|state| state.result.clone()).await
+    }
+
+    /// Waits until the first byte of `range`, which lies in the clip, is verified, and returns up to `max_bytes` of it.
+    pub async fn read_bytes(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<u8>, RequestError> {
+        let find_readable_end = |state: &RequestState| match &state.result {
+            Some(result) => Some(result.clone().map(|clip| (clip.buffer, clip.version.size_bytes))),
+            None => {
+                let readable = state.readable_ranges.iter().find(|readable| readable.contains(&range.start))?;
+                Some(Ok((state.acceptance.as_ref()?.buffer.clone(), readable.end)))
+            }
+        };
+        let (buffer, end) = self.wait_for_state(find_readable_end).await?;
+        Ok(read_buffer(&*buffer, range.start..end.min(range.end), max_bytes).map_err(DownloadError::from)?)
+    }
+
+    pub fn get_progress(&self) -> f64 {
+        let share = self.get_control().and_then(|control| control.get_received_fraction(self.serial));
+        share.unwrap_or_else(|| matches!(self.state.borrow().result, Some(Ok(_))).into())
+    }
+
+    pub fn cancel_request(&self) {
+        if let Some(control) = self.get_control() {
+            control.cancel_request(self.serial, RequestError::Cancelled);
+        }
+    }
+
+    fn get_control(&self) -> Option<Arc<dyn RequestControl>> {
+        self.control.as_ref()?.upgrade()
+    }
+}
+
+impl Drop for RequestHandle {
+    fn drop(&mut self) {
+        self.cancel_request();
+    }
+}

@@ -1,0 +1,63 @@
+//! The writing end of a request's state.
+
+use std::sync::{Arc, Weak};
+
+use tokio::sync::watch;
+use xorcast_phone_core::RequestEvent;
+use xorcast_proto::RequestSerial;
+
+use super::clip_request::ClipRequest;
+use super::handle::{RequestControl, RequestHandle, RequestState};
+use super::registry::Registry;
+use crate::error::RequestError;
+
+/// Passes the events of the delivery state machine to one [`ClipRequest`].
+pub struct RequestPublisher {
+    state: watch::Sender<RequestState>,
+    registry: Arc<Registry>,
+}
+
+impl RequestPublisher {
+    /// Without `control`, the request belongs to no phone and cannot be cancelled, as in a test of the gateway.
+    pub fn new(
+        registry: Arc<Registry>,
+        serial: RequestSerial,
+        control: Option<Weak<dyn RequestControl>>,
+    ) -> (Self, ClipRequest) {
+        let (sender, state) = watch::channel(RequestState::default());
+        let request = Arc::new(RequestHandle { serial, state, gateway_url: registry.gateway_url.clone(), control });
+        registry.register_request(&request);
+        (Self { state: sender, registry }, ClipRequest(request))
+    }
+
+    /// Returns whether the request has ended.
+    pub fn publish_event(&self, event: RequestEvent) -> bool {
+        match event {
+            RequestEvent::Accepted(accepted) => self.state.send_modify(|state| state.acceptance = Some(accepted)),
+            RequestEvent::Readable { stream_bytes } => self.state.send_modify(|state| {
+                let manifest = &state.acceptance.as_ref().expect("Accepted precedes Readable").manifest.payload;
+                (state.stream_bytes, state.readable_ranges) =
+                    (stream_bytes, manifest.list_file_ranges(0..stream_bytes));
+            }),
+            RequestEvent::Completed(clip) => {
+                let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
+                let clip = self.registry.register_clip(clip, rendition.unwrap_or_default());
+                self.state.send_modify(|state| state.result = Some(Ok(clip)));
+            }
+            RequestEvent::Refused { reason, retry_after } => {
+                self.publish_error(RequestError::Refused { reason, retry_after });
+            }
+            RequestEvent::Failed(error) => self.publish_error(error.into()),
+        }
+        self.state.borrow().result.is_some()
+    }
+
+    pub fn publish_error(&self, error: RequestError) {
+        self.state.send_modify(|state| state.result = Some(Err(error)));
+    }
+
+    /// Waits until the request has no holder and no reader.
+    pub async fn wait_until_dropped(&self) {
+        self.state.closed().await;
+    }
+}

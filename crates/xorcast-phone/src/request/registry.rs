@@ -1,0 +1,89 @@
+//! Finds the bytes of a clip version among the phone's requests and completed clips. It keeps none of them alive.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, DownloadError};
+use xorcast_proto::{Hash, Rendition};
+
+use super::clip::{Clip, read_buffer};
+use super::handle::RequestHandle;
+use crate::error::RequestError;
+use crate::urls::{VersionKey, format_version_url};
+
+/// A strong reference to the bytes of one version.
+#[derive(Clone)]
+pub(crate) enum VersionData {
+    Buffer(Arc<dyn Buffer>),
+    /// The request has been accepted.
+    Request(Arc<RequestHandle>),
+}
+
+impl VersionData {
+    /// Waits until the first byte of `range` is verified. The bytes were written recently, so the read does not block.
+    pub async fn read_bytes(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<u8>, RequestError> {
+        match self {
+            Self::Buffer(buffer) => Ok(read_buffer(&**buffer, range, max_bytes).map_err(DownloadError::from)?),
+            Self::Request(request) => request.read_bytes(range, max_bytes).await,
+        }
+    }
+
+    pub fn is_downloading(&self) -> bool {
+        matches!(self, Self::Request(request) if request.is_open())
+    }
+
+    pub fn get_error(&self) -> Option<RequestError> {
+        let Self::Request(request) = self else { return None };
+        request.state.borrow().result.as_ref()?.as_ref().err().cloned()
+    }
+}
+
+pub struct Registry {
+    pub(crate) gateway_url: Arc<str>,
+    completed_clips: Mutex<Vec<(ClipVersion, Weak<dyn Buffer>)>>,
+    requests: Mutex<Vec<Weak<RequestHandle>>>,
+}
+
+impl Registry {
+    pub(crate) fn new(gateway_url: String) -> Self {
+        Self { gateway_url: gateway_url.into(), completed_clips: Mutex::default(), requests: Mutex::default() }
+    }
+
+    /// The gateway serves the clip at its `url` for as long as its buffer exists.
+    pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition) -> Clip {
+        let CompletedClip { clip: version, buffer, source_bytes } = clip;
+        let (entry, mut clips) = ((version, Arc::downgrade(&buffer)), self.completed_clips.lock());
+        clips.retain(|(other, buffer)| buffer.strong_count() > 0 && !(*other == version && buffer.ptr_eq(&entry.1)));
+        clips.push(entry);
+        Clip { version, rendition, source_bytes, url: format_version_url(&self.gateway_url, &version), buffer }
+    }
+
+    pub(super) fn register_request(&self, request: &Arc<RequestHandle>) {
+        let mut requests = self.requests.lock();
+        requests.retain(|request| request.strong_count() > 0);
+        requests.push(Arc::downgrade(request));
+    }
+
+    pub(crate) fn has_whole_clip(&self, clip_hash: Hash) -> bool {
+        self.find_completed_clip(VersionKey { clip_hash, content: None }).is_some()
+    }
+
+    /// Prefers a whole clip to a request that has not failed, and that to a failed one.
+    pub(crate) fn find_data(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
+        // Dropping a request locks the phone's state, so none is upgraded while `self.requests` is locked.
+        let requests = self.requests.lock().clone();
+        let accepted = requests.iter().filter_map(Weak::upgrade).filter_map(|request| {
+            request.get_version().filter(|version| key.matches(version)).map(|version| (version, request))
+        });
+        let request = accepted.max_by_key(|(_, request)| !request.has_failed());
+        let request = request.map(|(version, request)| (version, VersionData::Request(request)));
+        self.find_completed_clip(key).or(request)
+    }
+
+    pub(crate) fn find_completed_clip(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
+        let clips = self.completed_clips.lock();
+        let mut candidates = clips.iter().filter(|(version, _)| key.matches(version));
+        candidates.find_map(|(version, buffer)| Some((*version, VersionData::Buffer(buffer.upgrade()?))))
+    }
+}

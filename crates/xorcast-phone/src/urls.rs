@@ -1,0 +1,49 @@
+//! The gateway's URLs that the API hands out.
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use xorcast_coding::{format_hash, parse_hash};
+use xorcast_phone_core::ClipVersion;
+use xorcast_proto::{ContentId, Hash};
+
+/// All but the unreserved characters of RFC 3986.
+const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+/// Names a version in a URL. Two clips can have the same file, so only `content` makes it unique.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct VersionKey {
+    pub clip_hash: Hash,
+    pub content: Option<ContentId>,
+}
+
+impl VersionKey {
+    /// Parses `{hash}-{content}/{file path}` or `{hash}` with any file extension. Also returns the file path.
+    pub fn parse_path(path: &str) -> Option<(Self, &str)> {
+        let (name, file_path) = path.split_once('/').unwrap_or((path, ""));
+        let name = name.split_once('.').map_or(name, |(name, _)| name);
+        let (hash, content) = match name.split_once('-') {
+            Some((hash, content)) => (hash, Some(ContentId(content.parse().ok()?))),
+            None => (name, None),
+        };
+        Some((Self { clip_hash: parse_hash(hash)?, content }, file_path))
+    }
+
+    pub fn matches(&self, version: &ClipVersion) -> bool {
+        self.clip_hash == version.clip_hash && self.content.is_none_or(|content| content == version.content)
+    }
+}
+
+/// The last component is a file name, so that the URLs relative to it name the same version.
+pub(crate) fn format_version_url(base_url: &str, version: &ClipVersion) -> String {
+    let (hash, extension) = (format_hash(&version.clip_hash), version.media_type.get_extension());
+    format!("{base_url}/versions/{hash}-{}/clip.{extension}", version.content.0)
+}
+
+pub(crate) fn format_catalog_url(gateway_url: &str, version: &ClipVersion) -> String {
+    format_version_url(&format!("{gateway_url}/catalog"), version)
+}
+
+/// The query changes with the image, so that an image cache does not keep the previous one.
+pub(crate) fn format_poster_url(gateway_url: &str, clip_id: &str, poster_hash: &Hash) -> String {
+    let encoded_id = utf8_percent_encode(clip_id, RESERVED_CHARACTERS);
+    format!("{gateway_url}/posters/{encoded_id}?hash={}", &format_hash(poster_hash)[..16])
+}
