@@ -39,7 +39,7 @@ impl OrderLog {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::{CellId, Epoch, Order, PhoneId, RoundTag, Terms, Transmission};
+    use xorcast_proto::{CellId, Order, PhoneId, Terms, Transmission};
 
     use super::*;
 
@@ -48,13 +48,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "1.000000,0,5,1\n1.0500").unwrap();
         let transmissions = vec![Transmission { terms: Terms::new(), addressee: None }; 2];
-        let order = Order {
-            cell: CellId(3),
-            epoch: Epoch::default(),
-            round: RoundTag(0),
-            is_result_requested: false,
-            transmissions,
-        };
+        let order = Order { cell: CellId(3), transmissions, ..Order::default() };
         let outputs = [CoordinatorMessage::Probe, CoordinatorMessage::Order(order)]
             .map(|message| Output::Phone { phone: PhoneId(7), message });
         OrderLog::open(file.path()).unwrap().append_orders(Timestamp(2_000_010), &outputs).unwrap();

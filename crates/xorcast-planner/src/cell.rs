@@ -189,7 +189,7 @@ impl Cell {
 
     /// Brings leases, delivery ratios and piece availability up to date.
     pub fn refresh(&mut self, now: Timestamp) {
-        self.phones.expire_leases(now);
+        self.phones.expire_leases(now, !self.requests.is_empty());
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {

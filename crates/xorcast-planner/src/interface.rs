@@ -103,7 +103,7 @@ pub struct Activation {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum PlannerOutput {
-    /// An `Order`, a `ProgressAck` or a `Probe`.
+    /// An `Order`, a `ProgressAck` or a `RequestLease`.
     Send { phone: PhoneId, message: CoordinatorMessage },
     /// The caller signs `grant` and sends `Fetch` to `grant.phone`.
     Grant { grant: Grant, pieces: Vec<PieceIndex> },

@@ -1,7 +1,7 @@
 //! The cell's phones, their consent leases and their quarantine.
 //!
 //! A phone is in [`PhoneTable::sharers`] only while it consents, its lease runs and it is not quarantined.
-//! Every sender is drawn from that set.
+//! Every sender is drawn from that set. A cell without requests renews no leases, and counts its phones without them.
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -41,6 +41,7 @@ pub struct PhoneTable {
     report_counts: FxHashMap<PhoneId, usize>,
     /// Counts the insertions into and removals from `sharers`.
     change_count: u64,
+    are_leases_required: bool,
 }
 
 impl Default for PhoneTable {
@@ -53,6 +54,7 @@ impl Default for PhoneTable {
             reporters_by_sender: FxHashMap::default(),
             report_counts: FxHashMap::default(),
             change_count: 0,
+            are_leases_required: false,
         }
     }
 }
@@ -109,13 +111,16 @@ impl PhoneTable {
     }
 
     pub fn update(&mut self, now: Timestamp, id: PhoneId, status: &PhoneStatus) -> PhoneSlot {
+        let is_consenting = status.is_sharing && status.has_radio;
+        // A status can have been delayed, so it can only end a lease.
+        let previous = self.find_slot(id).filter(|_| is_consenting).map(|slot| &self.phones[slot]);
         let phone = Phone {
             id,
             has_radio: status.has_radio,
             decode_mb_s: status.decode_mb_s,
             seeds: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
-            is_consenting: status.is_sharing && status.has_radio,
-            lease_expires_at: now,
+            is_consenting,
+            lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
         };
         let slot = match self.find_slot(id) {
             Some(slot) => {
@@ -133,7 +138,7 @@ impl PhoneTable {
                 slot
             }
         };
-        self.renew_lease(now, slot);
+        self.update_sharer(now, slot);
         slot
     }
 
@@ -142,9 +147,13 @@ impl PhoneTable {
         self.slots.remove(&self.phones.remove(slot).id);
     }
 
-    pub fn renew_lease(&mut self, now: Timestamp, slot: PhoneSlot) {
-        self.phones[slot].lease_expires_at = now + LEASE_DURATION;
-        self.set_sharer(slot, self.phones[slot].is_consenting && !self.is_quarantined(self.phones[slot].id));
+    /// The lease runs from `requested_at`, the planner's time that the phone has echoed.
+    pub fn renew_lease(&mut self, now: Timestamp, slot: PhoneSlot, requested_at: Timestamp) {
+        let phone = &mut self.phones[slot];
+        if phone.is_consenting {
+            phone.lease_expires_at = phone.lease_expires_at.max(requested_at.min(now) + LEASE_DURATION);
+            self.update_sharer(now, slot);
+        }
     }
 
     /// Ends the lease of `slot` at `expires_at` unless the phone renews it first.
@@ -153,7 +162,12 @@ impl PhoneTable {
         phone.lease_expires_at = phone.lease_expires_at.min(expires_at);
     }
 
-    pub fn expire_leases(&mut self, now: Timestamp) {
+    /// Removes the sharers without a lease, if the cell `has_requests`. It must precede each choice of senders.
+    pub fn expire_leases(&mut self, now: Timestamp, has_requests: bool) {
+        self.are_leases_required = has_requests;
+        if !has_requests {
+            return;
+        }
         let is_expired = |&slot: &PhoneSlot| self.phones[slot].lease_expires_at <= now;
         for slot in bits::iterate(&self.sharers).filter(is_expired).collect::<Vec<_>>() {
             self.set_sharer(slot, false);
@@ -191,6 +205,12 @@ impl PhoneTable {
 
     fn is_quarantined(&self, id: PhoneId) -> bool {
         self.reporters_by_sender.get(&id).is_some_and(|reporters| reporters.len() >= QUARANTINE_REPORT_COUNT)
+    }
+
+    fn update_sharer(&mut self, now: Timestamp, slot: PhoneSlot) {
+        let Phone { id, is_consenting, lease_expires_at, .. } = self.phones[slot];
+        let has_lease = now < lease_expires_at || !self.are_leases_required;
+        self.set_sharer(slot, is_consenting && has_lease && !self.is_quarantined(id));
     }
 
     fn set_sharer(&mut self, slot: PhoneSlot, is_sharer: bool) {

@@ -291,7 +291,9 @@ impl Planner {
     ) {
         let Some(phone_slot) = self.cell.phones.find_slot(phone) else { return };
         match *message {
-            PhoneMessage::RenewLease => self.cell.phones.renew_lease(now, phone_slot),
+            PhoneMessage::RenewLease { requested_at, .. } => {
+                self.cell.phones.renew_lease(now, phone_slot, requested_at)
+            }
             PhoneMessage::Progress(ref progress) => {
                 let Some(slot) = self.cell.find_request(RequestId { phone, serial: progress.serial }) else { return };
                 self.handle_progress(now, slot, progress);
@@ -526,7 +528,14 @@ impl Planner {
             transmissions
                 .iter()
                 .for_each(|transmission| self.counters.transmission_counts[transmission.terms.len() - 1] += 1);
-            let order = Order { cell: self.cell_id, epoch: self.epoch, round, is_result_requested, transmissions };
+            let order = Order {
+                cell: self.cell_id,
+                epoch: self.epoch,
+                round,
+                is_result_requested,
+                transmissions,
+                ..Order::default()
+            };
             outputs.push(PlannerOutput::Send { phone, message: CoordinatorMessage::Order(order) });
         }
         self.clock.record_round(now, plan.airtime_s, order_count as f64 / transmission_count as f64, sampled);

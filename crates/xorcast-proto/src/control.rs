@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Acceptance, AssignmentEntry, CatalogMessage, CatalogRequest, CellId, ContentId, Epoch, FillGrant, Grant,
     GrantSerial, Holding, Manifest, MediaType, PerSegment, PhoneId, PieceIndex, PieceSet, RequestReport, RequestSerial,
-    Role, RoundTag, Signed, TYPICAL_SOURCE_PIECES, Terms,
+    Role, RoundTag, Signed, TYPICAL_SOURCE_PIECES, Terms, Timestamp,
 };
 
 /// A phone has at most this many open requests, within [`fits_phone_size_limit`]; further ones are refused.
@@ -43,8 +43,9 @@ pub enum PhoneMessage {
     ReportPlacement { sequence: u64, is_full: bool, holdings: Vec<Holding> },
     /// To every replica on connecting and on each change; to the sender of `Probe` or `Announce`.
     Status(PhoneStatus),
-    /// To the planner, while the phone consents. A `Status` that consents also renews the lease.
-    RenewLease,
+    /// Answers a lease request while the phone shares. The lease runs from `requested_at`, the time in that request.
+    /// `has_placement_budget` is false once placement may use no more of the phone's upload budget.
+    RenewLease { requested_at: Timestamp, has_placement_budget: bool },
     /// To the planner; repeated to a new planner while undecided. `age` is the time since the fan's request.
     /// With `intact_pieces`, the phone has discarded an `Accepted` that assumed too small a deficit.
     /// With `allows_low_rendition`, the planner accepts the low rendition if the original does not fit.
@@ -101,10 +102,11 @@ pub enum CoordinatorMessage {
     /// Asks for `Status`.
     Probe,
     /// The sender plans `cell`. Sent to all of the cell's phones at a takeover, and to each phone that arrives.
-    /// Unless the epoch is superseded, the phone answers with `Status`, `Resume` and `Request` messages.
+    /// Unless the epoch is superseded, the phone answers with `Status`, `RenewLease`, `Resume` and `Request` messages.
     Announce {
         cell: CellId,
         epoch: Epoch,
+        sent_at: Timestamp,
     },
     Accepted(Box<Accepted>),
     Refused {
@@ -141,6 +143,10 @@ pub enum CoordinatorMessage {
     Catalog(Box<CatalogMessage>),
     /// Sent on connecting and on each change, once the cluster has committed a configuration.
     ConfigChanged(Box<ConfigUpdate>),
+    /// Asks for `RenewLease`, while the cell needs senders.
+    RequestLease {
+        sent_at: Timestamp,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -273,13 +279,17 @@ impl SourceBytes {
 }
 
 /// An offer to transmit. The phone checks it against its own consent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub cell: CellId,
     pub epoch: Epoch,
     pub round: RoundTag,
     /// The planner samples a few orders of each round to measure the bus and to detect crashed senders.
     pub is_result_requested: bool,
+    /// The order serves no request, so the phone spends only the first half of its upload budget on it.
+    pub is_placement: bool,
+    /// If present, the order is also a `RequestLease` of this time.
+    pub lease_requested_at: Option<Timestamp>,
     pub transmissions: Vec<Transmission>,
 }
 

@@ -23,8 +23,6 @@ pub enum FillReport {
     Demand { contents: Vec<ContentId>, wrong_senders: Vec<PhoneId> },
     /// Answers [`FillCommand::Poll`]. The phone's radio is subscribed to `pieces`.
     Missing { content: ContentId, pieces: Vec<PieceIndex> },
-    /// Follows each lease renewal once half of the upload budget is used. The rest is kept for requests.
-    UploadBudgetLow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

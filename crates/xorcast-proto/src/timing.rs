@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-/// A consenting phone renews its consent lease at this interval.
-pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// The planner issues no order to a phone whose last renewal is older than this.
+/// A consent lease ends this long after the planner has requested it. The planner orders only phones that have one.
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
 /// A phone reports each accepted request's progress at this interval.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);

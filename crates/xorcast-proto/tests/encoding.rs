@@ -36,7 +36,10 @@ fn phone_messages_match_their_vectors() {
     assert_encoding(PhoneMessage::Enrol { ticket_cell: CELL, quota_bytes: 300 }, "00 03 ac02");
     let holdings = vec![Holding { content: CONTENT, prefix_length: 8, retracted: vec![7] }];
     assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
-    assert_encoding(PhoneMessage::RenewLease, "03");
+    assert_encoding(
+        PhoneMessage::RenewLease { requested_at: Timestamp(300), has_placement_budget: true },
+        "03 ac02 01",
+    );
     assert_encoding(
         PhoneMessage::Request {
             serial: SERIAL,
@@ -54,7 +57,8 @@ fn phone_messages_match_their_vectors() {
 
 #[test]
 fn coordinator_messages_match_their_vectors() {
-    assert_encoding(CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH }, "05 03 0902");
+    assert_encoding(CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH, sent_at: Timestamp(7) }, "05 03 0902 07");
+    assert_encoding(CoordinatorMessage::RequestLease { sent_at: Timestamp(7) }, "11 07");
     let refusal =
         CoordinatorMessage::Refused { serial: SERIAL, reason: RefusalReason::Closed, retry_after: Duration::ZERO };
     assert_encoding(refusal, "07 04 04 0000");

@@ -26,6 +26,7 @@ pub struct Phone {
     pub cell: CellId,
     pub epoch: Option<Epoch>,
     pub is_sharing: bool,
+    pub has_placement_budget: bool,
     pub inbox: Vec<CoordinatorMessage>,
     acceptances: Vec<Signed<Acceptance>>,
 }
@@ -60,6 +61,7 @@ impl Cluster {
             cell: CellId((index / PHONES_PER_CELL) as u32),
             epoch: None,
             is_sharing: true,
+            has_placement_budget: true,
             inbox: Vec::new(),
             acceptances: Vec::new(),
         };
@@ -211,14 +213,22 @@ impl Cluster {
     }
 
     fn handle_phone_input(&mut self, phone: usize, replica: usize, message: CoordinatorMessage) {
+        if let CoordinatorMessage::Order(Order { round, is_result_requested: true, .. }) = message {
+            self.send_message(phone, replica, PhoneMessage::OrderResult { round, outcome: OrderOutcome::Sent });
+        }
         match message {
             CoordinatorMessage::Probe => self.send_status(phone, replica),
-            CoordinatorMessage::Announce { cell, epoch } if cell == self.phones[phone].cell => {
+            CoordinatorMessage::RequestLease { sent_at }
+            | CoordinatorMessage::Order(Order { lease_requested_at: Some(sent_at), .. }) => {
+                self.renew_lease(phone, replica, sent_at)
+            }
+            CoordinatorMessage::Announce { cell, epoch, sent_at } if cell == self.phones[phone].cell => {
                 if let Some(epoch) = self.phones[phone].epoch.filter(|&highest| highest > epoch) {
                     return self.send_message(phone, replica, PhoneMessage::Superseded { cell, epoch });
                 }
                 self.phones[phone].epoch = Some(epoch);
                 self.send_status(phone, replica);
+                self.renew_lease(phone, replica, sent_at);
                 for acceptance in self.phones[phone].acceptances.clone() {
                     self.send_message(phone, replica, create_resume(acceptance));
                 }
@@ -230,6 +240,13 @@ impl Cluster {
             _ => {}
         }
         self.phones[phone].inbox.push(message);
+    }
+
+    fn renew_lease(&mut self, phone: usize, replica: usize, requested_at: Timestamp) {
+        let Phone { is_sharing, has_placement_budget, .. } = self.phones[phone];
+        if is_sharing {
+            self.send_message(phone, replica, PhoneMessage::RenewLease { requested_at, has_placement_budget });
+        }
     }
 
     pub fn send_status(&mut self, phone: usize, replica: usize) {
@@ -244,7 +261,7 @@ impl Cluster {
     }
 }
 
-fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
+pub fn create_progress(acceptance: &Signed<Acceptance>) -> Progress {
     let serial = acceptance.payload.request.serial;
     Progress {
         serial,

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod cluster;
+mod consent;
 mod demand;
 mod legacy;
 mod origins;

@@ -178,7 +178,8 @@ fn missing_piece_is_ordered_only_from_a_sharer_with_spare_upload_budget() {
         cluster.phones[phone].is_sharing = matches!(phone, 1 | 2);
         (0..3).for_each(|replica| cluster.send_status(phone, replica));
     }
-    cluster.send_to_planner(2, PhoneMessage::Fill(FillReport::UploadBudgetLow));
+    cluster.phones[2].has_placement_budget = false;
+    cluster.advance_ms(5000);
     cluster.send_to_planner(
         0,
         PhoneMessage::Fill(FillReport::Demand { contents: vec![content], wrong_senders: Vec::new() }),

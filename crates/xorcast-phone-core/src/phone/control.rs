@@ -133,7 +133,7 @@ impl Phone {
         match message {
             CoordinatorMessage::Order(order) => {
                 let is_current = (order.cell, Some(order.epoch)) == (self.get_cell(), self.link.epoch)
-                    || self.adopt_epoch(now, replica, order.cell, order.epoch, outputs);
+                    || self.adopt_epoch(now, replica, (order.cell, order.epoch), None, outputs);
                 return self.execute_order(now, replica, order, is_current, outputs);
             }
             CoordinatorMessage::Fetch { grant, pieces } => {
@@ -142,8 +142,9 @@ impl Phone {
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
-            CoordinatorMessage::Announce { cell, epoch } => {
-                if !self.adopt_epoch(now, replica, cell, epoch, outputs) {
+            CoordinatorMessage::RequestLease { sent_at } => return self.renew_lease(replica, sent_at, outputs),
+            CoordinatorMessage::Announce { cell, epoch, sent_at } => {
+                if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
                     return;
                 }
             }
@@ -173,8 +174,8 @@ impl Phone {
         &mut self,
         now: Timestamp,
         replica: ReplicaIndex,
-        cell: CellId,
-        epoch: Epoch,
+        (cell, epoch): (CellId, Epoch),
+        lease_requested_at: Option<Timestamp>,
         outputs: &mut Vec<Output>,
     ) -> bool {
         if cell != self.get_cell() {
@@ -190,6 +191,7 @@ impl Phone {
         }
         self.link.epoch = Some(epoch);
         self.send_status(replica, outputs);
+        lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
         self.synchronize_planner(now, outputs);
         true
     }

@@ -92,19 +92,13 @@ impl Phone {
         let decisions = self.undecided_requests.iter().map(UndecidedRequest::get_timeout);
         let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
         let fetches = self.fetches.iter().map(Fetch::get_timeout);
-        let others = [
-            self.sharing.get_timeout(),
-            self.link.get_timeout(),
-            self.retained.get_timeout(),
-            self.reporter.get_timeout(),
-        ];
+        let others = [self.link.get_timeout(), self.retained.get_timeout(), self.reporter.get_timeout()];
         decisions.chain(reports).chain(fetches).chain(others.into_iter().flatten()).min()
     }
 
     /// An early call is harmless. A driver that has fallen behind passes the queued messages first, so that the phone
     /// does not take its own delay for the silence of a server.
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        self.renew_lease(now, outputs);
         self.refuse_expired_requests(now, outputs);
         self.report_unresponsive_planner(now, outputs);
         self.handle_fetch_timers(now, outputs);

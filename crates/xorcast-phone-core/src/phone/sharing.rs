@@ -1,9 +1,8 @@
 //! Consent, its lease, and the execution of orders. The phone alone decides whether it transmits.
 
 use xorcast_coding::xor_into;
-use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
 use xorcast_proto::{
-    FillReport, FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
+    FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
 };
 use xorcast_radio_core::{
     ConfirmationId, FrameBatchBuilder, MAX_BATCH_BYTES, MAX_FRAME_OVERHEAD_BYTES, RadioCommand, TransmitOutcome,
@@ -28,21 +27,14 @@ pub(super) struct Sharing {
     policy: SharingPolicy,
     battery: Option<Battery>,
     uploaded_bytes: u64,
-    /// Present exactly while the phone shares.
-    next_renewal_at: Option<Timestamp>,
+    is_sharing: bool,
     unconfirmed_orders: Vec<UnconfirmedOrder>,
-}
-
-impl Sharing {
-    pub fn get_timeout(&self) -> Option<Timestamp> {
-        self.next_renewal_at
-    }
 }
 
 impl Phone {
     /// Returns whether the phone has a radio link and its [`SharingPolicy`] lets it transmit.
     pub fn is_sharing(&self) -> bool {
-        self.sharing.next_renewal_at.is_some()
+        self.sharing.is_sharing
     }
 
     /// Returns the frame bytes that the phone has passed to its radio.
@@ -85,13 +77,19 @@ impl Phone {
         (geometry.symbol_bytes as usize + MAX_FRAME_OVERHEAD_BYTES) * usize::from(geometry.stripe_count)
     }
 
+    /// Returns whether one more transmission fits the upload budget, of which placement may use the first half.
+    fn has_upload_budget(&self, is_placement: bool) -> bool {
+        let required_bytes = self.sharing.uploaded_bytes.saturating_add(self.get_transmission_bytes() as u64);
+        let budget_bytes = self.sharing.policy.upload_budget_bytes;
+        budget_bytes.is_none_or(|bytes| required_bytes <= if is_placement { bytes / 2 } else { bytes })
+    }
+
     fn can_transmit(&self) -> bool {
-        let Sharing { policy, battery, uploaded_bytes, .. } = self.sharing;
-        let required_bytes = uploaded_bytes.saturating_add(self.get_transmission_bytes() as u64);
+        let Sharing { policy, battery, .. } = self.sharing;
         policy.has_consent
             && self.radio_cell.is_some()
             && battery.is_none_or(|battery| battery.is_charging || battery.percent >= policy.min_battery_percent)
-            && policy.upload_budget_bytes.is_none_or(|budget_bytes| required_bytes <= budget_bytes)
+            && self.has_upload_budget(false)
     }
 
     /// Starts or stops sharing. Returns whether it did, in which case the replicas have been sent the status.
@@ -99,28 +97,22 @@ impl Phone {
         if self.can_transmit() == self.is_sharing() {
             return false;
         }
+        self.sharing.is_sharing ^= true;
+        self.broadcast_status(outputs);
         if self.is_sharing() {
-            self.sharing.next_renewal_at = None;
-            self.broadcast_status(outputs);
+            self.start_seed_encoding(outputs);
+        } else {
             let requested: Vec<_> = self.downloads.iter().map(|download| download.content).collect();
             self.cancel_fetches(now, |fetch| !requested.contains(&fetch.content), outputs);
-        } else {
-            // The jitter spreads the renewals of phones that start together.
-            self.sharing.next_renewal_at = Some(now + self.draw_jitter(LEASE_RENEWAL_INTERVAL));
-            self.broadcast_status(outputs);
-            self.start_seed_encoding(outputs);
         }
         true
     }
 
-    pub(super) fn renew_lease(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        if self.sharing.next_renewal_at.is_some_and(|renewal_at| renewal_at <= now) {
-            self.sharing.next_renewal_at = Some(now + LEASE_RENEWAL_INTERVAL);
-            self.link.send_to_planner(PhoneMessage::RenewLease, outputs);
-            let Sharing { policy, uploaded_bytes, .. } = self.sharing;
-            if policy.upload_budget_bytes.is_some_and(|budget_bytes| uploaded_bytes >= budget_bytes / 2) {
-                self.link.send_to_planner(PhoneMessage::Fill(FillReport::UploadBudgetLow), outputs);
-            }
+    /// Answers the lease request that `replica` sent at `requested_at`, if the phone shares and obeys that replica.
+    pub(super) fn renew_lease(&self, replica: ReplicaIndex, requested_at: Timestamp, outputs: &mut Vec<Output>) {
+        if self.is_sharing() && self.link.get_planner() == Some(replica) {
+            let has_placement_budget = self.has_upload_budget(true);
+            self.link.send_to_planner(PhoneMessage::RenewLease { requested_at, has_placement_budget }, outputs);
         }
     }
 
@@ -135,6 +127,11 @@ impl Phone {
     ) {
         let round = order.round;
         let last_batch = (is_current && self.is_sharing()).then(|| self.build_frames(&order, outputs));
+        // Without a request, the renewal extends nothing, and only tells the planner to order no more placement.
+        let has_reached_limit = order.is_placement && !self.has_upload_budget(true);
+        if let Some(requested_at) = order.lease_requested_at.or(has_reached_limit.then_some(Timestamp(0))) {
+            self.renew_lease(issuer, requested_at, outputs);
+        }
         let Some(last_batch) = last_batch.filter(|batch| batch.byte_count() > 0) else {
             if order.is_result_requested {
                 let message = PhoneMessage::OrderResult { round, outcome: OrderOutcome::Declined };
@@ -163,7 +160,7 @@ impl Phone {
         let mut scratch = vec![0; 2 * geometry.piece_bytes() as usize];
         let (sum, operand) = scratch.split_at_mut(geometry.piece_bytes() as usize);
         for Transmission { terms, addressee } in order.transmissions.iter().take(MAX_ORDER_BYTES / transmission_bytes) {
-            if !self.can_transmit() {
+            if !self.has_upload_budget(order.is_placement) {
                 break;
             }
             let mut header = FrameHeader { round: order.round, stripe: 0, terms: Terms::new() };

@@ -46,6 +46,7 @@ fn takeover_sends_status_then_resume_then_request() {
     };
     let expected = [
         PhoneMessage::Status(fixture.phone.get_status()),
+        PhoneMessage::RenewLease { requested_at: Timestamp(1), has_placement_budget: true },
         PhoneMessage::Resume {
             acceptance: Box::new(clip.build_accepted(1).acceptance),
             progress,

@@ -356,7 +356,6 @@ impl Fixture {
         let result = input(&mut self.phone, self.now, &mut outputs);
         for output in outputs {
             match output {
-                Output::SendToReplica { message: PhoneMessage::RenewLease, .. } => {}
                 Output::SendToReplica { replica, message } => {
                     if let PhoneMessage::Progress(progress) = &message {
                         acknowledged_serials.extend(self.is_planner_responsive.then_some(progress.serial));
@@ -422,7 +421,7 @@ impl Fixture {
     }
 
     pub fn announce_epoch(&mut self, cell: CellId, epoch: Epoch) {
-        self.send_message(epoch.replica.0, CoordinatorMessage::Announce { cell, epoch });
+        self.send_message(epoch.replica.0, CoordinatorMessage::Announce { cell, epoch, sent_at: Timestamp(1) });
     }
 
     pub fn send_radio_event(&mut self, event: RadioEvent<'_>) {
@@ -472,7 +471,14 @@ impl Fixture {
     pub fn order_transmission(&mut self, epoch: Epoch, operands: &[(&Clip, PieceIndex)]) -> Option<FrameBatch> {
         let terms = operands.iter().map(|(clip, piece)| clip.get_term(*piece)).collect();
         let transmissions = [Transmission { terms, addressee: None }].into_iter().collect();
-        let order = Order { cell: CELL, epoch, round: RoundTag(1), is_result_requested: true, transmissions };
+        let order = Order {
+            cell: CELL,
+            epoch,
+            round: RoundTag(1),
+            is_result_requested: true,
+            transmissions,
+            ..Order::default()
+        };
         self.log.radio_commands.clear();
         self.send_message(epoch.replica.0, CoordinatorMessage::Order(order));
         self.log.radio_commands.iter().find_map(|command| match command {

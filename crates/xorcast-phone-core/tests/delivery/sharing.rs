@@ -1,5 +1,4 @@
-use xorcast_phone_core::{Battery, Output, SharingPolicy};
-use xorcast_proto::timing::LEASE_RENEWAL_INTERVAL;
+use xorcast_phone_core::{Battery, SharingPolicy};
 use xorcast_proto::*;
 use xorcast_radio_core::{RadioCommand, RadioEvent, TransmitOutcome};
 
@@ -48,12 +47,15 @@ fn opt_out_purges_frames_cancels_relay_fetches_and_declines_orders() {
 }
 
 #[test]
-fn idle_sharer_only_renews_its_lease() {
-    let (mut phone, mut outputs) = (Fixture::new().phone, Vec::new());
-    let timeout = phone.next_timeout().unwrap();
-    phone.handle_timeout(timeout, &mut outputs);
-    assert!(matches!(outputs[..], [Output::SendToReplica { message: PhoneMessage::RenewLease, .. }]));
-    assert_eq!(phone.next_timeout(), Some(timeout + LEASE_RENEWAL_INTERVAL));
+fn sharer_has_no_timer_and_renews_a_lease_only_for_its_planner_while_it_consents() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.phone.next_timeout(), None);
+    for (time, replica, has_consent, is_renewed) in [(7, 0, true, true), (8, 1, true, false), (9, 0, false, false)] {
+        fixture.set_consent(has_consent);
+        fixture.send_message(replica, CoordinatorMessage::RequestLease { sent_at: Timestamp(time) });
+        let renewal = PhoneMessage::RenewLease { requested_at: Timestamp(time), has_placement_budget: true };
+        assert_eq!((0..3).any(|replica| fixture.has_sent(replica, renewal.clone())), is_renewed);
+    }
 }
 
 #[test]
@@ -83,15 +85,16 @@ fn upload_budget_is_never_exceeded() {
 
 #[test]
 fn second_half_of_the_upload_budget_is_kept_for_requests() {
-    let (mut fixture, _) = create_sender();
+    let (mut fixture, clip) = create_sender();
     let policy =
         SharingPolicy { has_consent: true, min_battery_percent: 0, upload_budget_bytes: Some(100 * PIECE_BYTES) };
     fixture.apply_input(|phone, now, outputs| phone.set_sharing_policy(now, policy, outputs));
-    for (piece_count, is_low) in [(49, false), (50, true)] {
-        fixture.apply_input(|phone, now, outputs| phone.set_uploaded_bytes(now, piece_count * PIECE_BYTES, outputs));
-        fixture.apply_input(|phone, _, outputs| phone.handle_timeout(phone.next_timeout().unwrap(), outputs));
-        assert_eq!(fixture.has_sent(0, PhoneMessage::Fill(xorcast_proto::FillReport::UploadBudgetLow)), is_low);
-    }
+    let transmissions = vec![Transmission { terms: [clip.get_term(0)].into_iter().collect(), addressee: None }; 90];
+    let order = Order { cell: CELL, epoch: EPOCH, is_placement: true, transmissions, ..Order::default() };
+    (0..2).for_each(|_| fixture.send_message(0, CoordinatorMessage::Order(order.clone())));
+    assert!((48 * PIECE_BYTES..=50 * PIECE_BYTES).contains(&fixture.phone.get_uploaded_bytes()));
+    assert!(fixture.has_sent(0, PhoneMessage::RenewLease { requested_at: Timestamp(0), has_placement_budget: false }));
+    assert!(fixture.order_transmission(EPOCH, &[(&clip, 0)]).is_some());
 }
 
 #[test]

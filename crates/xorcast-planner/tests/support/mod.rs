@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 use xorcast_admission::OriginLedger;
 use xorcast_placement::{ClipForecast, allocate, list_pieces};
 use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
-use xorcast_proto::timing::{
-    FRAME_LIFETIME, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL,
-};
+use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
 use xorcast_proto::*;
 
 const STEP: Duration = Duration::from_millis(5);
@@ -237,6 +235,7 @@ impl MockCell {
         if !phone.is_crashed {
             phone.renewed_at = self.now;
             self.planner.update_phone(self.now, &self.placement, PhoneId(index as u64), &phone.status);
+            self.planner.handle_message(self.now, PhoneId(index as u64), &create_renewal(self.now), &mut Vec::new());
         }
     }
 
@@ -338,9 +337,9 @@ impl MockCell {
             }
         }
         for (index, phone) in (0..).zip(&mut self.phones) {
-            if phone.status.is_sharing && !phone.is_crashed && self.now >= phone.renewed_at + LEASE_RENEWAL_INTERVAL {
+            if phone.status.is_sharing && !phone.is_crashed && self.now >= phone.renewed_at + LEASE_DURATION * 4 / 5 {
                 phone.renewed_at = self.now;
-                self.planner.handle_message(self.now, PhoneId(index), &PhoneMessage::RenewLease, &mut outputs);
+                self.planner.handle_message(self.now, PhoneId(index), &create_renewal(self.now), &mut outputs);
             }
         }
         if (self.now - START).as_millis().is_multiple_of(500)
@@ -428,7 +427,7 @@ impl MockCell {
                 downloads.for_each(|download| download.is_piece_set_requested = is_piece_set_requested);
             }
             PlannerOutput::Send { phone, message } => {
-                assert_eq!(message, CoordinatorMessage::Probe);
+                assert_eq!(message, CoordinatorMessage::RequestLease { sent_at: self.now });
                 self.send_status(phone.0 as usize);
             }
             PlannerOutput::Grant { grant, pieces } => {
@@ -552,4 +551,8 @@ impl MockCell {
             }
         }
     }
+}
+
+fn create_renewal(requested_at: Timestamp) -> PhoneMessage {
+    PhoneMessage::RenewLease { requested_at, has_placement_budget: true }
 }

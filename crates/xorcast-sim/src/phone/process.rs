@@ -202,7 +202,7 @@ impl PhoneNode {
         let session = self.process.as_mut().and_then(|process| process.sessions[usize::from(replica.0)].as_mut());
         let Some(session) = session else { return };
         let byte_count = runtime.counters.add_control_message(&message);
-        if matches!(message, PhoneMessage::Status(_) | PhoneMessage::RenewLease) {
+        if matches!(message, PhoneMessage::Status(_) | PhoneMessage::RenewLease { .. }) {
             runtime.counters.status_bytes += byte_count;
         }
         if let Err(cause) = session.handle_message(message, &mut runtime.control_outputs) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use xorcast_net::MessageSender;
-use xorcast_proto::timing::{LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL};
+use xorcast_proto::timing::PROGRESS_INTERVAL;
 use xorcast_proto::*;
 
 use crate::CLIP_COUNT;
@@ -114,8 +114,16 @@ impl CellModel {
 
     fn handle_message(&mut self, index: usize, message: CoordinatorMessage) {
         let phone = &self.phones[index];
+        if matches!(message, CoordinatorMessage::Announce { .. } | CoordinatorMessage::Probe) {
+            self.send_status(index);
+        }
+        if let CoordinatorMessage::Announce { sent_at, .. }
+        | CoordinatorMessage::RequestLease { sent_at }
+        | CoordinatorMessage::Order(xorcast_proto::Order { lease_requested_at: Some(sent_at), .. }) = message
+        {
+            phone.sender.send(&PhoneMessage::RenewLease { requested_at: sent_at, has_placement_budget: true });
+        }
         match message {
-            CoordinatorMessage::Announce { .. } | CoordinatorMessage::Probe => self.send_status(index),
             CoordinatorMessage::Accepted(accepted) => {
                 let (content, deficit) =
                     (accepted.acceptance.payload.content, accepted.manifest.payload.source_piece_count);
@@ -185,11 +193,7 @@ impl CellModel {
     }
 
     fn send_periodic_messages(&mut self, tick: usize) {
-        let [lease_ticks, progress_ticks] = [LEASE_RENEWAL_INTERVAL, PROGRESS_INTERVAL]
-            .map(|interval| (interval.as_millis() / TICK.as_millis()) as usize);
-        for phone in self.phones.iter().skip(tick % lease_ticks).step_by(lease_ticks) {
-            phone.sender.send(&PhoneMessage::RenewLease);
-        }
+        let progress_ticks = (PROGRESS_INTERVAL.as_millis() / TICK.as_millis()) as usize;
         for downloads in self.downloads.values_mut() {
             downloads.retain_mut(|Download { phone_index, deadline, progress, .. }| {
                 let sender = &self.phones[*phone_index].sender;

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use xorcast_planner::{PlacementView, Planner};
-use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::{
     ContentId, CoordinatorMessage, Epoch, FillCommand, FillReport, Order, PhoneId, PhoneMessage, Scheme, Term,
     Timestamp, Transmission, VenueParameters,
@@ -25,6 +24,7 @@ use self::pacer::{Pacer, ROUND_INTERVAL};
 use self::relays::Relays;
 use self::sharers::Sharers;
 use super::context::Context;
+use super::leases::Leases;
 use crate::Phase;
 
 /// Clip versions that are broadcast at once, so that one uses the bus while others wait for phones or the origin.
@@ -48,7 +48,6 @@ pub(super) struct FillScheduler {
     /// By descending priority.
     broadcasts: Vec<Broadcast>,
     backoffs: FxHashMap<ContentId, Backoff>,
-    low_budget_ends: FxHashMap<PhoneId, Timestamp>,
     relays: Relays,
     pacer: Pacer,
     next_round_at: Timestamp,
@@ -61,7 +60,6 @@ impl FillScheduler {
             demands: Demands::default(),
             broadcasts: Vec::new(),
             backoffs: FxHashMap::default(),
-            low_budget_ends: FxHashMap::default(),
             relays: Relays::default(),
             pacer: Pacer::new(parameters),
             next_round_at: now,
@@ -71,18 +69,11 @@ impl FillScheduler {
 
     pub(super) fn remove_phone(&mut self, phone: PhoneId) {
         self.demands.0.remove(&phone);
-        self.low_budget_ends.remove(&phone);
         self.relays.remove_phone(phone);
     }
 
     /// Returns whether `message` belongs to this scheduler.
-    pub(super) fn handle_message(
-        &mut self,
-        now: Timestamp,
-        planner: &mut Planner,
-        phone: PhoneId,
-        message: &PhoneMessage,
-    ) -> bool {
+    pub(super) fn handle_message(&mut self, planner: &mut Planner, phone: PhoneId, message: &PhoneMessage) -> bool {
         match *message {
             PhoneMessage::Fill(FillReport::Demand { ref contents, ref wrong_senders }) => {
                 planner.report_senders(phone, wrong_senders);
@@ -93,9 +84,6 @@ impl FillScheduler {
                     self.demands.remove_content(phone, content);
                 }
                 self.find_broadcast(content).into_iter().for_each(|broadcast| broadcast.record_answer(phone, pieces));
-            }
-            PhoneMessage::Fill(FillReport::UploadBudgetLow) => {
-                _ = self.low_budget_ends.insert(phone, now + LEASE_DURATION)
             }
             PhoneMessage::FetchResult { grant, fetched_count } if Relays::is_fill_grant(grant) => {
                 if let Some((content, pieces)) = self.relays.record_fetch(phone, grant, fetched_count)
@@ -122,10 +110,10 @@ impl FillScheduler {
     }
 
     /// The caller has checked that no request needs the bus.
-    pub(super) fn run_round(&mut self, context: &mut Context, planner: &Planner, epoch: Epoch) {
+    pub(super) fn run_round(&mut self, context: &mut Context, planner: &Planner, leases: &mut Leases, epoch: Epoch) {
         let (now, state) = (context.now, context.state);
         self.next_round_at = now + ROUND_INTERVAL;
-        let sharers = Sharers { now, planner, low_budget_ends: &self.low_budget_ends };
+        let sharers = Sharers { now, planner, leases };
         let is_radio_usable = state.get_phase() == Phase::Live
             && state.is_peering_enabled()
             && context.shared.config.parameters.scheme != Scheme::Origin
@@ -139,8 +127,8 @@ impl FillScheduler {
         }
         self.relays.remove_unavailable(&sharers);
         self.start_broadcast(context);
-        self.advance_broadcasts(context, planner);
-        self.issue_orders(context, planner, epoch);
+        self.advance_broadcasts(context, &sharers);
+        self.issue_orders(context, planner, leases, epoch);
     }
 
     /// Starts to broadcast the version that would serve the most requests from a cache.
@@ -178,9 +166,8 @@ impl FillScheduler {
         }
     }
 
-    fn advance_broadcasts(&mut self, context: &mut Context, planner: &Planner) {
-        let Self { broadcasts, demands, low_budget_ends, relays, pacer, backoffs, next_selection_at, .. } = self;
-        let sharers = &Sharers { now: context.now, planner, low_budget_ends };
+    fn advance_broadcasts(&mut self, context: &mut Context, sharers: &Sharers) {
+        let Self { broadcasts, demands, relays, pacer, backoffs, next_selection_at, .. } = self;
         broadcasts.retain_mut(|broadcast| {
             let Some(outcome) = broadcast.advance(context, sharers, demands, relays, pacer) else { return true };
             let content = broadcast.content;
@@ -192,9 +179,9 @@ impl FillScheduler {
         });
     }
 
-    fn issue_orders(&mut self, context: &mut Context, planner: &Planner, epoch: Epoch) {
+    fn issue_orders(&mut self, context: &mut Context, planner: &Planner, leases: &mut Leases, epoch: Epoch) {
         let Some(round) = self.pacer.start_round(context.now) else { return };
-        let sharers = Sharers { now: context.now, planner, low_budget_ends: &self.low_budget_ends };
+        let sharers = Sharers { now: context.now, planner, leases };
         let mut orders = Vec::new();
         for broadcast in &mut self.broadcasts {
             let content = broadcast.content;
@@ -215,7 +202,17 @@ impl FillScheduler {
         let Some(&(last_sender, _)) = orders.last() else { return };
         let (cell, round, order_count) = (context.shared.cell, self.pacer.finish_round(last_sender), orders.len());
         for (index, (sender, transmissions)) in orders.into_iter().enumerate() {
-            let order = Order { cell, epoch, round, is_result_requested: index + 1 == order_count, transmissions };
+            let (is_result_requested, lease_requested_at) =
+                (index + 1 == order_count, leases.request_with_order(context, sender));
+            let order = Order {
+                cell,
+                epoch,
+                round,
+                is_result_requested,
+                is_placement: true,
+                lease_requested_at,
+                transmissions,
+            };
             context.send_message(sender, CoordinatorMessage::Order(order));
         }
     }

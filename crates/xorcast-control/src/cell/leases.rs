@@ -1,0 +1,165 @@
+//! Asks the cell's sharers to renew their consent leases, while the cell needs senders.
+//!
+//! A lease starts when the planner sends its request, whose time the phone echoes. The phone consented after that time,
+//! so no delay and no phone's clock can make the lease outlast an opt-out by more than [`LEASE_DURATION`].
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
+
+use super::context::Context;
+use super::warm_up::WarmUp;
+
+/// A renewal is requested this long, plus one round trip, before the lease expires.
+const RENEWAL_MARGIN: Duration = Duration::from_millis(900);
+/// An order requests a renewal up to this much earlier, which saves a message.
+const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(1500);
+/// Leases that start together are renewed over this period.
+const RENEWAL_SPREAD: Duration = Duration::from_secs(2);
+/// A request is repeated after one round trip and this long. The delay doubles [`MAX_DOUBLING_COUNT`] times.
+const RETRY_DELAY: Duration = Duration::from_millis(350);
+const MAX_DOUBLING_COUNT: u32 = 3;
+/// A cell that has been idle admits and plans once this share of its responsive sharers has a lease.
+const REQUIRED_LEASE_SHARE: f64 = 0.9;
+
+struct Lease {
+    expires_at: Timestamp,
+    next_request_at: Timestamp,
+    /// Requests since the last renewal.
+    unanswered_count: u32,
+    /// The current poll waits for this renewal.
+    is_awaited: bool,
+    has_placement_budget: bool,
+}
+
+impl Lease {
+    fn record_request(&mut self, context: &Context) {
+        let delay = RETRY_DELAY * (1 << self.unanswered_count.min(MAX_DOUBLING_COUNT));
+        self.next_request_at = context.now + context.shared.config.parameters.control_rtt() + delay;
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+    }
+}
+
+/// The renewals that an idle cell needs before it has senders again.
+struct Poll {
+    answers: WarmUp,
+    missing_count: usize,
+}
+
+pub(super) struct Leases {
+    /// One for each phone whose last `Status` consents.
+    leases: FxHashMap<PhoneId, Lease>,
+    is_renewing: bool,
+    poll: Option<Poll>,
+}
+
+impl Leases {
+    /// The answers to the term's `Announce` start the first leases.
+    pub(super) fn new() -> Self {
+        Self { leases: FxHashMap::default(), is_renewing: true, poll: None }
+    }
+
+    pub(super) fn set_consent(&mut self, now: Timestamp, phone: PhoneId, is_sharing: bool) {
+        if !is_sharing {
+            return self.remove_phone(phone);
+        }
+        self.leases.entry(phone).or_insert(Lease {
+            expires_at: now,
+            next_request_at: now,
+            unanswered_count: 0,
+            is_awaited: false,
+            has_placement_budget: true,
+        });
+    }
+
+    pub(super) fn remove_phone(&mut self, phone: PhoneId) {
+        self.leases.remove(&phone);
+    }
+
+    pub(super) fn is_running(&self, now: Timestamp, phone: PhoneId) -> bool {
+        self.leases.get(&phone).is_some_and(|lease| now < lease.expires_at)
+    }
+
+    pub(super) fn has_placement_budget(&self, phone: PhoneId) -> bool {
+        self.leases.get(&phone).is_some_and(|lease| lease.has_placement_budget)
+    }
+
+    pub(super) fn set_placement_budget(&mut self, phone: PhoneId, has_placement_budget: bool) {
+        self.leases.entry(phone).and_modify(|lease| lease.has_placement_budget = has_placement_budget);
+    }
+
+    pub(super) fn record_renewal(&mut self, context: &mut Context, phone: PhoneId, requested_at: Timestamp) {
+        let (now, expires_at) = (context.now, requested_at.min(context.now) + LEASE_DURATION);
+        let Some(lease) = self.leases.get_mut(&phone).filter(|lease| lease.expires_at <= expires_at) else { return };
+        let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
+        if lease.expires_at <= now {
+            margin += RENEWAL_SPREAD.mul_f64(context.shared.random.f64());
+        }
+        (lease.expires_at, lease.unanswered_count) = (expires_at, 0);
+        lease.next_request_at = (expires_at - margin).max(now + RETRY_DELAY);
+        if let Some(poll) = self.poll.as_mut().filter(|_| std::mem::take(&mut lease.is_awaited)) {
+            poll.answers.record_answer(now);
+            poll.missing_count = poll.missing_count.saturating_sub(1);
+        }
+    }
+
+    /// Notes a request that the caller sends.
+    pub(super) fn record_request(&mut self, context: &Context, phone: PhoneId) {
+        self.leases.entry(phone).and_modify(|lease| lease.record_request(context));
+    }
+
+    /// Returns the time that an order to `phone` carries, if its lease is nearly due for renewal.
+    pub(super) fn request_with_order(&mut self, context: &Context, phone: PhoneId) -> Option<Timestamp> {
+        let lease = self.leases.get_mut(&phone)?;
+        (lease.unanswered_count == 0 && context.now + EARLY_RENEWAL_WINDOW >= lease.next_request_at).then(|| {
+            lease.record_request(context);
+            context.now
+        })
+    }
+
+    /// Starts the renewals, with a poll if too many leases have ended since they stopped. Idempotent.
+    pub(super) fn start_renewals(&mut self, context: &mut Context) {
+        if std::mem::replace(&mut self.is_renewing, true) {
+            return;
+        }
+        let (now, round_trip) = (context.now, context.shared.config.parameters.control_rtt());
+        let mut awaited_count = 0;
+        for lease in self.leases.values_mut() {
+            lease.is_awaited = lease.expires_at <= now + round_trip + RETRY_DELAY && lease.unanswered_count <= 1;
+            if lease.is_awaited {
+                lease.next_request_at = now;
+                awaited_count += 1;
+            }
+        }
+        let dispensable_count = ((1.0 - REQUIRED_LEASE_SHARE) * self.leases.len() as f64) as usize;
+        self.poll = (awaited_count > dispensable_count).then(|| Poll {
+            answers: WarmUp::new(now, round_trip, awaited_count),
+            missing_count: awaited_count - dispensable_count,
+        });
+        self.send_requests(context);
+    }
+
+    pub(super) fn stop_renewals(&mut self) {
+        (self.is_renewing, self.poll) = (false, None);
+    }
+
+    pub(super) fn send_requests(&mut self, context: &mut Context) {
+        let now = context.now;
+        for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| lease.next_request_at <= now) {
+            lease.record_request(context);
+            context.send_message(phone, CoordinatorMessage::RequestLease { sent_at: now });
+        }
+    }
+
+    /// Returns when the current poll ends, if there is one.
+    pub(super) fn get_poll_end(&self) -> Option<Timestamp> {
+        self.poll.as_ref().map(|poll| if poll.missing_count == 0 { Timestamp(0) } else { poll.answers.get_end() })
+    }
+
+    /// Returns whether a poll has just ended.
+    pub(super) fn finish_poll(&mut self, now: Timestamp) -> bool {
+        self.get_poll_end().is_some_and(|end| now >= end) && self.poll.take().is_some()
+    }
+}

@@ -1,0 +1,60 @@
+use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_proto::*;
+
+use crate::cluster::{Cluster, PHONES_PER_CELL, create_progress};
+
+fn count_messages(cluster: &mut Cluster, is_counted: fn(&CoordinatorMessage) -> bool) -> usize {
+    let inboxes = cluster.phones[1..PHONES_PER_CELL].iter_mut().flat_map(|phone| phone.inbox.drain(..));
+    inboxes.filter(is_counted).count()
+}
+
+fn is_order(message: &CoordinatorMessage) -> bool {
+    matches!(message, CoordinatorMessage::Order(_))
+}
+
+fn is_lease_request(message: &CoordinatorMessage) -> bool {
+    matches!(message, CoordinatorMessage::RequestLease { .. })
+}
+
+#[test]
+fn delayed_renewals_and_statuses_extend_no_lease() {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-0");
+    cluster.advance_ms(200);
+    // The phones opt out now, but the planner keeps receiving only what they sent earlier.
+    let (opted_out_at, mut last_order_at) = (cluster.now, cluster.now);
+    for step in 0..100 {
+        if step % 10 == 0 {
+            cluster.send_request(0, step + 2, &format!("clip-{}", step / 10));
+        }
+        let acceptance = cluster.list_decisions(0).into_iter().flatten().next_back().unwrap();
+        for phone in 1..PHONES_PER_CELL {
+            cluster.phones[phone].is_sharing = true;
+            cluster.send_status(phone, 0);
+            cluster.phones[phone].is_sharing = false;
+            let renewal = PhoneMessage::RenewLease { requested_at: opted_out_at, has_placement_budget: true };
+            cluster.send_to_planner(phone, renewal);
+        }
+        cluster.send_to_planner(0, PhoneMessage::Progress(create_progress(&acceptance)));
+        let start_time = cluster.now;
+        cluster.advance_ms(100);
+        if count_messages(&mut cluster, is_order) > 0 {
+            last_order_at = start_time;
+        }
+    }
+    let delay = last_order_at - opted_out_at;
+    assert!((LEASE_DURATION / 2..=LEASE_DURATION).contains(&delay), "{delay:?}");
+}
+
+#[test]
+fn idle_cell_requests_no_leases_and_has_senders_one_round_trip_after_a_request() {
+    let mut cluster = Cluster::start();
+    count_messages(&mut cluster, is_lease_request);
+    cluster.advance_ms(20_000);
+    assert_eq!(count_messages(&mut cluster, is_lease_request), 0);
+    assert_eq!(cluster.nodes[0].cells[0].get_statistics().planner.unwrap().1.sharer_count, PHONES_PER_CELL);
+    cluster.send_request(0, 1, "clip-0");
+    cluster.advance_ms(100);
+    assert!(cluster.list_decisions(0)[0].is_ok());
+    assert!(count_messages(&mut cluster, is_order) > 0);
+}
