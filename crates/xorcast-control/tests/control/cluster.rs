@@ -41,6 +41,8 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(usize, usize)>,
     /// While it is false, proposals are lost.
     pub is_log_available: bool,
+    /// Whether phones report sampled orders as sent.
+    pub confirms_orders: bool,
     outputs: [Vec<Output>; 3],
 }
 
@@ -73,6 +75,7 @@ impl Cluster {
             phones: (0..6 * PHONES_PER_CELL).map(create_phone).collect(),
             cut_links: BTreeSet::new(),
             is_log_available: true,
+            confirms_orders: false,
             outputs: Default::default(),
         };
         cluster.nodes = (0..3).map(|index| cluster.create_node(index)).collect();
@@ -213,7 +216,9 @@ impl Cluster {
     }
 
     fn handle_phone_input(&mut self, phone: usize, replica: usize, message: CoordinatorMessage) {
-        if let CoordinatorMessage::Order(Order { round, is_result_requested: true, .. }) = message {
+        if let CoordinatorMessage::Order(Order { round, is_result_requested: true, .. }) = message
+            && self.confirms_orders
+        {
             self.send_message(phone, replica, PhoneMessage::OrderResult { round, outcome: OrderOutcome::Sent });
         }
         match message {

@@ -19,6 +19,7 @@ fn is_lease_request(message: &CoordinatorMessage) -> bool {
 #[test]
 fn delayed_renewals_and_statuses_extend_no_lease() {
     let mut cluster = Cluster::start();
+    cluster.confirms_orders = true;
     cluster.send_request(0, 1, "clip-0");
     cluster.advance_ms(200);
     // The phones opt out now, but the planner keeps receiving only what they sent earlier.
