@@ -460,7 +460,7 @@ impl Planner {
             if let PlannerOutput::Grant { grant, .. } = output {
                 let counter = match grant.priority {
                     Priority::Rescue => &mut self.counters.rescue_piece_count,
-                    Priority::Spare | Priority::Fill => &mut self.counters.spare_piece_count,
+                    Priority::Playback | Priority::Spare | Priority::Fill => &mut self.counters.spare_piece_count,
                 };
                 *counter += u64::from(grant.piece_count);
             }

@@ -24,6 +24,8 @@ pub struct Acceptance {
 pub enum Priority {
     /// An accepted request needs the pieces to meet its deadline.
     Rescue,
+    /// A player waits for the pieces; no deadline depends on them.
+    Playback,
     /// The pieces save airtime; no deadline depends on them.
     Spare,
     /// Placement during a live match.
@@ -39,7 +41,7 @@ pub struct Grant {
     pub encoding_hash: Hash,
     pub piece_count: u32,
     pub priority: Priority,
-    /// The origin drops a `Spare` fetch that it has not started by then. It serves a `Rescue` fetch even when late.
+    /// The origin drops a fetch that it has not started by then, unless its priority is `Rescue`.
     pub deadline: Timestamp,
 }
 

@@ -148,7 +148,7 @@ fn origin_messages_match_their_vectors() {
     let query = FetchQuery::Symbols { pieces: vec![1, 300], stripes: 0..50 };
     assert_encoding(
         OriginRequest::Fetch { id: 7, authorization, query },
-        "00 07 00 06 04 05 H 02 01 08 HH 00 0201ac02 0032",
+        "00 07 00 06 04 05 H 02 02 08 HH 00 0201ac02 0032",
     );
     assert_encoding(OriginRequest::Cancel { id: 7 }, "01 07");
     assert_encoding(OriginResponse::Symbols { id: 7, offset: 1, data: vec![8, 9].into() }, "00 07 01 020809");
