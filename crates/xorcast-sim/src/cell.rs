@@ -42,6 +42,8 @@ pub(crate) struct Runtime<'a> {
     pub control_outputs: Vec<xorcast_control::Output>,
     pub workspace: JobWorkspace,
     pub accepted_request_count: usize,
+    /// Airtime of the frames that have ended in the current window.
+    window_airtime_s: f64,
     pub records: Records,
     pub counters: Counters,
 }
@@ -102,6 +104,7 @@ impl<'a> Cell<'a> {
             control_outputs: Vec::new(),
             workspace: JobWorkspace::default(),
             accepted_request_count: 0,
+            window_airtime_s: 0.0,
             records: Records::default(),
             counters: Counters::default(),
         };
@@ -140,7 +143,6 @@ impl<'a> Cell<'a> {
     }
 
     pub fn run_window(&mut self, window: &Range<Timestamp>, cluster: &ClusterView) {
-        let frame_count = self.runtime.counters.frame_count;
         self.update_replicas(window.start, cluster);
         let mut earliest = window.start;
         while let Some(now) = find_next_time(self.list_timeouts(cluster), earliest, window.end) {
@@ -160,7 +162,7 @@ impl<'a> Cell<'a> {
             earliest = Timestamp(now.0 + 1);
         }
         self.advance_bus(window.end);
-        self.measure_idle_time(window, self.runtime.counters.frame_count > frame_count);
+        self.measure_airtime(window);
         if window.start.0 / 1_000_000 < window.end.0 / 1_000_000 && tracing::enabled!(tracing::Level::DEBUG) {
             for (epoch, planner) in
                 self.controllers.iter().flatten().filter_map(|controller| controller.get_statistics().planner)
@@ -278,13 +280,15 @@ impl<'a> Cell<'a> {
         }
     }
 
-    fn measure_idle_time(&mut self, window: &Range<Timestamp>, has_sent: bool) {
+    fn measure_airtime(&mut self, window: &Range<Timestamp>) {
+        let airtime_s = std::mem::take(&mut self.runtime.window_airtime_s);
         let active_time_s =
             if self.runtime.accepted_request_count > 0 { window.end.seconds_since(window.start) } else { 0.0 };
-        self.idle_time_s = if active_time_s == 0.0 || has_sent { 0.0 } else { self.idle_time_s + active_time_s };
+        self.idle_time_s = if active_time_s == 0.0 || airtime_s > 0.0 { 0.0 } else { self.idle_time_s + active_time_s };
         let gap = IdleGap { duration_s: self.idle_time_s, end_s: to_seconds(window.end), cell: self.runtime.cell };
         self.runtime.counters.add_idle_gap(gap);
         self.runtime.counters.active_time_s += active_time_s;
+        self.runtime.counters.airtime_s += if active_time_s > 0.0 { airtime_s } else { 0.0 };
     }
 }
 
@@ -303,16 +307,15 @@ impl BusSink for Receivers<'_, '_> {
 
     fn record_frame(&mut self, frame: xorcast_radio::FrameRecord) {
         let xorcast_radio::FrameRecord { started_at, sender, frame_bytes, clip_count, receiver_count } = frame;
-        let Runtime { context, cell, records, counters, accepted_request_count, .. } = self.runtime;
+        let Runtime { context, cell, records, counters, accepted_request_count, window_airtime_s, .. } = self.runtime;
         counters.frame_count += 1;
         counters.reception_count += u64::from(receiver_count);
         let node = self.phones.get_mut(&sender).expect("a sender is attached");
         node.sent_bytes += u64::from(frame_bytes);
         if *accepted_request_count == 0 && to_seconds(started_at) < 0.0 {
             node.placement_sent_bytes += u64::from(frame_bytes);
-        } else {
-            counters.airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
         }
+        *window_airtime_s += f64::from(frame_bytes) / self.bytes_per_second;
         let (time_s, clip_count) = (to_seconds(started_at), clip_count.into());
         let frame = FrameRecord { time_s, cell: *cell, sender, frame_bytes, clip_count, receiver_count };
         match &mut node.open_traffic {

@@ -35,6 +35,7 @@ pub(crate) struct Counters {
     pub order_bytes: u64,
     /// The part of `control_bytes` that is status reports and lease renewals, which idle phones send too.
     pub status_bytes: u64,
+    /// Airtime within `active_time_s`.
     pub airtime_s: f64,
     /// Time during which a phone in the cell had an accepted request.
     pub active_time_s: f64,

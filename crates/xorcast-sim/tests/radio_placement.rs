@@ -113,6 +113,8 @@ fn highlight_costs_at_most_two_copies_and_thirty_seconds_in_every_scheme_that_us
         );
         assert_eq!(results.get_statistic("placement_received_bytes", "phone_count"), 120, "{scheme}, scale {scale}");
         results.assert_full_caches(0..120);
+        let utilization = results.report.statistics["bus_utilization"].as_f64().unwrap();
+        assert!(utilization <= 1.0, "{scheme}, scale {scale}: {utilization}");
     });
 }
 

@@ -35,6 +35,14 @@ struct PieceState {
     sender: Option<PhoneId>,
 }
 
+/// 64 consecutive piece indexes. Every frame needs a lookup, and a binary search would miss the cache at each step.
+#[derive(Clone, Copy, Debug, Default)]
+struct IndexBlock {
+    members: u64,
+    /// The index in `states` of the first member.
+    first_index: u16,
+}
+
 #[derive(Debug)]
 pub(super) struct Collection {
     role: Role,
@@ -43,6 +51,7 @@ pub(super) struct Collection {
     buffer: Arc<dyn Buffer>,
     /// Sorted by piece.
     states: Vec<PieceState>,
+    index_blocks: Vec<IndexBlock>,
     /// One element for each symbol of the buffer.
     is_received: Vec<bool>,
     missing_piece_count: usize,
@@ -57,8 +66,19 @@ impl Collection {
         let mut states: Vec<_> =
             pieces.into_iter().skip(range.list_range.start as usize).zip(0..=u16::MAX).map(build_state).collect();
         states.sort_unstable_by_key(|state| state.piece);
+        let mut index_blocks = vec![IndexBlock::default(); states.last().map_or(0, |last| last.piece / 64 + 1).into()];
+        for (index, state) in states.iter().enumerate().rev() {
+            let block = &mut index_blocks[usize::from(state.piece / 64)];
+            *block = IndexBlock { members: block.members | 1 << (state.piece % 64), first_index: index as u16 };
+        }
         let is_received = vec![false; states.len() * usize::from(geometry.stripe_count)];
-        Self { role, range, geometry, buffer, is_received, missing_piece_count: states.len(), states }
+        Self { role, range, geometry, buffer, is_received, missing_piece_count: states.len(), states, index_blocks }
+    }
+
+    fn find_index(&self, piece: PieceIndex) -> Option<usize> {
+        let (block, bit) = (self.index_blocks.get(usize::from(piece / 64))?, 1 << (piece % 64));
+        let rank = (block.members & (bit - 1)).count_ones();
+        (block.members & bit != 0).then_some(usize::from(block.first_index) + rank as usize)
     }
 
     pub fn get_content(&self) -> ContentId {
@@ -99,7 +119,7 @@ impl Collection {
         symbol: &[u8],
     ) -> io::Result<()> {
         let Geometry { symbol_bytes, stripe_count } = self.geometry;
-        let Ok(index) = self.states.binary_search_by_key(&piece, |state| state.piece) else { return Ok(()) };
+        let Some(index) = self.find_index(piece) else { return Ok(()) };
         let state = &mut self.states[index];
         let symbol_index = usize::from(state.offset) * usize::from(stripe_count) + usize::from(stripe);
         if stripe >= stripe_count || symbol.len() != symbol_bytes as usize || self.is_received[symbol_index] {
@@ -116,7 +136,7 @@ impl Collection {
 
     /// Discards a complete `piece` that has failed verification. Returns its sender, if it had only one.
     pub fn discard_piece(&mut self, piece: PieceIndex) -> Option<PhoneId> {
-        let index = self.states.binary_search_by_key(&piece, |state| state.piece).ok()?;
+        let index = self.find_index(piece)?;
         let (state, stripe_count) = (&mut self.states[index], self.geometry.stripe_count);
         self.missing_piece_count += usize::from(std::mem::replace(&mut state.missing_symbol_count, stripe_count) == 0);
         self.is_received[usize::from(state.offset) * usize::from(stripe_count)..][..stripe_count.into()].fill(false);

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use xorcast_proto::CellId;
 
+use super::TIME_RESOLUTION_S;
 use crate::timeline::Timeline;
 use crate::{Event, EventKind, Scenario, Workload};
 
@@ -22,8 +23,6 @@ const ORDINARY_MOVING_SHARE: f64 = 0.2;
 const WALKING_SHARE: f64 = 0.6;
 /// Moves within this time happen "at once".
 const SUDDEN_MOVE_PERIOD_S: f64 = 1.0;
-/// A radio that stops for at most this long has not failed.
-const MAX_STALL_S: f64 = 1.5 + 1e-6;
 
 /// An exceeded limit.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -140,8 +139,9 @@ impl<'a> VenueState<'a> {
                 self.cells[get_indexes(cell)].iter_mut().for_each(|cell| cell.is_lossy = loss > self.scenario.bus_loss)
             }
             BusRate { cell, mbit_s } => {
+                let stall_end_s = time_s + self.scenario.tolerated_stall_s + TIME_RESOLUTION_S;
                 let is_full_rate = |mbit_s| mbit_s >= self.scenario.bus_mbit_s;
-                let is_stall = later_events.iter().take_while(|event| event.time_s <= time_s + MAX_STALL_S).any(
+                let is_stall = later_events.iter().take_while(|event| event.time_s <= stall_end_s).any(
                     |event| matches!(event.kind, BusRate { cell: other, mbit_s } if other == cell && is_full_rate(mbit_s)),
                 );
                 let is_slow = !is_full_rate(mbit_s) && !is_stall;

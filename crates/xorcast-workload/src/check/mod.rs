@@ -19,6 +19,9 @@ use crate::{Figures, Workload, WorkloadError, read_records};
 /// A real process replays an event up to this long after its nominal time.
 pub(crate) const EVENT_TOLERANCE_S: f64 = 0.25;
 
+/// Sums and differences of event times are exact to this.
+const TIME_RESOLUTION_S: f64 = 5e-7;
+
 /// The five promises, and the two conditions under which the figures are meaningful.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
