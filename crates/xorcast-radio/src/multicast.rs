@@ -4,13 +4,15 @@
 //! station paces, expires, purges and confirms the phone's frames; the link layer arbitrates between phones.
 //! The header's sender is not authenticated, so only the network can vouch for it.
 //!
-//! Without a usable interface the phone has no cell, so no planner counts it as a sharer. The link polls its
-//! membership, and joins again after the interface has changed or the system has reclaimed the socket.
+//! Without a usable interface, or while the system rejects its datagrams, the phone has no cell, so no planner counts
+//! it as a sharer. The link polls its membership, and joins again after the interface has changed or the system has
+//! reclaimed a socket.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
@@ -32,7 +34,6 @@ const MAX_DATAGRAM_BYTES: usize = 1472;
 /// The kernel lowers this to its own limit.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const MAX_DATAGRAMS_PER_BATCH: usize = 128;
-const WRITABLE_TIMEOUT: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct MulticastConfig {
@@ -62,7 +63,7 @@ impl Radio {
         }
         let link = MulticastLink {
             config,
-            socket: None,
+            sockets: None,
             cell: None,
             piece_filter: PieceFilter::default(),
             records: Vec::new(),
@@ -84,24 +85,43 @@ fn is_member(socket: &UdpSocket, group: SocketAddrV4, interface: Ipv4Addr) -> bo
     socket.join_multicast_v4(*group.ip(), interface).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
 }
 
-fn open_socket(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-    socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_multicast_if_v4(&interface)?;
-    socket.set_multicast_ttl_v4(1)?;
-    socket.set_multicast_loop_v4(true)?;
-    socket.join_multicast_v4(group.ip(), &interface)?;
-    socket.bind(&group.into())?;
-    UdpSocket::from_std(socket.into())
+/// A full queue loses one datagram. Any other error, such as a missing permission, affects the next ones too.
+fn is_transient(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::WouldBlock || Errno::from_io_error(error) == Some(Errno::NOBUFS)
+}
+
+/// iOS rejects a datagram from a socket that is bound to the group's address, so each direction has a socket.
+struct Sockets {
+    receiver: UdpSocket,
+    /// Non-blocking.
+    sender: std::net::UdpSocket,
+}
+
+impl Sockets {
+    /// Sends an empty datagram, which receivers ignore, to find out whether the system permits multicast.
+    fn open(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<Self> {
+        let sender = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        sender.set_nonblocking(true)?;
+        sender.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        sender.set_multicast_if_v4(&interface)?;
+        sender.set_multicast_ttl_v4(1)?;
+        sender.set_multicast_loop_v4(true)?;
+        sender.send_to(&[], &group.into())?;
+
+        let receiver = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        receiver.set_reuse_address(true)?;
+        receiver.set_nonblocking(true)?;
+        receiver.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        receiver.join_multicast_v4(group.ip(), &interface)?;
+        receiver.bind(&group.into())?;
+        Ok(Self { receiver: UdpSocket::from_std(receiver.into())?, sender: sender.into() })
+    }
 }
 
 struct MulticastLink {
     config: MulticastConfig,
-    socket: Option<UdpSocket>,
-    /// `None` without a socket.
+    sockets: Option<Sockets>,
+    /// `None` without sockets.
     cell: Option<CellId>,
     piece_filter: PieceFilter,
     /// Events that the phone has not been given yet.
@@ -135,13 +155,13 @@ impl MulticastLink {
                 biased;
                 Ok(()) = cell.changed() => {
                     let new_cell = *cell.borrow_and_update();
-                    self.update_link(new_cell, commands).await;
+                    self.update_link(new_cell, commands);
                     append_event(&mut self.records, RadioEvent::Cell(self.cell));
                 }
                 () = sleep_until(next_poll_at) => {
                     next_poll_at = get_timestamp() + ROUTE_POLL_INTERVAL;
                     let new_cell = *cell.borrow();
-                    if self.update_link(new_cell, commands).await {
+                    if self.update_link(new_cell, commands) {
                         append_event(&mut self.records, RadioEvent::Cell(self.cell));
                     }
                 }
@@ -152,11 +172,15 @@ impl MulticastLink {
                     }
                     command => pacer.handle_command(get_timestamp(), phone, command),
                 },
-                Some(_) = async { Some(self.socket.as_ref()?.readable().await) } => {
+                Some(_) = async { Some(self.sockets.as_ref()?.receiver.readable().await) } => {
                     self.receive_datagrams(commands);
                     pacer.advance(get_timestamp(), &mut self);
                 }
                 () = sleep_until(pacer.next_timeout()) => pacer.advance(get_timestamp(), &mut self),
+            }
+            if self.sockets.is_none() && self.cell.take().is_some() {
+                commands.push_command(RadioCommand::Purge);
+                append_event(&mut self.records, RadioEvent::Cell(None));
             }
             let records = std::mem::take(&mut self.records);
             if !records.is_empty() && events.send(EventBatch(records.into())).await.is_err() {
@@ -167,19 +191,15 @@ impl MulticastLink {
     }
 
     /// Returns whether `self.cell` has changed.
-    async fn update_link(&mut self, access_point_cell: Option<CellId>, commands: &CommandQueue) -> bool {
+    fn update_link(&mut self, access_point_cell: Option<CellId>, commands: &CommandQueue) -> bool {
         let MulticastConfig { group, interface, .. } = self.config;
-        let socket = self.socket.take().filter(|socket| is_member(socket, group, interface));
-        match probe_route(group, interface).and_then(|()| socket.map_or_else(|| open_socket(group, interface), Ok)) {
-            Ok(socket) => {
-                // A non-blocking send fails until the runtime has seen the socket writable.
-                _ = tokio::time::timeout(WRITABLE_TIMEOUT, socket.writable()).await;
-                self.socket = Some(socket);
-            }
+        let sockets = self.sockets.take().filter(|sockets| is_member(&sockets.receiver, group, interface));
+        match probe_route(group, interface).and_then(|()| sockets.map_or_else(|| Sockets::open(group, interface), Ok)) {
+            Ok(sockets) => self.sockets = Some(sockets),
             Err(error) if self.cell.is_some() => tracing::warn!(%group, %interface, %error, "lost the multicast group"),
             Err(error) => tracing::debug!(%group, %interface, %error, "cannot join the multicast group"),
         }
-        let cell = access_point_cell.filter(|_| self.socket.is_some());
+        let cell = access_point_cell.filter(|_| self.sockets.is_some());
         let has_changed = std::mem::replace(&mut self.cell, cell) != cell;
         if has_changed {
             commands.push_command(RadioCommand::Purge);
@@ -188,10 +208,10 @@ impl MulticastLink {
     }
 
     fn receive_datagrams(&mut self, commands: &CommandQueue) {
-        let Some(socket) = &self.socket else { return };
+        let Some(Sockets { receiver, .. }) = &self.sockets else { return };
         let (mut datagram, subscriptions) = ([0; MAX_DATAGRAM_BYTES], commands.lock_state().subscriptions.clone());
         for _ in 0..MAX_DATAGRAMS_PER_BATCH {
-            let Ok(byte_count) = socket.try_recv(&mut datagram) else { return };
+            let Ok(byte_count) = receiver.try_recv(&mut datagram) else { return };
             if let Ok((header, frame)) = postcard::take_from_bytes::<DatagramHeader>(&datagram[..byte_count])
                 && (header.version, Some(header.cell)) == (DATAGRAM_VERSION, self.cell)
                 && header.addressee.is_none_or(|addressee| addressee == self.config.phone)
@@ -216,11 +236,18 @@ impl BusSink for MulticastLink {
     }
 
     fn forward_frame(&mut self, BatchedFrame { addressee, bytes }: BatchedFrame<'_>) {
-        let is_sent = self.cell.zip(self.socket.as_ref()).is_some_and(|(cell, socket)| {
-            let header = DatagramHeader { version: DATAGRAM_VERSION, cell, sender: self.config.phone, addressee };
-            let datagram = [&encode_message(&header), bytes].concat();
-            socket.try_send_to(&datagram, SocketAddr::V4(self.config.group)).is_ok()
-        });
-        self.has_send_failed |= !is_sent;
+        let Some((cell, sockets)) = self.cell.zip(self.sockets.as_ref()) else {
+            self.has_send_failed = true;
+            return;
+        };
+        let MulticastConfig { phone, group, .. } = self.config;
+        let header = DatagramHeader { version: DATAGRAM_VERSION, cell, sender: phone, addressee };
+        if let Err(error) = sockets.sender.send_to(&[&encode_message(&header), bytes].concat(), group) {
+            self.has_send_failed = true;
+            if !is_transient(&error) {
+                tracing::warn!(%group, %error, "cannot send to the multicast group");
+                self.sockets = None;
+            }
+        }
     }
 }

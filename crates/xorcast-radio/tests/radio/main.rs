@@ -2,6 +2,7 @@
 
 mod bus;
 #[cfg(target_os = "linux")]
+mod isolation;
 mod multicast;
 mod server;
 mod support;

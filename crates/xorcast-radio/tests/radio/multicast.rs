@@ -1,5 +1,5 @@
 //! Phones on UDP multicast, each in its own network namespace, joined by a bridge in another.
-//! Creating namespaces requires root and `ip` from iproute2.
+//! Requires `ip` and `ss` from iproute2.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
@@ -10,8 +10,9 @@ use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use xorcast_proto::{CellId, PhoneId};
-use xorcast_radio::{MulticastConfig, Radio, RadioCommand};
+use xorcast_radio::{MulticastConfig, Radio, RadioCommand, TransmitOutcome};
 
+use crate::isolation::run_in_namespaces;
 use crate::support::*;
 
 fn run_ip(arguments: &str) -> String {
@@ -98,19 +99,38 @@ async fn create_host(switch: &Namespace, phone: u8) -> Host {
     host
 }
 
-fn create_switch(name: &str) -> Option<Namespace> {
-    if !rustix::process::geteuid().is_root() {
-        eprintln!("skipped: creating network namespaces requires root");
-        return None;
-    }
-    let switch = Namespace::create(name);
+fn create_switch() -> Namespace {
+    let switch = Namespace::create("switch");
     switch.run_ip("link add bridge0 up type bridge mcast_snooping 0");
-    Some(switch)
+    switch
+}
+
+#[tokio::test]
+async fn phone_whose_datagrams_the_system_rejects_has_no_cell() {
+    if run_in_namespaces() {
+        return;
+    }
+    let (switch, mut host) = (create_switch(), Host::start("rejected", 1, Ipv4Addr::UNSPECIFIED).await);
+    host.add_interface(&switch, 1).await;
+    host.namespace.run_ip("route add default dev wlan1");
+    host.endpoint.expect_events([Event::Cell(CELL)]).await;
+    // Only the sending socket is bound to the wildcard address. A rule for its port leaves the route intact.
+    let sockets =
+        run_ip(&format!("netns exec {} ss --no-header --numeric --all --udp src 0.0.0.0/32", host.namespace.0));
+    let port = sockets.split_whitespace().find_map(|field| field.strip_prefix("0.0.0.0:")).unwrap();
+    host.namespace.run_ip(&format!("rule add ipproto udp sport {port} prohibit"));
+    host.endpoint.radio.send_command(build_transmit(&[5], 1, None));
+    host.endpoint
+        .expect_events([Event::Confirmation(1, TransmitOutcome::Dropped), Event::Cell(None), Event::Cell(CELL)])
+        .await;
 }
 
 #[tokio::test]
 async fn multicast_follows_the_route_and_has_no_cell_without_one() {
-    let Some(switch) = create_switch("roaming-switch") else { return };
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
     let mut sender = create_host(&switch, 4).await;
     let mut receiver = Host::start("roaming", 5, Ipv4Addr::UNSPECIFIED).await;
     receiver.endpoint.radio.send_command(build_subscribe(&[5]));
@@ -138,7 +158,10 @@ async fn multicast_follows_the_route_and_has_no_cell_without_one() {
 
 #[tokio::test]
 async fn multicast_delivers_by_subscription_addressee_and_cell_between_namespaces() {
-    let Some(switch) = create_switch("switch") else { return };
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
     let mut sender = create_host(&switch, 1).await;
     let (mut first, mut second) = (create_host(&switch, 2).await, create_host(&switch, 3).await);
     first.endpoint.set_subscriptions(&[5]).await;

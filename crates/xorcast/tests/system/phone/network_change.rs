@@ -1,6 +1,8 @@
-//! A phone process whose interface is replaced during a download. Network namespaces require root and iproute2.
+//! A phone process whose interface is replaced during a download. Requires iproute2.
 
-use std::os::unix::fs::MetadataExt;
+#[path = "../../../../xorcast-radio/tests/radio/isolation.rs"]
+mod isolation;
+
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Instant;
@@ -86,12 +88,11 @@ impl Phone {
 
 #[tokio::test]
 async fn download_survives_a_change_of_interface() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    if directory.path().metadata()?.uid() != 0 {
-        eprintln!("skipped: creating network namespaces requires root");
+    let _permit = acquire_cluster_permit().await;
+    if isolation::run_in_namespaces() {
         return Ok(());
     }
-    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
     let (venue, device) =
         (Host::create("venue", directory.path()).await?, Host::create("device", directory.path()).await?);
     venue.run_script("ip link add bridge0 up address 02:00:00:00:00:01 type bridge mcast_snooping 0").await?;
