@@ -58,7 +58,7 @@ impl NodeId {
 
     pub(crate) fn build_command(self, options: &ClusterOptions, directory: &Path, log_path: &Path) -> Result<Command> {
         let get_path = |extension| self.get_file_path(directory, extension);
-        let mut command = Command::new(&options.executable);
+        let mut command = crate::priority::create_command(self.get_kind(), &options.executable);
         command.arg(self.get_kind().to_string()).arg(format!("--index={}", self.get_index()));
         command.arg("--config").arg(get_path("toml"));
         if let Self::Radio(_) = self {

@@ -63,7 +63,7 @@ impl PhoneLauncher {
             consent: Some(is_sharing),
             fill_fraction,
         };
-        let mut command = tokio::process::Command::new(&self.executable);
+        let mut command = crate::priority::create_command(ProcessKind::Phone, &self.executable);
         command.args(process_options.to_arguments()).args(["--log", self.log_filter.as_deref().unwrap_or("warn")]);
         command.args(self.fill_origin.map(|index| format!("--fill-origin={index}")));
         command.env(TOKEN_VARIABLE, self.setup.issue_token(Scope::Phone(id)).as_str());

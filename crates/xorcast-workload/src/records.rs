@@ -143,6 +143,25 @@ define_records! {
         transmission_count: u32,
     }
 
+    /// When the harness replayed one event of a phone. The file is optional, in any order.
+    ReplayRecord in "replay.csv" {
+        /// Counts the rows of events.csv from 0.
+        event_index: usize,
+        #[serde(deserialize_with = "deserialize_phone_id")]
+        phone_id: PhoneId => get_label,
+        host: String,
+        replayed_at_s: f64,
+        /// When the phone reported that an `opt_out` or `opt_in` was in effect.
+        confirmed_at_s: Option<f64>,
+    }
+
+    /// A period in which a host did not run a thread that was ready. The file is optional, in any order.
+    StallRecord in "stalls.csv" {
+        host: String,
+        start_s: f64,
+        end_s: f64,
+    }
+
     /// A placement report that the coordinator acknowledged, recorded by the phone. The file is optional.
     PlacementAckRecord in "placement_acks.csv" {
         #[serde(deserialize_with = "deserialize_phone_id")]

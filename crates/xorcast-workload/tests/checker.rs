@@ -23,6 +23,8 @@ struct Records {
     is_aggregated: bool,
     deleted_file: Option<&'static str>,
     orders: Vec<OrderRecord>,
+    replays: Vec<ReplayRecord>,
+    stalls: Vec<StallRecord>,
     acks: Vec<PlacementAckRecord>,
     states: Vec<PlacementStateRecord>,
 }
@@ -74,6 +76,8 @@ fn build_valid_records() -> Records {
         is_aggregated: false,
         deleted_file: None,
         orders: vec![OrderRecord { time_s: 10.2, cell, phone_id, transmission_count: 1 }],
+        replays: Vec::new(),
+        stalls: Vec::new(),
         acks: vec![PlacementAckRecord { phone_id, sequence: 2, piece_count: 7 }],
         states: vec![PlacementStateRecord { phone_id, sequence: 2, piece_count: 7 }],
     }
@@ -104,6 +108,8 @@ fn check_records(records: &Records) -> Report {
         write_records(path, &labels, &records.frames).unwrap();
     }
     write_records(path, &labels, &records.orders).unwrap();
+    write_records(path, &labels, &records.replays).unwrap();
+    write_records(path, &labels, &records.stalls).unwrap();
     write_records(path, &labels, &records.acks).unwrap();
     write_records(path, &labels, &records.states).unwrap();
     records.deleted_file.inspect(|name| std::fs::remove_file(path.join(name)).unwrap());
@@ -297,6 +303,39 @@ fn order_or_frame_after_opt_out_breaks_consent() {
     assert_violation(Promise::Consent, "opted_out_sender", |records| {
         records.frames.push(FrameRecord { time_s: 10.3, ..records.frames[0].clone() })
     });
+}
+
+/// Returns the `count` and the `late_replay_count` of each violation.
+fn count_attributed_violations(records: &Records) -> Vec<(u64, u64)> {
+    let violations = check_records(records).verdicts.into_iter().flat_map(|verdict| verdict.violations);
+    violations.map(|violation| (violation.count, violation.late_replay_count)).collect()
+}
+
+fn build_replay(event_index: usize, phone_id: u64, replayed_at_s: f64, confirmed_at_s: Option<f64>) -> ReplayRecord {
+    ReplayRecord { event_index, phone_id: PhoneId(phone_id), host: "a".to_owned(), replayed_at_s, confirmed_at_s }
+}
+
+#[test]
+fn late_confirmation_of_an_opt_out_is_attributed_but_not_excused() {
+    for (confirmed_at_s, expected_count) in [(Some(10.9), 1), (Some(10.6), 0), (None, 0)] {
+        let mut records = build_valid_records();
+        (records.frames[0].time_s, records.orders[0].time_s) = (11.0, 11.0);
+        records.replays.push(build_replay(5, 2, 10.5, confirmed_at_s));
+        assert_eq!(count_attributed_violations(&records), [(1, expected_count); 2], "{confirmed_at_s:?}");
+    }
+}
+
+#[test]
+fn late_replay_of_a_request_or_a_long_stall_is_attributed_but_not_excused() {
+    for (replayed_at_s, host, stall_s, expected_count) in
+        [(2.6, "a", 0.0, 1), (2.4, "a", 1.4, 0), (2.4, "a", 1.6, 1), (2.4, "b", 1.6, 0)]
+    {
+        let mut records = build_valid_records();
+        records.requests[0].finished_at_s = Some(22.5);
+        records.replays.push(build_replay(1, 1, replayed_at_s, None));
+        records.stalls.push(StallRecord { host: host.to_owned(), start_s: 10.0, end_s: 10.0 + stall_s });
+        assert_eq!(count_attributed_violations(&records), [(1, expected_count)], "{replayed_at_s}, {host}, {stall_s}");
+    }
 }
 
 #[test]

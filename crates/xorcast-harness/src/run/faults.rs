@@ -17,15 +17,15 @@ pub async fn replay_radio_events(
     workload: Arc<Workload>,
     clock: MatchClock,
 ) -> Result<()> {
-    for event in &workload.events {
+    use EventKind::{BusLoss, BusRate, Move, PhoneLoss};
+    let is_radio_event = |kind| matches!(kind, Move { .. } | PhoneLoss { .. } | BusLoss { .. } | BusRate { .. });
+    for event in workload.events.iter().filter(|event| is_radio_event(event.kind)) {
         clock.sleep_until(event.time_s).await;
         match event.kind {
-            EventKind::Move { phone, cell } => {
-                radios.set_phone_cells(&[(workload.phones[phone].id, Some(cell))]).await?
-            }
-            EventKind::PhoneLoss { phone, loss } => radios.set_phone_loss(workload.phones[phone].id, loss).await?,
-            EventKind::BusLoss { cell, loss } => radios.set_loss(cell, loss).await?,
-            EventKind::BusRate { cell, mbit_s } => radios.set_rate(cell, mbit_s).await?,
+            Move { phone, cell } => radios.set_phone_cells(&[(workload.phones[phone].id, Some(cell))]).await?,
+            PhoneLoss { phone, loss } => radios.set_phone_loss(workload.phones[phone].id, loss).await?,
+            BusLoss { cell, loss } => radios.set_loss(cell, loss).await?,
+            BusRate { cell, mbit_s } => radios.set_rate(cell, mbit_s).await?,
             _ => {}
         }
     }

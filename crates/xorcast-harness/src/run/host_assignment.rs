@@ -50,6 +50,7 @@ impl HostOptions {
 }
 
 pub struct HostAssignment {
+    pub host: String,
     /// This host publishes the clips, sets the phase and reads the placement records.
     pub is_operator: bool,
     pub coordinator_count: usize,
@@ -62,6 +63,7 @@ pub struct HostAssignment {
 impl HostAssignment {
     pub fn for_single_host(workload: &Workload, replicas_per_phone: Option<usize>) -> Self {
         Self {
+            host: "localhost".to_owned(),
             is_operator: true,
             coordinator_count: workload.scenario.coordinator_count.into(),
             origin_count: workload.scenario.origin_count.into(),
@@ -80,6 +82,7 @@ impl HostAssignment {
             }
         }
         Ok(Self {
+            host: host.to_owned(),
             is_operator: config.origins[0].http_address.host == host,
             coordinator_count: config.coordinators.iter().filter(|node| node.api_address.host == host).count(),
             origin_count: config.origins.iter().filter(|node| node.http_address.host == host).count(),

@@ -10,8 +10,8 @@ use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
-    Record, RecordWriter, Report, RequestRecord, SenderRecord, TrafficRecord, VersionRecord, Workload,
-    prepare_output_directory, read_records, visit_records, write_records, write_report,
+    Record, RecordWriter, ReplayRecord, Report, RequestRecord, SenderRecord, StallRecord, TrafficRecord, VersionRecord,
+    Workload, prepare_output_directory, read_records, visit_records, write_records, write_report,
 };
 
 use super::HostOptions;
@@ -118,6 +118,8 @@ pub fn merge_results(
         concatenate_records::<SenderRecord>,
         concatenate_records::<TrafficRecord>,
         concatenate_records::<OrderRecord>,
+        concatenate_records::<ReplayRecord>,
+        concatenate_records::<StallRecord>,
         concatenate_records::<PlacementAckRecord>,
         concatenate_records::<PlacementStateRecord>,
     ] {

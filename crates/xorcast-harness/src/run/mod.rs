@@ -10,6 +10,7 @@ mod phone_replay;
 mod preflight;
 mod records;
 mod repetition;
+mod stall_monitor;
 mod statistics;
 
 use std::path::PathBuf;
@@ -21,7 +22,7 @@ use tokio::sync::watch;
 use xorcast_api::Phase;
 use xorcast_net::get_timestamp;
 use xorcast_proto::Scheme;
-use xorcast_workload::{Report, VersionRecord, Workload, write_records, write_report};
+use xorcast_workload::{ReplayRecord, Report, StallRecord, VersionRecord, Workload, write_records, write_report};
 
 use self::clock::MatchClock;
 use self::editor::{Editor, list_library_clips};
@@ -29,6 +30,7 @@ use self::host_assignment::HostAssignment;
 pub use self::host_assignment::HostOptions;
 pub use self::merge::merge_results;
 use self::phone_pool::PhonePool;
+use self::stall_monitor::StallMonitor;
 use self::statistics::Statistics;
 use crate::operator::{PHASE_PROPAGATION_DELAY, POLL_INTERVAL};
 use crate::{ClusterOptions, LocalCluster, wait_until};
@@ -171,9 +173,11 @@ impl Run {
         self.fill_phones().await?;
         self.statistics.end_stage(Stage::Placement, &self.cluster);
         let clock = self.start_match().await?;
+        let stall_monitor = StallMonitor::start(self.assignment.host.clone(), clock);
         let mut exits = self.replay_events(clock).await?;
+        let stalls = stall_monitor.into_records();
         self.statistics.end_stage(Stage::Halftime, &self.cluster);
-        let report = self.write_results(clock, &mut exits).await?;
+        let report = self.write_results(clock, &stalls, &mut exits).await?;
         if let Some(report) = &report {
             show_report(report);
         }
@@ -317,13 +321,23 @@ impl Run {
         Ok(exits)
     }
 
-    async fn write_results(&mut self, clock: MatchClock, exits: &mut Vec<anyhow::Error>) -> Result<Option<Report>> {
+    async fn write_results(
+        &mut self,
+        clock: MatchClock,
+        stalls: &[StallRecord],
+        exits: &mut Vec<anyhow::Error>,
+    ) -> Result<Option<Report>> {
         let directory = &self.options.output_directory.clone().unwrap_or_else(|| self.cluster.get_directory().into());
         // The acknowledgments are written first, so that the state read afterwards must include all of them.
         let labels = &self.workload.phone_labels;
         let request_indexes = records::write_client_records(&self.phone_pool, labels, directory)?;
-        self.statistics.max_replay_delay_s =
-            self.phone_pool.map_observations(|phone| phone.max_replay_delay_s).fold(0.0, f64::max);
+        write_records(directory, labels, stalls)?;
+        let get_delay_s =
+            |record: &ReplayRecord| record.replayed_at_s - self.workload.events[record.event_index].time_s;
+        let delays =
+            self.phone_pool.map_observations(|phone| Vec::from_iter(phone.replayed_events.iter().map(get_delay_s)));
+        self.statistics.max_replay_delay_s = delays.flatten().fold(0.0, f64::max);
+        self.statistics.longest_stall_s = stalls.iter().map(|stall| stall.end_s - stall.start_s).fold(0.0, f64::max);
         self.statistics.time_zero_unix_s = clock.zero_unix_s;
         let read_statistics = async { anyhow::Ok(self.cluster.connect_radios().await?.get_statistics().await?) };
         match read_statistics.await {

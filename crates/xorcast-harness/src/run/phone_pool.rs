@@ -27,7 +27,8 @@ impl PhonePool {
     pub fn start_phones(&mut self, workload: Arc<Workload>, launcher: Arc<PhoneLauncher>, assignment: &HostAssignment) {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let fill_permits = Semaphore::new(CONCURRENT_FILLS_PER_CORE * core_count);
-        let context = Arc::new(ReplayContext { workload, launcher, fill_permits, clock: self.clock.subscribe() });
+        let (host, clock) = (assignment.host.clone(), self.clock.subscribe());
+        let context = Arc::new(ReplayContext { host, workload, launcher, fill_permits, clock });
         for (&phone_index, event_indexes) in &assignment.phones {
             let observations = SharedObservations::default();
             self.tasks

@@ -9,13 +9,14 @@ use tokio::sync::{Semaphore, watch};
 use xorcast_net::get_timestamp;
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
 use xorcast_proto::{ContentId, Holding, Timestamp};
-use xorcast_workload::{EventKind, FillSetting, Outcome, PlacementAckRecord, RequestRecord, Workload};
+use xorcast_workload::{EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, Workload};
 
 use super::clock::MatchClock;
 use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
 
 /// What the replays of all phones have in common.
 pub struct ReplayContext {
+    pub host: String,
     pub workload: Arc<Workload>,
     pub launcher: Arc<PhoneLauncher>,
     /// Limits the phones that fill at once, and so the memory of placement.
@@ -32,6 +33,9 @@ pub struct Observations {
     /// The time and the length of each prefix that the client has read of a request's clip.
     pub progress: BTreeMap<RequestTag, Vec<(f64, u64)>>,
     pub placement_acks: Vec<PlacementAckRecord>,
+    pub replayed_events: Vec<ReplayRecord>,
+    /// The index in `replayed_events` and the value of each change of consent that the process has yet to confirm.
+    unconfirmed_consents: Vec<(usize, bool)>,
     pub stored_bytes: u64,
     pub is_filled: bool,
     pub is_connected: bool,
@@ -39,8 +43,6 @@ pub struct Observations {
     /// The phone exited by itself during the replay.
     pub unexpected_exit: Option<anyhow::Error>,
     pub gateway_url: Option<String>,
-    /// The longest time by which the replay of an event was behind its schedule.
-    pub max_replay_delay_s: f64,
     pub has_replayed_all_events: bool,
     recorded_piece_counts: FxHashMap<ContentId, u64>,
 }
@@ -67,6 +69,23 @@ impl Observations {
         let progress = self.progress.entry(tag).or_default();
         if progress.last().is_none_or(|&(_, last_bytes)| readable_bytes > last_bytes) {
             progress.push((time_s, readable_bytes));
+        }
+    }
+
+    fn record_replay(&mut self, record: ReplayRecord, kind: EventKind, has_process: bool) {
+        match kind {
+            EventKind::OptIn { .. } | EventKind::OptOut { .. } if has_process => {
+                self.unconfirmed_consents.push((self.replayed_events.len(), matches!(kind, EventKind::OptIn { .. })))
+            }
+            EventKind::PhoneCrash { .. } => self.unconfirmed_consents.clear(),
+            _ => {}
+        }
+        self.replayed_events.push(record);
+    }
+
+    fn confirm_consent(&mut self, is_sharing: bool, time_s: f64) {
+        if let Some((index, _)) = self.unconfirmed_consents.extract_if(.., |(_, other)| *other == is_sharing).next() {
+            self.replayed_events[index].confirmed_at_s = Some(time_s);
         }
     }
 
@@ -147,10 +166,10 @@ impl PhoneReplay {
             }
             let Some((index, event)) = index.zip(event) else { break };
             self.observe_during(clock.sleep_until(event.time_s)).await?;
-            let time_s = clock.get_time_s();
-            self.replay_event(index as RequestTag, event.kind, time_s).await?;
-            let mut observations = self.observations.lock();
-            observations.max_replay_delay_s = observations.max_replay_delay_s.max(time_s - event.time_s);
+            let (phone_id, host, replayed_at_s) = (self.options.id, context.host.clone(), clock.get_time_s());
+            let record = ReplayRecord { event_index: index, phone_id, host, replayed_at_s, confirmed_at_s: None };
+            self.observations.lock().record_replay(record, event.kind, self.process.is_some());
+            self.replay_event(index as RequestTag, event.kind, replayed_at_s).await?;
         }
         self.observations.lock().has_replayed_all_events = true;
         self.observe_during(std::future::pending()).await
@@ -316,6 +335,7 @@ impl PhoneReplay {
             Event::Accepted { tag, .. } => {
                 observations.requests.entry(tag).and_modify(|record| record.decided_at_s = Some(time_s));
             }
+            Event::ConsentChanged { is_sharing } => observations.confirm_consent(is_sharing, time_s),
             Event::Refused { tag, .. } => observations.refuse_request(tag, time_s),
             Event::Cancelled { tag } => drop(observations.close_request(tag, Outcome::Cancelled, time_s)),
             Event::Failed { tag, message } => {

@@ -41,6 +41,8 @@ pub fn prepare_output(directory: &Path) -> Result<()> {
 pub fn write_client_records(phone_pool: &PhonePool, labels: &PhoneLabels, directory: &Path) -> Result<Vec<u64>> {
     let acks: Vec<_> = phone_pool.map_observations(|phone| phone.placement_acks.clone()).flatten().collect();
     write_records(directory, labels, &acks)?;
+    let replays: Vec<_> = phone_pool.map_observations(|phone| phone.replayed_events.clone()).flatten().collect();
+    write_records(directory, labels, &replays)?;
     let requests: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.requests.clone()).flatten().collect();
     let progress: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.progress.clone()).flatten().collect();
     let progress = requests.keys().map(|tag| progress.get(tag).map_or(&[][..], Vec::as_slice));

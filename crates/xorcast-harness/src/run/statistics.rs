@@ -15,6 +15,7 @@ pub struct Statistics {
     pub time_zero_unix_s: i64,
     /// The longest time by which the replay of a phone's event was behind its schedule.
     pub max_replay_delay_s: f64,
+    pub longest_stall_s: f64,
     pub cells: Vec<CellStatistics>,
     stages: BTreeMap<Stage, StageStatistics>,
     #[serde(skip)]
@@ -33,7 +34,14 @@ struct StageStatistics {
 impl Default for Statistics {
     fn default() -> Self {
         let (cells, stages) = Default::default();
-        Self { time_zero_unix_s: 0, max_replay_delay_s: 0.0, cells, stages, stage_start: Instant::now() }
+        Self {
+            time_zero_unix_s: 0,
+            max_replay_delay_s: 0.0,
+            longest_stall_s: 0.0,
+            cells,
+            stages,
+            stage_start: Instant::now(),
+        }
     }
 }
 

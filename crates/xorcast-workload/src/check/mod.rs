@@ -3,6 +3,7 @@
 mod envelope;
 mod placement;
 mod playback;
+mod replay;
 mod requests;
 mod traffic;
 mod versions;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
 pub(crate) use traffic::get_window_index;
 
+use self::replay::ReplayHistory;
 use crate::{Figures, Workload, WorkloadError, read_records};
 
 /// A real process replays an event up to this long after its nominal time.
@@ -94,13 +96,20 @@ impl Verdict {
 pub struct Violation {
     pub rule: String,
     pub count: u64,
+    /// The part of `count` that follows from a late replay or a host's stall. These failures count like the others.
+    #[serde(default)]
+    pub late_replay_count: u64,
     /// Describes the first failure.
     pub example: String,
 }
 
 impl std::fmt::Display for Violation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} x {}, first: {}", self.count, self.rule, self.example)
+        write!(formatter, "{} x {}", self.count, self.rule)?;
+        if self.late_replay_count > 0 {
+            write!(formatter, " ({} after a late replay or a host's stall)", self.late_replay_count)?;
+        }
+        write!(formatter, ", first: {}", self.example)
     }
 }
 
@@ -141,8 +150,19 @@ impl Findings {
         let violations = &mut self.0[promise as usize].violations;
         match violations.iter_mut().find(|violation| violation.rule == rule) {
             Some(violation) => violation.count += 1,
-            None => violations.push(Violation { rule: rule.to_owned(), count: 1, example: describe() }),
+            None => violations.push(Violation {
+                rule: rule.to_owned(),
+                count: 1,
+                late_replay_count: 0,
+                example: describe(),
+            }),
         }
+    }
+
+    /// Marks the last failure of `rule` as following from a late replay.
+    fn attribute_to_replay(&mut self, promise: Promise, rule: &str) {
+        let violations = self.0[promise as usize].violations.iter_mut();
+        violations.filter(|violation| violation.rule == rule).for_each(|violation| violation.late_replay_count += 1);
     }
 }
 
@@ -152,16 +172,16 @@ pub(crate) fn summarize_requests<'a>(
     directory: &Path,
     records: &'a [crate::RequestRecord],
 ) -> Result<Vec<RequestSummary<'a>>, WorkloadError> {
-    requests::check_requests(workload, directory, records, &mut Findings::new())
+    requests::check_requests(workload, directory, records, &ReplayHistory::default(), &mut Findings::new())
 }
 
 /// Checks the records in `directory` and computes the figures.
 pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Figures, Vec<Verdict>), WorkloadError> {
     let mut findings = Findings::new();
-    let requests = read_records(directory)?;
-    let summaries = requests::check_requests(workload, directory, &requests, &mut findings)?;
+    let (requests, replay) = (read_records(directory)?, ReplayHistory::read(directory)?);
+    let summaries = requests::check_requests(workload, directory, &requests, &replay, &mut findings)?;
     let mut figures = Figures::compute(workload, &summaries);
-    traffic::check_traffic(workload, directory, &mut figures, &mut findings)?;
+    traffic::check_traffic(workload, directory, &replay, &mut figures, &mut findings)?;
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;
     Ok((figures, findings.0))
 }

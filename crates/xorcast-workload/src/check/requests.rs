@@ -8,10 +8,11 @@ use xorcast_proto::{CellId, Rendition};
 use super::Promise::{ConsistentRecords, Deadline, Integrity, NoSilentDrop};
 use super::envelope::ExcessHistory;
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
+use super::replay::ReplayHistory;
 use super::versions::{check_versions, get_publish_time_s};
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
-use crate::{EventKind, Outcome, RequestRecord, VersionRecord, Workload, WorkloadError, read_records};
+use crate::{EventKind, Outcome, RequestRecord, Scenario, VersionRecord, Workload, WorkloadError, read_records};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
 
@@ -46,6 +47,7 @@ pub(super) fn check_requests<'a>(
     workload: &Workload,
     directory: &Path,
     records: &'a [RequestRecord],
+    replay: &ReplayHistory,
     findings: &mut Findings,
 ) -> Result<Vec<RequestSummary<'a>>, WorkloadError> {
     let (version_records, progress) = (read_records(directory)?, read_progress(directory)?);
@@ -59,8 +61,10 @@ pub(super) fn check_requests<'a>(
     let mut cells: Vec<_> =
         workload.phones.iter().map(|phone| Timeline::new(phone.cell.unwrap_or(phone.ticket_cell))).collect();
     let mut pause_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
-    for event in &workload.events {
+    let mut event_indexes = Vec::new();
+    for (index, event) in workload.events.iter().enumerate() {
         match event.kind {
+            EventKind::Request { .. } => event_indexes.push(index),
             EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
             EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
             EventKind::PhonePause { phone } => pause_times.entry(phone).or_default().push(event.time_s),
@@ -82,7 +86,15 @@ pub(super) fn check_requests<'a>(
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
         let late_count = findings.count_violations(Deadline);
         summary.startup_s = check_request(workload, phone, &summary, versions, progress, findings);
-        late_requests.extend((findings.count_violations(Deadline) > late_count).then_some((start_s, phone)));
+        if findings.count_violations(Deadline) > late_count {
+            late_requests.push((start_s, phone));
+            let Scenario { deadline_s, tolerated_stall_s, .. } = workload.scenario;
+            let completion_s = record.finished_at_s.filter(|_| record.outcome == Outcome::Completed);
+            let finish_s = completion_s.unwrap_or(f64::INFINITY);
+            if replay.has_delayed_request(event_indexes[index], finish_s, deadline_s, tolerated_stall_s) {
+                findings.attribute_to_replay(Deadline, "late");
+            }
+        }
         summary
     };
     let summaries = workload.list_requests().zip(records).enumerate().map(summarize).collect();

@@ -8,6 +8,7 @@ use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::{CellId, MAX_FRAME_BYTES, PhoneId, to_bytes_per_second};
 
 use super::Promise::{Consent, ConsistentRecords, RateCaps};
+use super::replay::ReplayHistory;
 use super::{EVENT_TOLERANCE_S, Findings};
 use crate::timeline::Timeline;
 use crate::{
@@ -23,8 +24,33 @@ const RATE_TOLERANCE: f64 = 1.02;
 /// What the workload says about one phone over time.
 struct PhoneHistory {
     is_sharing: Timeline<bool>,
+    /// Like `is_sharing`, with each opt-out at the time of its confirmation.
+    is_confirmed_sharing: Timeline<bool>,
     is_running: Timeline<bool>,
     is_present: Timeline<bool>,
+}
+
+impl PhoneHistory {
+    fn set_consent(&mut self, is_sharing: bool, time_s: f64, confirmed_at_s: f64) {
+        self.is_sharing.push(time_s, is_sharing);
+        let ordered_s = self.is_confirmed_sharing.list_change_times().fold(confirmed_at_s, f64::max);
+        self.is_confirmed_sharing.push(ordered_s, is_sharing);
+    }
+
+    /// Records a violation of `rule` unless `is_permitted` accepts the consent of the workload's events.
+    fn check_consent(
+        &self,
+        rule: &str,
+        is_permitted: impl Fn(&Timeline<bool>) -> bool,
+        describe: impl FnOnce() -> String,
+        findings: &mut Findings,
+    ) {
+        let is_satisfied = is_permitted(&self.is_sharing);
+        findings.require(is_satisfied, Consent, rule, describe);
+        if !is_satisfied && is_permitted(&self.is_confirmed_sharing) {
+            findings.attribute_to_replay(Consent, rule);
+        }
+    }
 }
 
 /// What the workload says about the venue over time.
@@ -36,19 +62,22 @@ struct History {
 }
 
 impl History {
-    fn new(workload: &Workload) -> Self {
+    fn new(workload: &Workload, replay: &ReplayHistory) -> Self {
         let start_history = |phone: &crate::Phone| PhoneHistory {
             is_sharing: Timeline::new(phone.is_sharing),
+            is_confirmed_sharing: Timeline::new(phone.is_sharing),
             is_running: Timeline::new(true),
             is_present: Timeline::new(phone.cell.is_some()),
         };
         let mut phones: Vec<_> = workload.phones.iter().map(start_history).collect();
         let mut bus_rates = vec![Timeline::new(workload.scenario.bus_mbit_s); workload.scenario.cell_count as usize];
         let (mut is_replica_paused, mut is_replica_partitioned) = (Timeline::new(false), Timeline::new(false));
-        for &crate::Event { time_s, kind } in &workload.events {
+        for (index, &crate::Event { time_s, kind }) in workload.events.iter().enumerate() {
             match kind {
-                EventKind::OptIn { phone } => phones[phone].is_sharing.push(time_s, true),
-                EventKind::OptOut { phone } => phones[phone].is_sharing.push(time_s, false),
+                EventKind::OptIn { phone } => phones[phone].set_consent(true, time_s, time_s),
+                EventKind::OptOut { phone } => {
+                    phones[phone].set_consent(false, time_s, replay.get_confirmation_time_s(index).unwrap_or(time_s))
+                }
                 EventKind::PhoneRestart { phone } => phones[phone].is_running.push(time_s, true),
                 EventKind::PhoneCrash { phone } => phones[phone].is_running.push(time_s, false),
                 EventKind::Move { phone, .. } => phones[phone].is_present.push(time_s, true),
@@ -77,10 +106,11 @@ fn had_value(timeline: &Timeline<bool>, value: bool, time_s: f64, window_s: f64)
 pub(super) fn check_traffic(
     workload: &Workload,
     directory: &Path,
+    replay: &ReplayHistory,
     figures: &mut Figures,
     findings: &mut Findings,
 ) -> Result<(), WorkloadError> {
-    let history = History::new(workload);
+    let history = History::new(workload, replay);
     check_origin(workload, directory, figures, findings)?;
     let has_traffic = check_bus(workload, &history, directory, figures, findings)?;
     let has_orders = check_orders(workload, &history, directory, findings)?;
@@ -147,9 +177,14 @@ fn check_bus(
         let phone = history.phones.get(&sender);
         let is_present = phone.is_some_and(|phone| phone.is_present.get_value(first_frame_s));
         findings.require(is_present, ConsistentRecords, "absent_sender", describe);
-        let is_sharing =
-            |time_s| phone.is_none_or(|phone| had_value(&phone.is_sharing, true, time_s, EVENT_TOLERANCE_S));
-        findings.require(is_sharing(first_frame_s) && is_sharing(last_frame_s), Consent, "opted_out_sender", describe);
+        if let Some(phone) = phone {
+            let is_permitted = |is_sharing: &_| {
+                [first_frame_s, last_frame_s]
+                    .into_iter()
+                    .all(|time_s| had_value(is_sharing, true, time_s, EVENT_TOLERANCE_S))
+            };
+            phone.check_consent("opted_out_sender", is_permitted, describe, findings);
+        }
         let has_valid_size = (1..=MAX_FRAME_BYTES as u32).contains(&max_frame_bytes);
         findings.require(has_valid_size, RateCaps, "invalid_frame_size", describe);
         *window_bytes.entry((cell, get_window_index(first_frame_s))).or_default() += sent_bytes as f64;
@@ -188,18 +223,21 @@ fn check_orders(
     directory: &Path,
     findings: &mut Findings,
 ) -> Result<bool, WorkloadError> {
+    const RULE: &str = "opted_out_order";
     let message_delay_s = EVENT_TOLERANCE_S + workload.scenario.control_rtt_ms / 1000.0;
     let lease_s = message_delay_s + LEASE_DURATION.as_secs_f64();
     visit_records(directory, |OrderRecord { time_s, cell, phone_id, .. }| {
-        let is_permitted = history.phones.get(&phone_id).is_some_and(|phone| {
-            let is_blocked = had_value(&phone.is_running, false, time_s, lease_s)
-                || had_value(&history.is_replica_paused, true, time_s, message_delay_s)
-                || had_value(&history.is_replica_partitioned, true, time_s, lease_s);
-            had_value(&phone.is_sharing, true, time_s, if is_blocked { lease_s } else { message_delay_s })
-        });
-        findings.require(is_permitted, Consent, "opted_out_order", || {
+        let describe = || {
             let label = workload.phone_labels.get_label(phone_id);
             format!("the planner of cell {cell} ordered phone {label} to transmit at {time_s} s")
-        });
+        };
+        let Some(phone) = history.phones.get(&phone_id) else {
+            return findings.require(false, Consent, RULE, describe);
+        };
+        let is_blocked = had_value(&phone.is_running, false, time_s, lease_s)
+            || had_value(&history.is_replica_paused, true, time_s, message_delay_s)
+            || had_value(&history.is_replica_partitioned, true, time_s, lease_s);
+        let window_s = if is_blocked { lease_s } else { message_delay_s };
+        phone.check_consent(RULE, |is_sharing| had_value(is_sharing, true, time_s, window_s), describe, findings);
     })
 }

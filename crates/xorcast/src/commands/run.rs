@@ -40,6 +40,7 @@ pub fn run(Arguments { replay, harness, host }: Arguments) -> anyhow::Result<()>
         host: host.map(|host| HostOptions { config_path: host.config, host: host.host, start_unix_s: host.start_time }),
         ..harness.build_options(Some(replay.output.clone()))?
     };
+    xorcast_harness::raise_priority();
     run_with_progress(options.progress.subscribe(), async {
         match Run::start(workload, options).await?.execute_and_show(|report| println!("{report}")).await? {
             Some(report) => require_pass(&report)?,

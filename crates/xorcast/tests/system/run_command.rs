@@ -12,8 +12,8 @@ use xorcast_harness::wait_until;
 use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
 use xorcast_proto::VenueParameters;
 use xorcast_workload::{
-    Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset, Workload,
-    check_results, generate_workload, read_records,
+    Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset, ReplayRecord,
+    Workload, check_results, generate_workload, read_records,
 };
 
 use crate::{XORCAST, acquire_cluster_permit};
@@ -219,6 +219,12 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     let playback = read_records::<PlaybackRecord>(&directory.path().join("results")).unwrap();
     let request_indexes: BTreeSet<_> = playback.iter().map(|row| row.request_index).collect();
     assert!(request_indexes.len() as u64 >= report.figures.played_count && playback.len() > request_indexes.len());
+    let workload = Workload::load(&directory.path().join("workload"), &[], 1).unwrap();
+    let mut replays = read_records::<ReplayRecord>(&directory.path().join("results")).unwrap();
+    assert_eq!(replays.len(), workload.events.iter().filter(|event| event.kind.get_phone().is_some()).count());
+    assert!(replays.iter().all(|replay| replay.replayed_at_s >= workload.events[replay.event_index].time_s));
+    replays.retain(|replay| replay.confirmed_at_s > Some(replay.replayed_at_s));
+    assert!(replays.iter().any(|replay| matches!(workload.events[replay.event_index].kind, EventKind::OptOut { .. })));
     assert_results_have_workload_ids(&directory);
 }
 
