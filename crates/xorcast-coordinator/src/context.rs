@@ -130,8 +130,7 @@ impl Context {
     pub fn deliver_output(self: &Arc<Self>, output: Output) {
         match output {
             Output::Phone { phone, message } => {
-                self.metrics.sent_traffic.record_message(&message);
-                self.phones.send_message(phone, &message);
+                self.metrics.sent_traffic.record_message(&message, self.phones.send_message(phone, &message));
             }
             Output::Cell { cell, input } => self.cells[cell.0 as usize].mailbox.send_internal(input),
             Output::Replica(input) => self.replica_mailbox.send_internal(input),

@@ -1,9 +1,14 @@
 //! Measurements that the drivers record as they run. `api::exposition` adds those of the state machines.
 
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use serde::Serialize;
-use xorcast_net::LENGTH_PREFIX_BYTES;
+use xorcast_net::{DATAGRAM_OVERHEAD_BYTES, LENGTH_PREFIX_BYTES};
+
+use crate::phone_table::Transport;
 
 const DURATION_BUCKETS_S: [f64; 17] =
     [0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5];
@@ -15,15 +20,25 @@ const TLS_RECORD_OVERHEAD_BYTES: usize = 22;
 #[derive(Default)]
 pub struct Traffic {
     pub message_count: Counter,
-    /// An upper bound on the TCP payload after the handshake: messages that share a record count one each.
+    pub counts_by_kind: Mutex<BTreeMap<&'static str, Counter>>,
+    pub datagram_count: Counter,
+    /// An upper bound on the TCP and UDP payload after the handshake: messages that share a record count one each.
     pub byte_count: Counter,
 }
 
 impl Traffic {
-    pub fn record_message(&self, message: &impl Serialize) {
-        let message_bytes = postcard::serialized_size(message).unwrap_or_default();
+    pub fn record_message<'a, T: Serialize>(&self, message: &'a T, transport: Transport)
+    where
+        &'a T: Into<&'static str>,
+    {
+        let overhead_bytes = match transport {
+            Transport::Stream => TLS_RECORD_OVERHEAD_BYTES + LENGTH_PREFIX_BYTES,
+            Transport::Datagram => DATAGRAM_OVERHEAD_BYTES,
+        };
         self.message_count.inc();
-        self.byte_count.inc_by((TLS_RECORD_OVERHEAD_BYTES + LENGTH_PREFIX_BYTES + message_bytes) as u64);
+        self.counts_by_kind.lock().entry(message.into()).or_default().inc();
+        self.datagram_count.inc_by((transport == Transport::Datagram).into());
+        self.byte_count.inc_by((overhead_bytes + postcard::serialized_size(message).unwrap_or_default()) as u64);
     }
 }
 

@@ -10,21 +10,25 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use xorcast_control::{Session, SessionId};
-use xorcast_net::{Acceptor, Claims, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp};
-use xorcast_proto::{PhoneId, PhoneMessage};
+use xorcast_net::{
+    Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp,
+};
+use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
-use crate::phone_table::Connection;
+use crate::phone_table::{Connection, Transport};
 use crate::phone_updates::{push_configs, send_config};
 
 /// Limit on a phone's message. The largest is a placement report of the whole catalog.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 /// Limit on the unsent messages of one phone.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// Limit on the unhandled datagrams of one phone.
+const MAX_QUEUED_DATAGRAMS: usize = 16;
 /// Limit on the sum of [`get_message_cost`] over one second.
 const MAX_COST_PER_SECOND: usize = 2000;
 /// At this many handshakes in progress, further connections wait in the listen backlog.
@@ -46,6 +50,9 @@ pub async fn serve_phones(
     tokio::spawn(close_unauthorized_connections(context.clone()));
     tokio::spawn(record_poll_times(context.clone()));
     tokio::spawn(push_configs(context.clone()));
+    if let (Ok(address), context) = (listener.local_addr(), context.clone()) {
+        tokio::spawn(async move { context.phones.receive_datagrams(address).await });
+    }
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
     tokio::spawn(async move { feed.announce_changes(&feed_context.venue, &feed_context.phones).await });
@@ -82,15 +89,27 @@ async fn serve_connection(
     writer: MessageWriter,
 ) {
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
-    if !context.phones.insert_connection(phone, Connection { session: session_id, claims, sender: sender.clone() }) {
+    let ((path, key), (datagram_messages, datagrams)) = (DatagramPath::generate(), mpsc::channel(MAX_QUEUED_DATAGRAMS));
+    let (path, channel_id) = (Arc::new(path), key.channel_id);
+    let connection = Connection {
+        session: session_id,
+        claims,
+        sender: sender.clone(),
+        channel_id,
+        path: path.clone(),
+        datagram_messages,
+    };
+    if !context.phones.insert_connection(phone, connection) {
         return;
     }
+    sender.send(&CoordinatorMessage::DatagramKey(key));
     send_config(&context, &context.get_latest_config(), claims, &sender);
     let mut outputs = Vec::new();
     let mut session = Session::open(&context.config.venue, phone, session_id, &mut outputs);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());
-    if let Err(error) = forward_messages(&context, &catalog, &mut session, reader, &sender).await {
+    if let Err(error) = forward_messages(&context, &catalog, &mut session, (reader, &sender), (datagrams, &path)).await
+    {
         tracing::debug!(%phone, %error, "closing a phone's connection");
     }
     sender.close();
@@ -103,8 +122,8 @@ async fn forward_messages(
     context: &Arc<Context>,
     catalog: &CatalogFeed,
     session: &mut Session,
-    mut reader: MessageReader,
-    sender: &MessageSender,
+    (mut reader, sender): (MessageReader, &MessageSender),
+    (mut datagrams, path): (mpsc::Receiver<Box<PhoneMessage>>, &DatagramPath),
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let mut outputs = Vec::new();
     let mut closure = std::pin::pin!(sender.wait_until_closed());
@@ -112,16 +131,20 @@ async fn forward_messages(
         let window_end = Instant::now() + Duration::from_secs(1);
         let mut window_cost = 0;
         while window_cost < MAX_COST_PER_SECOND {
-            let message = tokio::select! {
+            let (message, transport) = tokio::select! {
                 biased;
                 () = &mut closure => return Ok(()),
-                message = reader.receive() => message?,
+                Some(message) = datagrams.recv() => (*message, Transport::Datagram),
+                message = reader.receive() => (message?, Transport::Stream),
             };
-            context.metrics.received_traffic.record_message(&message);
+            if transport == Transport::Stream && message.tolerates_loss() {
+                path.close_path();
+            }
+            context.metrics.received_traffic.record_message(&message, transport);
             window_cost += get_message_cost(&message);
             if let PhoneMessage::Catalog(request) = &message {
                 let response = catalog.answer_request(request);
-                context.metrics.sent_traffic.record_message(&response);
+                context.metrics.sent_traffic.record_message(&response, Transport::Stream);
                 sender.send(&response);
                 continue;
             }

@@ -46,7 +46,10 @@ impl Prober {
         for (phone, expires_at) in suspended.chain(batch.map(|phone| (phone, now + control_rtt + PROBE_TIMEOUT))) {
             if let Some(slot) = phones.find_slot(phone).filter(|&slot| phones.is_sharer(slot)) {
                 phones.shorten_lease(slot, expires_at);
-                outputs.push(PlannerOutput::Send { phone, message: CoordinatorMessage::RequestLease { sent_at: now } });
+                outputs.push(PlannerOutput::Send {
+                    phone,
+                    message: CoordinatorMessage::RequestLease { sent_at: now, is_retry: true },
+                });
             }
         }
     }

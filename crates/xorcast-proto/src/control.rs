@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 
 use crate::{
     Acceptance, AssignmentEntry, CatalogMessage, CatalogRequest, CellId, ContentId, Epoch, FillGrant, Grant,
@@ -32,7 +33,8 @@ pub fn fits_phone_size_limit(source_piece_counts: impl IntoIterator<Item = u32>)
     counts.sum::<u64>() <= TYPICAL_SOURCE_PIECES * 17 / 2
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum PhoneMessage {
     /// To any one replica, repeated at another until `Assignment` answers. Idempotent; also changes the quota.
     Enrol { ticket_cell: CellId, quota_bytes: u64 },
@@ -82,7 +84,8 @@ pub enum PhoneMessage {
     Catalog(CatalogRequest),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum CoordinatorMessage {
     /// The phone's whole assignment. The phone evicts what is not in it.
     Assignment(Box<Assignment>),
@@ -143,10 +146,39 @@ pub enum CoordinatorMessage {
     Catalog(Box<CatalogMessage>),
     /// Sent on connecting and on each change, once the cluster has committed a configuration.
     ConfigChanged(Box<ConfigUpdate>),
-    /// Asks for `RenewLease`, while the cell needs senders.
+    /// Asks for `RenewLease`, while the cell needs senders. With `is_retry`, earlier messages have had no answer.
     RequestLease {
         sent_at: Timestamp,
+        is_retry: bool,
     },
+    /// Sent on connecting.
+    DatagramKey(DatagramKey),
+}
+
+impl PhoneMessage {
+    /// Returns whether the message may travel as a datagram, which can be lost or overtake other messages.
+    pub fn tolerates_loss(&self) -> bool {
+        matches!(self, Self::RenewLease { .. } | Self::OrderResult { .. })
+    }
+}
+
+impl CoordinatorMessage {
+    /// See [`PhoneMessage::tolerates_loss`].
+    pub fn tolerates_loss(&self) -> bool {
+        matches!(self, Self::Order(_) | Self::RequestLease { is_retry: false, .. })
+    }
+
+    /// Returns whether the answer tolerates loss. It travels as a datagram only if this message did.
+    pub fn selects_transport(&self) -> bool {
+        matches!(self, Self::Order(_) | Self::RequestLease { .. } | Self::Announce { .. })
+    }
+}
+
+/// Protects the datagrams that accompany one connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatagramKey {
+    pub channel_id: u64,
+    pub secret: [u8; 16],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ fn phone_messages_match_their_vectors() {
 #[test]
 fn coordinator_messages_match_their_vectors() {
     assert_encoding(CoordinatorMessage::Announce { cell: CELL, epoch: EPOCH, sent_at: Timestamp(7) }, "05 03 0902 07");
-    assert_encoding(CoordinatorMessage::RequestLease { sent_at: Timestamp(7) }, "11 07");
+    assert_encoding(CoordinatorMessage::RequestLease { sent_at: Timestamp(7), is_retry: true }, "11 07 01");
     let refusal =
         CoordinatorMessage::Refused { serial: SERIAL, reason: RefusalReason::Closed, retry_after: Duration::ZERO };
     assert_encoding(refusal, "07 04 04 0000");

@@ -35,6 +35,8 @@ pub(crate) struct Counters {
     pub order_bytes: u64,
     /// The part of `control_bytes` that is status reports and lease renewals, which idle phones send too.
     pub status_bytes: u64,
+    /// The messages of `control_bytes` by kind.
+    pub message_counts: BTreeMap<&'static str, u64>,
     /// Airtime within `active_time_s`.
     pub airtime_s: f64,
     /// Time during which a phone in the cell had an accepted request.
@@ -87,7 +89,11 @@ impl ByteSummary {
 
 impl Counters {
     /// Counts one control message and returns its size.
-    pub fn add_control_message(&mut self, message: &impl Serialize) -> u64 {
+    pub fn add_control_message<'a, T: Serialize>(&mut self, message: &'a T) -> u64
+    where
+        &'a T: Into<&'static str>,
+    {
+        *self.message_counts.entry(message.into()).or_default() += 1;
         let encoded_bytes = postcard::serialized_size(message).expect("message types have no fallible serializer");
         let byte_count = encoded_bytes as u64 + MESSAGE_OVERHEAD_BYTES;
         self.control_bytes += byte_count;
@@ -135,6 +141,10 @@ impl Counters {
         self.control_bytes += other.control_bytes;
         self.order_bytes += other.order_bytes;
         self.status_bytes += other.status_bytes;
+        other
+            .message_counts
+            .into_iter()
+            .for_each(|(kind, count)| *self.message_counts.entry(kind).or_default() += count);
         self.airtime_s += other.airtime_s;
         self.active_time_s += other.active_time_s;
         self.add_idle_gap(other.longest_idle_gap);

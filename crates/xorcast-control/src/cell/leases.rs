@@ -148,8 +148,9 @@ impl Leases {
     pub(super) fn send_requests(&mut self, context: &mut Context) {
         let now = context.now;
         for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| lease.next_request_at <= now) {
+            let is_retry = lease.unanswered_count > 0;
             lease.record_request(context);
-            context.send_message(phone, CoordinatorMessage::RequestLease { sent_at: now });
+            context.send_message(phone, CoordinatorMessage::RequestLease { sent_at: now, is_retry });
         }
     }
 

@@ -223,7 +223,7 @@ impl Cluster {
         }
         match message {
             CoordinatorMessage::Probe => self.send_status(phone, replica),
-            CoordinatorMessage::RequestLease { sent_at }
+            CoordinatorMessage::RequestLease { sent_at, .. }
             | CoordinatorMessage::Order(Order { lease_requested_at: Some(sent_at), .. }) => {
                 self.renew_lease(phone, replica, sent_at)
             }

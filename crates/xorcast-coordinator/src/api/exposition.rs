@@ -1,5 +1,6 @@
 //! `/metrics` in the OpenMetrics text format. Each replica reports its own work, so queries sum over the replicas.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::{MetricType, TypedMetric};
 use prometheus_client::registry::Registry;
@@ -98,8 +99,16 @@ impl MetricWriter<'_> {
         let directions = [("received", &metrics.received_traffic), ("sent", &metrics.sent_traffic)];
         let messages = directions.map(|(direction, traffic)| (direction, traffic.message_count.clone()));
         self.write_family("control_messages", "Messages on phone connections", "direction", messages)?;
+        let kinds = directions.into_iter().flat_map(|(_, traffic)| traffic.counts_by_kind.lock().clone());
+        let kinds = kinds.fold(BTreeMap::<_, Counter>::new(), |mut sums, (kind, counter)| {
+            sums.entry(kind).or_default().inc_by(counter.get());
+            sums
+        });
+        self.write_family("control_messages_by_kind", "The same messages by kind", "kind", kinds)?;
+        let datagrams = directions.map(|(direction, traffic)| (direction, traffic.datagram_count.clone()));
+        self.write_family("control_datagrams", "Those among them that used UDP", "direction", datagrams)?;
         let bytes = directions.map(|(direction, traffic)| (direction, traffic.byte_count.clone()));
-        self.write_family("control_bytes", "Their bytes, each counted with a TLS record header", "direction", bytes)
+        self.write_family("control_bytes", "Their bytes, with the overhead of encryption", "direction", bytes)
     }
 
     fn write_cell_totals(&mut self, cells: &[CellStatistics]) -> fmt::Result {

@@ -142,7 +142,7 @@ impl Phone {
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
-            CoordinatorMessage::RequestLease { sent_at } => return self.renew_lease(replica, sent_at, outputs),
+            CoordinatorMessage::RequestLease { sent_at, .. } => return self.renew_lease(replica, sent_at, outputs),
             CoordinatorMessage::Announce { cell, epoch, sent_at } => {
                 if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
                     return;

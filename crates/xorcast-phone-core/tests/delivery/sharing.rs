@@ -52,7 +52,7 @@ fn sharer_has_no_timer_and_renews_a_lease_only_for_its_planner_while_it_consents
     assert_eq!(fixture.phone.next_timeout(), None);
     for (time, replica, has_consent, is_renewed) in [(7, 0, true, true), (8, 1, true, false), (9, 0, false, false)] {
         fixture.set_consent(has_consent);
-        fixture.send_message(replica, CoordinatorMessage::RequestLease { sent_at: Timestamp(time) });
+        fixture.send_message(replica, CoordinatorMessage::RequestLease { sent_at: Timestamp(time), is_retry: false });
         let renewal = PhoneMessage::RenewLease { requested_at: Timestamp(time), has_placement_budget: true };
         assert_eq!((0..3).any(|replica| fixture.has_sent(replica, renewal.clone())), is_renewed);
     }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{Address, Backoff, ConnectError, MessageReader, MessageSender, ReceiveError, get_timestamp};
+use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
 use xorcast_proto::{CellId, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
+use super::replica_sender::ReplicaSender;
 
 /// Limit on a received message, and on the unsent bytes of one connection.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -52,9 +53,14 @@ impl super::Driver {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
-                    self.set_replica_sender(replica, Some(sender.clone()));
+                    let datagrams = Arc::new(DatagramClient::new(self.get_credentials().cluster.get_emulated_rtt()));
+                    self.set_replica_sender(
+                        replica,
+                        Some(ReplicaSender { stream: sender.clone(), datagrams: datagrams.clone() }),
+                    );
                     let error = tokio::select! {
-                        error = self.receive_replica_messages(replica, reader) => error,
+                        error = self.receive_replica_messages(replica, reader, &datagrams) => error,
+                        never = datagrams.run(address, |message| self.pass_message_to_delivery(replica, message)) => match never {},
                         () = sender.wait_until_closed() => ReceiveError::Closed,
                     };
                     tracing::debug!(%replica, %error, "lost the connection to a replica");
@@ -71,9 +77,9 @@ impl super::Driver {
         }
     }
 
-    fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<MessageSender>) {
+    fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<ReplicaSender>) {
         let is_connected = sender.is_some();
-        self.catalog.set_replica_sender(replica, sender.clone());
+        self.catalog.set_replica_sender(replica, sender.as_ref().map(|sender| sender.stream.clone()));
         let mut state = self.delivery.lock();
         state.replicas.remove(&replica);
         state.replicas.extend(sender.map(|sender| (replica, sender)));
@@ -87,10 +93,16 @@ impl super::Driver {
         self.update_status(|status| (status.connected_replica_count, status.rejection) = (state.replicas.len(), None));
     }
 
-    async fn receive_replica_messages(&self, replica: ReplicaIndex, mut reader: MessageReader) -> ReceiveError {
+    async fn receive_replica_messages(
+        &self,
+        replica: ReplicaIndex,
+        mut reader: MessageReader,
+        datagrams: &DatagramClient,
+    ) -> ReceiveError {
         loop {
             match reader.receive().await {
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
+                Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
                 Ok(CoordinatorMessage::ConfigChanged(update)) => {
                     if let Err(error) = self.handle_config_update(*update) {
                         tracing::warn!(%replica, %error, "ignoring a replica's configuration");
@@ -103,12 +115,21 @@ impl super::Driver {
                     }
                     self.update_placement(|placement, now| placement.handle_message(now, replica, message));
                 }
-                Ok(message) => self.update_delivery(|delivery, now, outputs| {
-                    delivery.handle_coordinator_message(now, replica, message, outputs);
-                }),
+                Ok(message) => {
+                    if message.selects_transport() {
+                        datagrams.close_path();
+                    }
+                    self.pass_message_to_delivery(replica, message);
+                }
                 Err(error) => return error,
             }
         }
+    }
+
+    fn pass_message_to_delivery(&self, replica: ReplicaIndex, message: CoordinatorMessage) {
+        self.update_delivery(|delivery, now, outputs| {
+            delivery.handle_coordinator_message(now, replica, message, outputs)
+        });
     }
 
     pub(super) async fn run_route_monitor(self: Arc<Self>, server: Address) {

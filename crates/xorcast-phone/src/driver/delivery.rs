@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{MessageSender, get_timestamp};
+use xorcast_net::get_timestamp;
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{OriginRequest, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::RadioCommand;
 
 use super::Driver;
+use super::replica_sender::ReplicaSender;
 use crate::files::run_blocking;
 use crate::gateway::ClipSource;
 use crate::request::{RequestControl, RequestPublisher};
@@ -39,7 +40,7 @@ pub(super) struct DeliveryState {
     machine: Delivery,
     outputs: Vec<Output>,
     queues: OutputQueues,
-    pub replicas: BTreeMap<ReplicaIndex, MessageSender>,
+    pub replicas: BTreeMap<ReplicaIndex, ReplicaSender>,
     requests: BTreeMap<RequestSerial, RequestPublisher>,
     last_serial: u64,
     settings: Settings,
@@ -85,6 +86,9 @@ impl Driver {
         outputs.drain(..).for_each(|output| self.dispatch_output(state, output));
         state.outputs = outputs;
         self.delivery_timer.schedule_timeout(state.machine.next_timeout());
+        if state.has_unsaved_uploads() {
+            self.delivery_timer.schedule_timeout(Some(get_timestamp() + UPLOAD_SAVE_INTERVAL));
+        }
         if state.machine.is_sharing() != was_sharing {
             self.update_status(|status| status.is_sharing = !was_sharing);
         }

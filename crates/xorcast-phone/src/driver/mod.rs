@@ -12,6 +12,7 @@ mod fill_chunks;
 mod placement;
 mod quota;
 mod radio;
+mod replica_sender;
 mod timer;
 
 use std::sync::Arc;

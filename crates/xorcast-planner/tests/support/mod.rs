@@ -427,7 +427,7 @@ impl MockCell {
                 downloads.for_each(|download| download.is_piece_set_requested = is_piece_set_requested);
             }
             PlannerOutput::Send { phone, message } => {
-                assert_eq!(message, CoordinatorMessage::RequestLease { sent_at: self.now });
+                assert_eq!(message, CoordinatorMessage::RequestLease { sent_at: self.now, is_retry: true });
                 self.send_status(phone.0 as usize);
             }
             PlannerOutput::Grant { grant, pieces } => {

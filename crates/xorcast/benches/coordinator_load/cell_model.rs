@@ -118,7 +118,7 @@ impl CellModel {
             self.send_status(index);
         }
         if let CoordinatorMessage::Announce { sent_at, .. }
-        | CoordinatorMessage::RequestLease { sent_at }
+        | CoordinatorMessage::RequestLease { sent_at, .. }
         | CoordinatorMessage::Order(xorcast_proto::Order { lease_requested_at: Some(sent_at), .. }) = message
         {
             phone.sender.send(&PhoneMessage::RenewLease { requested_at: sent_at, has_placement_budget: true });

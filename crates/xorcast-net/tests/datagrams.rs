@@ -1,0 +1,33 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use xorcast_net::{DatagramClient, DatagramPath, MAX_DATAGRAM_BYTES, bind_datagram_socket};
+
+#[tokio::test]
+async fn path_carries_messages_only_between_its_handshake_and_its_closure() {
+    let socket = bind_datagram_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    let ((path, key), client) = (DatagramPath::generate(), Arc::new(DatagramClient::new(Duration::from_millis(4))));
+    client.set_key(&key);
+    let (address, (sender, mut messages)) = (socket.local_addr().unwrap().into(), mpsc::unbounded_channel::<u8>());
+    let running_client = client.clone();
+    tokio::spawn(async move { running_client.run(&address, |message| sender.send(message).unwrap()).await });
+    let receive_message = async || {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let (byte_count, source) = socket.recv_from(&mut buffer).await.unwrap();
+        path.receive_datagram::<u8>(&socket, source, &mut buffer[..byte_count])
+    };
+
+    assert!(!client.send_message(&1_u8));
+    assert_eq!(receive_message().await, None);
+    // A `Hello` does not show that the client receives datagrams.
+    assert!(!path.send_message(&socket, &2_u8));
+    assert_eq!(receive_message().await, None);
+    assert!(path.send_message(&socket, &3_u8) && client.send_message(&4_u8));
+    assert_eq!((messages.recv().await, receive_message().await), (Some(3), Some(4)));
+    assert!(!path.send_message(&socket, &vec![0_u8; MAX_DATAGRAM_BYTES]));
+
+    path.close_path();
+    client.close_path();
+    assert!(!path.send_message(&socket, &5_u8) && !client.send_message(&6_u8));
+}
