@@ -4,6 +4,7 @@
 //! end. Symbol `p` of stripe `s` is symbol `s` of piece `p`, and a piece's bytes are its symbols in stripe order.
 //! A receiver can therefore decode, verify and write out a clip one stripe at a time.
 
+mod blocks;
 mod code;
 mod hash;
 mod listing;
@@ -11,6 +12,7 @@ mod manifest;
 mod signature;
 mod synthetic;
 
+pub use blocks::*;
 pub use code::*;
 pub use hash::*;
 pub use listing::Listing;

@@ -25,6 +25,7 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
 enum AllowanceId {
     Grant(GrantSerial),
     Acceptance(RequestSerial),
+    Seek(RequestSerial),
     Fill { expires_at: Timestamp },
 }
 
@@ -48,6 +49,10 @@ pub(crate) struct Permission {
 impl Permission {
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
+    }
+
+    pub fn is_seek(&self) -> bool {
+        matches!(self.key.id, AllowanceId::Seek(_))
     }
 }
 
@@ -100,7 +105,7 @@ fn verify_authorization(
     authorization: &FetchAuthorization,
     query: FetchQuery,
 ) -> Option<AuthorizedFetch> {
-    let is_for_hashes = matches!(query, FetchQuery::SymbolHashes { .. });
+    let is_for_hashes = query.is_for_hashes();
     Some(match authorization {
         FetchAuthorization::Grant(signed) => {
             let grant = coordinator_key.verify(signed).ok()?;
@@ -126,6 +131,18 @@ fn verify_authorization(
                 priority: Priority::Rescue,
                 deadline: acceptance.deadline,
                 expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
+            };
+            AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
+        }
+        FetchAuthorization::Seek(signed) => {
+            let acceptance = coordinator_key.verify(signed).ok()?;
+            let request = acceptance.request;
+            let permission = Permission {
+                key: AllowanceKey { phone: request.phone, id: AllowanceId::Seek(request.serial), is_for_hashes },
+                priority: Priority::Playback,
+                // Seeks are served in the order of their arrival.
+                deadline: Timestamp::default(),
+                expires_at: acceptance.deadline,
             };
             AuthorizedFetch { permission, encoding_hash: acceptance.encoding_hash, piece_limit: None, query }
         }

@@ -11,6 +11,7 @@ mod lease;
 mod limiter;
 mod origin;
 mod queue;
+mod selection;
 mod source;
 mod transfer;
 

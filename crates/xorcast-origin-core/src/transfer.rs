@@ -3,13 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use xorcast_coding::hash_symbol;
-use xorcast_proto::{
-    FetchId, FetchQuery, FetchRejection, OriginResponse, PieceIndex, StripeIndex, SymbolHash, SymbolHashKey, Timestamp,
-};
+use xorcast_proto::{FetchId, FetchQuery, FetchRejection, Timestamp};
 
 use crate::authorization::Permission;
-use crate::{ClipPieces, ConnectionId, DamagedPiece, OriginOutput};
+use crate::selection::Selection;
+use crate::{ClipPieces, ConnectionId, OriginOutput};
 
 /// A message's length prefix (4), variant (1), fetch ID (up to 10), offset (up to 3) and data length (up to 3).
 const MESSAGE_HEADER_BYTES: u64 = 21;
@@ -39,13 +37,6 @@ pub(crate) struct Transfer<C> {
     header_units: u64,
 }
 
-struct Selection<C> {
-    clip: Arc<C>,
-    pieces: Vec<PieceIndex>,
-    stripes: Range<StripeIndex>,
-    hash_key: Option<SymbolHashKey>,
-}
-
 impl<C: ClipPieces> Transfer<C> {
     pub fn for_fill(permission: Permission, byte_count: u64, header_bytes: u64) -> Self {
         Self {
@@ -63,32 +54,21 @@ impl<C: ClipPieces> Transfer<C> {
         query: FetchQuery,
         charged_symbol_bytes: u32,
     ) -> Result<Self, FetchRejection> {
-        let (pieces, stripes, hash_key, symbol_bytes) = match query {
-            FetchQuery::Symbols { pieces, stripes } => (pieces, stripes, None, charged_symbol_bytes as usize),
-            FetchQuery::SymbolHashes { pieces, stripes, key } => (pieces, stripes, Some(key), size_of::<SymbolHash>()),
-        };
-        let manifest = clip.get_manifest();
-        if !(1..=manifest.code_piece_count as usize).contains(&pieces.len())
-            || pieces.iter().any(|&piece| u32::from(piece) >= manifest.code_piece_count)
-            || stripes.is_empty()
-            || stripes.end > manifest.geometry.stripe_count
-        {
-            return Err(FetchRejection::InvalidQuery);
-        }
+        let selection = Selection::new(clip, query, permission.is_seek())?;
         Ok(Self {
             permission,
-            unit_bytes: (stripes.len() * symbol_bytes) as u64,
-            unsent_units: 0..pieces.len() as u64,
+            unit_bytes: selection.count_unit_bytes(charged_symbol_bytes),
+            unsent_units: 0..selection.query.pieces().len() as u64,
             header_units: 0,
-            selection: Some(Selection { clip, pieces, stripes, hash_key }),
+            selection: Some(selection),
         })
     }
 
-    /// Hashes are due at once: they are small, and a lying sender wastes airtime and origin pieces until they arrive.
+    /// Hashes are due at once: they are small, and a malicious sender wastes airtime and origin pieces until they arrive.
     /// So is a fill that is only a signature.
     pub fn get_deadline(&self) -> Timestamp {
         let is_signature = self.unsent_units.end == self.header_units;
-        let is_for_hashes = self.selection.as_ref().map_or(is_signature, |selection| selection.hash_key.is_some());
+        let is_for_hashes = self.selection.as_ref().map_or(is_signature, |selection| selection.query.is_for_hashes());
         if is_for_hashes { Timestamp::default() } else { self.permission.deadline }
     }
 
@@ -113,8 +93,8 @@ impl<C: ClipPieces> Transfer<C> {
 
     /// Returns the unsent amount in the unit of the allowance.
     pub fn count_unsent(&self) -> u64 {
-        let stripe_count = self.selection.as_ref().map_or(1, |selection| selection.stripes.len());
-        (self.unsent_units.end - self.unsent_units.start.max(self.header_units)) * stripe_count as u64
+        let symbol_count = self.selection.as_ref().map_or(1, |selection| selection.unit_symbol_count);
+        (self.unsent_units.end - self.unsent_units.start.max(self.header_units)) * symbol_count
     }
 
     fn count_chunk_units(&self, max_chunk_bytes: u64) -> u64 {
@@ -133,7 +113,7 @@ impl<C: ClipPieces> Transfer<C> {
     }
 
     fn get_unit_read_bytes(&self) -> u64 {
-        self.selection.as_ref().map_or(1, |selection| selection.clip.get_manifest().geometry.piece_bytes())
+        self.selection.as_ref().map_or(1, Selection::count_unit_read_bytes)
     }
 
     /// Returns `None` if a piece of the chunk is damaged.
@@ -155,27 +135,5 @@ impl<C: ClipPieces> Transfer<C> {
                 Some(OriginOutput::Send { connection, response, charged_bytes })
             }
         }
-    }
-}
-
-impl<C: ClipPieces> Selection<C> {
-    fn build_response(&self, id: FetchId, piece_offsets: Range<usize>) -> Result<OriginResponse, DamagedPiece> {
-        let (geometry, offset) = (self.clip.get_manifest().geometry, piece_offsets.start as u32);
-        let (symbol_bytes, piece_bytes) = (geometry.symbol_bytes as usize, geometry.piece_bytes() as usize);
-        let selected_bytes = self.stripes.len() * symbol_bytes;
-        let mut data = Vec::with_capacity(piece_offsets.len() * selected_bytes + piece_bytes - selected_bytes);
-        for &piece in &self.pieces[piece_offsets] {
-            let start = data.len();
-            self.clip.append_piece(piece, &mut data)?;
-            data.truncate(start + usize::from(self.stripes.end) * symbol_bytes);
-            data.drain(start..start + usize::from(self.stripes.start) * symbol_bytes);
-        }
-        Ok(match &self.hash_key {
-            Some(key) => {
-                let hashes = data.chunks(symbol_bytes).map(|symbol| hash_symbol(key, symbol)).collect();
-                OriginResponse::SymbolHashes { id, offset, hashes }
-            }
-            None => OriginResponse::Symbols { id, offset, data: data.into() },
-        })
     }
 }

@@ -15,10 +15,11 @@ use xorcast_proto::{
 
 use crate::audit::Auditor;
 use crate::codeword::Codeword;
-use crate::job::{DownloadId, Task};
+use crate::job::{DownloadId, SegmentTask, Task};
 use crate::playback_clock::PlaybackClock;
+use crate::seek::SeekState;
 use crate::segment_download::SegmentDownload;
-use crate::symbol_store::{Entry, Source, SymbolStore};
+use crate::symbol_store::{Entry, Source, SymbolStore, Validity};
 use crate::{Buffer, Storage};
 
 /// The first jobs check what admission has counted on: the cached pieces, or a completed clip.
@@ -39,6 +40,8 @@ pub(crate) struct Download {
     pub segments: Vec<SegmentDownload>,
     pub clip: Arc<dyn Buffer>,
     pub clock: PlaybackClock,
+    /// Present from the first seek on.
+    pub seek: Option<Box<SeekState>>,
     pub seed_piece_count: u32,
     pub source_bytes: SourceBytes,
     pub cache_check: CacheCheck,
@@ -82,6 +85,7 @@ impl Download {
             segments: codewords.map(create_segment).collect::<io::Result<_>>()?,
             clip,
             clock: PlaybackClock::new(now, version),
+            seek: None,
             seed_piece_count: version.source_piece_count,
             manifest,
             source_bytes: SourceBytes::default(),
@@ -107,13 +111,18 @@ impl Download {
     /// Starts all segments again in a new buffer, because the old one has changed verified bytes.
     pub fn replace_clip_buffer(&mut self, storage: &dyn Storage) -> io::Result<()> {
         self.clip = storage.create_buffer(self.manifest.payload.size_bytes)?;
-        self.source_bytes = SourceBytes::default();
+        (self.source_bytes, self.seek) = Default::default();
         let cached_pieces = list_cached_pieces(self.content, &self.manifest.payload, storage);
         let codewords = Codeword::list_all(&self.manifest.payload, &self.clip);
         for ((segment, codeword), pieces) in self.segments.iter_mut().zip(codewords).zip(cached_pieces) {
             *segment = SegmentDownload::new(codeword, Some(&pieces), storage)?;
         }
         Ok(())
+    }
+
+    /// Content without a duration is paced as if it lasted `default_duration`.
+    pub fn enable_seeking(&mut self, default_duration: Duration) -> &mut SeekState {
+        self.seek.get_or_insert_with(|| SeekState::new(&self.manifest.payload, &self.segments, default_duration).into())
     }
 
     pub fn list_deficits(&self) -> PerSegment<u32> {
@@ -176,15 +185,19 @@ impl Download {
         (&self.segments[segment].store, local_piece)
     }
 
-    /// Adds the symbols in `stripes` of a piece from an origin.
-    pub fn append_origin_piece(
+    /// Adds the symbols in `stripes` of a piece from an origin. If the origin has not checked them, they count as
+    /// unverified symbols of `unchecked_sender`, who is never reported.
+    pub fn append_origin_symbols(
         &mut self,
         piece: PieceIndex,
         stripes: Range<StripeIndex>,
         data: &[u8],
+        unchecked_sender: Option<PhoneId>,
     ) -> io::Result<()> {
         let (segment, local_piece) = self.map.locate_piece(piece);
         let (store, entry) = (&mut self.segments[segment].store, Entry::new_verified(local_piece, Source::Origin));
+        let entry =
+            unchecked_sender.map_or(entry, |sender| Entry { validity: Validity::Unattributable, sender, ..entry });
         let mut symbols = stripes.zip(data.chunks(self.manifest.payload.geometry.symbol_bytes as usize));
         symbols.try_for_each(|(stripe, symbol)| store.append_symbol(stripe, entry, symbol))
     }
@@ -199,24 +212,27 @@ impl Download {
                 let (manifest, hasher) = (self.manifest.clone(), self.clip_hasher.take().unwrap_or_default());
                 Some(Task::VerifyClip { manifest, clip: self.clip.clone(), hasher })
             }
-            task => task,
+            None => None,
+            Some((segment, task)) => {
+                let SegmentDownload { codeword, store, .. } = &self.segments[segment];
+                Some(Task::Segment { segment, codeword: codeword.clone(), log: store.clone_log(), task })
+            }
         };
         self.is_job_running = task.is_some();
         Ok(task)
     }
 
-    fn take_segment_task(&mut self, now: Timestamp) -> io::Result<Option<Task>> {
+    fn take_segment_task(&mut self, now: Timestamp) -> io::Result<Option<(usize, SegmentTask)>> {
         for (index, segment) in self.segments.iter_mut().enumerate() {
             let mut task = segment.take_storage_task(|piece| self.map.get_piece(index, piece));
             if task.is_none() && self.cache_check == CacheCheck::Finished {
                 task = segment.take_decoding_task(now, &self.auditor)?;
             }
             if let Some(task) = task {
-                let (codeword, log) = (segment.codeword.clone(), segment.store.clone_log());
-                return Ok(Some(Task::Segment { segment: index, codeword, log, task }));
+                return Ok(Some((index, task)));
             }
         }
-        Ok(None)
+        self.seek.as_ref().map_or(Ok(None), |seek| seek.build_task(now, &self.segments))
     }
 
     /// Accounts for stripes of `segment` that it has recorded as decoded.
@@ -225,6 +241,7 @@ impl Download {
         self.source_bytes.origin += source_bytes.origin;
         self.source_bytes.xor += source_bytes.xor;
         self.source_bytes.plain += source_bytes.plain;
+        self.seek.iter_mut().for_each(|seek| seek.record_decoded_stripes(&self.segments, segment));
         if self.segments[segment].is_decoded() {
             self.clock.record_decoded_segment(now, segment);
             let Manifest { stripe_hashes, clip_hash, .. } = &self.manifest.payload;

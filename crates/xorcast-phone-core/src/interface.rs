@@ -1,6 +1,7 @@
 //! The configuration and the outputs of [`crate::Phone`].
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,6 +97,11 @@ pub enum RequestEvent {
     Readable {
         stream_bytes: u64,
     },
+    /// After a seek, these ascending parts of the stream are readable too. Each event covers the previous one.
+    /// Decoding can write the same bytes to them again.
+    ReadableRanges {
+        stream_ranges: Vec<Range<u64>>,
+    },
     Refused {
         reason: RefusalReason,
         retry_after: Duration,
@@ -119,7 +125,7 @@ pub struct AcceptedClip {
     pub clip: ClipVersion,
     pub rendition: Rendition,
     pub manifest: Arc<Signed<Manifest>>,
-    /// Holds the bytes at their offsets in the file. Only those of [`RequestEvent::Readable`] may be read.
+    /// Holds the bytes at their offsets in the file. Only those that an event has made readable may be read.
     pub buffer: Arc<dyn Buffer>,
 }
 

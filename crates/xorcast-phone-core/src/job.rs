@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use xorcast_coding::{Coder, get_stripe_range, hash_bytes, hash_symbol};
+use xorcast_coding::{Coder, get_stripe_range, hash_block, hash_bytes, hash_symbol};
 use xorcast_proto::{
     ContentId, Manifest, PieceIndex, Signed, SourceBytes, StripeIndex, SymbolHash, SymbolHashKey, Term,
 };
@@ -13,6 +13,7 @@ use crate::codeword::Codeword;
 use crate::correction::Correction;
 use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
 use crate::seed::RecoveryPieces;
+use crate::seek::Block;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
 use crate::{Buffer, PieceRead, Storage};
@@ -55,6 +56,8 @@ pub(crate) enum SegmentTask {
     /// Decodes and verifies stripes, up to the first one that does not match its hash.
     Decode(Vec<Selection>),
     Correct(Correction),
+    /// Copies each block that matches its hash to the clip.
+    VerifyBlocks(Vec<Block>),
     HashSymbols {
         selections: Arc<[Selection]>,
         key: SymbolHashKey,
@@ -90,6 +93,8 @@ pub(crate) enum SegmentOutcome {
         source_bytes: SourceBytes,
     },
     CorrectionFailed(Conflicts),
+    /// Each block, and whether it has matched its hash.
+    BlocksVerified(Vec<(Block, bool)>),
     /// In the order of the selections and their entries.
     SymbolsHashed(Vec<SymbolHash>),
 }
@@ -179,6 +184,7 @@ impl Job {
                 SegmentTask::VerifyStripes(stripes) => workspace.verify_stripes(&codeword, stripes),
                 SegmentTask::Decode(selections) => workspace.decode_stripes(&codeword, &log, selections),
                 SegmentTask::Correct(correction) => workspace.correct_stripe(&codeword, &log, &correction),
+                SegmentTask::VerifyBlocks(blocks) => workspace.verify_blocks(&codeword, &log, blocks),
                 SegmentTask::HashSymbols { selections, key } => workspace.hash_symbols(&log, &selections, &key),
             }
             .map(|outcome| TaskOutcome::Segment(segment, outcome)),
@@ -280,6 +286,27 @@ impl JobWorkspace {
         indexes.iter().for_each(|&index| add_symbol_bytes(&mut source_bytes, manifest, &selection.entries[index].1));
         let wrong_symbols = correction.select_wrong_entries(&mut self.coder, manifest, &symbols, output);
         Ok(SegmentOutcome::Corrected { wrong_symbols, source_bytes })
+    }
+
+    fn verify_blocks(
+        &mut self,
+        codeword: &Codeword,
+        log: &SymbolLog,
+        blocks: Vec<Block>,
+    ) -> io::Result<SegmentOutcome> {
+        let verify_block = |block: Block| {
+            self.output.clear();
+            log.read_selection(&block.selection, &mut self.input)?.for_each(|(_, symbol)| self.output.extend(symbol));
+            let skipped_bytes = block.range.start % codeword.manifest.geometry.symbol_bytes as usize;
+            let bytes = &self.output[skipped_bytes..][..block.range.len()];
+            let is_correct = hash_block(block.range.start, bytes) == block.hash;
+            if is_correct {
+                let stripe_start = get_stripe_range(&codeword.manifest, block.selection.stripe).start;
+                codeword.write_at(stripe_start + block.range.start, bytes)?;
+            }
+            Ok((block, is_correct))
+        };
+        blocks.into_iter().map(verify_block).collect::<io::Result<_>>().map(SegmentOutcome::BlocksVerified)
     }
 
     fn hash_symbols(

@@ -85,6 +85,15 @@ impl SegmentDownload {
         !self.is_stored && !self.is_decoded()
     }
 
+    pub fn list_decoded_stripes(&self) -> impl Iterator<Item = StripeIndex> {
+        self.store.list_stripes().filter(|stripe| self.undecoded_stripes.binary_search(stripe).is_err())
+    }
+
+    /// Returns whether `stripe` lacks symbols.
+    pub fn is_stripe_incomplete(&self, stripe: StripeIndex) -> bool {
+        self.is_receiving() && self.store.get_stripe_deficit(stripe) > 0
+    }
+
     /// Returns the length of the segment's prefix that has matched its stripe hashes.
     pub fn count_readable_bytes(&self) -> u64 {
         let manifest = &self.codeword.manifest;

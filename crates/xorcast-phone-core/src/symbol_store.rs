@@ -32,7 +32,7 @@ pub(crate) enum Validity {
     Verified,
     /// If the symbol is wrong, its sender's frame was wrong.
     Unverified,
-    /// Decoded with unverified side information, so its sender may be honest even if it is wrong.
+    /// Decoded with unverified side information, or read unchecked by an origin, so no sender is at fault if it is wrong.
     Unattributable,
     Discarded,
 }
@@ -125,6 +125,8 @@ struct Stripe {
     symbol_count: u32,
     /// Symbols that the stripe needs beyond the source piece count.
     surplus_count: u32,
+    /// A seek has fetched symbols for this stripe alone, so it does not tell which pieces have arrived.
+    has_seek_symbols: bool,
     /// The symbols of the last block, if it is incomplete.
     tail: Vec<u8>,
 }
@@ -245,8 +247,12 @@ impl SymbolStore {
             return self.iterate_present_entries(self.find_least_complete_stripe()).map(|entry| entry.piece).collect();
         }
         let piece_end = self.stripes.iter().map(|stripe| stripe.positions.len()).max().unwrap_or(0);
+        let has_typical_stripe = self.stripes.iter().any(|stripe| !stripe.has_seek_symbols);
+        let stripes: Vec<_> =
+            self.stripes.iter().filter(|stripe| !(has_typical_stripe && stripe.has_seek_symbols)).collect();
+        let count_symbols = |piece| stripes.iter().filter(|stripe| stripe.find_position(piece).is_some()).count();
         let pieces = (0..piece_end).map(|piece| piece as PieceIndex);
-        pieces.filter(|&piece| 2 * self.count_symbols(piece) > self.stripes.len()).collect()
+        pieces.filter(|&piece| 2 * count_symbols(piece) > stripes.len()).collect()
     }
 
     pub fn count_cached_pieces(&self) -> usize {
@@ -273,6 +279,7 @@ impl SymbolStore {
             return Ok(());
         }
         stripe.push_entry(entry);
+        stripe.has_seek_symbols |= entry.source == Source::Origin && entry.needs_verification();
         let block_bytes = self.log.block_symbols * symbol.len();
         if stripe.tail.capacity() == 0 {
             stripe.tail.reserve_exact(block_bytes.min(self.source_piece_count as usize * symbol.len()));
@@ -329,6 +336,17 @@ impl SymbolStore {
             selection.entries.truncate(self.source_piece_count as usize);
         }
         Ok(selection)
+    }
+
+    /// Selects the symbols of `pieces` in that order, unless one is missing.
+    pub fn select_pieces(&self, stripe: StripeIndex, pieces: Range<PieceIndex>) -> io::Result<Option<Selection>> {
+        if pieces.clone().any(|piece| self.stripes[usize::from(stripe)].find_position(piece).is_none()) {
+            return Ok(None);
+        }
+        let mut selection = self.select_entries(stripe, |entry| pieces.contains(&entry.piece))?;
+        selection.entries.retain(|&(position, _)| self.is_present(stripe, position));
+        selection.entries.sort_unstable_by_key(|(_, entry)| entry.piece);
+        Ok(Some(selection))
     }
 
     /// Selects the entries that satisfy `predicate`, and writes the stripe's last block if it holds one of them.

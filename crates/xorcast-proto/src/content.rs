@@ -90,6 +90,19 @@ impl Manifest {
         playback.extents.iter().map(select_part).filter(|part| !part.is_empty()).collect()
     }
 
+    /// Returns the position in the stream of the longest prefix of `file_range` that is within one extent, if any.
+    pub fn locate_file_range(&self, file_range: Range<u64>) -> Option<Range<u64>> {
+        let mut offset = 0;
+        let locate_prefix = |extent: Range<u64>| {
+            let extent_offset = offset;
+            offset += extent.end - extent.start;
+            let to_stream = |position: u64| extent_offset + position.min(extent.end) - extent.start;
+            (extent.contains(&file_range.start) && !file_range.is_empty())
+                .then(|| to_stream(file_range.start)..to_stream(file_range.end))
+        };
+        self.list_file_ranges(0..self.size_bytes).into_iter().find_map(locate_prefix)
+    }
+
     /// Describes the bytes of `segment` as an unsegmented clip, which is what the coder takes. Its piece indexes are
     /// those of the segment's codeword, and its `clip_hash` remains the whole file's.
     pub fn extract_segment(&self, segment: usize) -> Self {

@@ -58,4 +58,7 @@ pub struct FillGrant {
 pub enum FetchAuthorization {
     Grant(Signed<Grant>),
     Acceptance(Signed<Acceptance>),
+    /// Covers a further copy of the clip at [`Priority::Playback`], until the acceptance's deadline.
+    /// The origin checks only whole pieces against its checksums, so the phone must verify a part of a piece.
+    Seek(Signed<Acceptance>),
 }

@@ -23,12 +23,27 @@ pub enum FetchQuery {
     Symbols { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex> },
     /// The hashes of the symbols in `stripes` of each of `pieces`.
     SymbolHashes { pieces: Vec<PieceIndex>, stripes: Range<StripeIndex>, key: SymbolHashKey },
+    /// The hashes of the blocks of `stripe`, in the segment whose first source piece is `first_piece`.
+    BlockHashes { first_piece: PieceIndex, stripe: StripeIndex },
 }
 
 impl FetchQuery {
     pub fn pieces(&self) -> &[PieceIndex] {
-        let (Self::Symbols { pieces, .. } | Self::SymbolHashes { pieces, .. }) = self;
-        pieces
+        match self {
+            Self::Symbols { pieces, .. } | Self::SymbolHashes { pieces, .. } => pieces,
+            Self::BlockHashes { first_piece, .. } => std::slice::from_ref(first_piece),
+        }
+    }
+
+    pub fn get_stripes(&self) -> Range<StripeIndex> {
+        match self {
+            Self::Symbols { stripes, .. } | Self::SymbolHashes { stripes, .. } => stripes.clone(),
+            &Self::BlockHashes { stripe, .. } => stripe..stripe.saturating_add(1),
+        }
+    }
+
+    pub fn is_for_hashes(&self) -> bool {
+        !matches!(self, Self::Symbols { .. })
     }
 }
 
@@ -57,6 +72,11 @@ pub enum OriginResponse {
     Rejected {
         id: FetchId,
         reason: FetchRejection,
+    },
+    /// The whole answer to [`FetchQuery::BlockHashes`].
+    BlockHashes {
+        id: FetchId,
+        hashes: Vec<Hash>,
     },
 }
 

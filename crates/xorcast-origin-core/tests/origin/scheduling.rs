@@ -1,6 +1,6 @@
 //! One origin: order, pacing and authorization.
 
-use xorcast_coding::{SigningKey, hash_symbol};
+use xorcast_coding::{SigningKey, hash_symbol, verify_block_hashes};
 use xorcast_origin_core::*;
 use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::*;
@@ -96,14 +96,19 @@ impl Driver {
 
 /// For phone 1.
 fn sign_acceptance() -> FetchAuthorization {
-    FetchAuthorization::Acceptance(COORDINATOR_KEY.sign(Acceptance {
+    FetchAuthorization::Acceptance(create_acceptance(START))
+}
+
+/// For phone 1.
+fn create_acceptance(deadline: Timestamp) -> Signed<Acceptance> {
+    COORDINATOR_KEY.sign(Acceptance {
         request: RequestId { phone: PhoneId(1), serial: RequestSerial(1) },
         content: ContentId(1),
         version: 1,
         rendition: Default::default(),
         encoding_hash: CLIP.get_manifest().clip_hash,
-        deadline: START,
-    }))
+        deadline,
+    })
 }
 
 #[test]
@@ -253,4 +258,48 @@ fn invalid_requests_do_not_delay_a_rescue() {
     driver.fetch_pieces(2, 200, Priority::Rescue, 1000);
     driver.run_until(get_time(300));
     assert_eq!(driver.collect_symbols(2).len(), 1600);
+}
+
+#[test]
+fn seek_preempts_spare_grants_and_is_preempted_by_a_rescue() {
+    let mut driver = Driver::new();
+    driver.fetch_pieces(2, 300, Priority::Spare, 1000);
+    driver.run_until(get_time(100));
+    driver.send_fetch(1, FetchAuthorization::Seek(create_acceptance(get_time(9000))), query_pieces(0..200));
+    driver.run_until(get_time(150));
+    driver.fetch_pieces(3, 50, Priority::Rescue, 20_000);
+    driver.run_until_idle();
+    driver
+        .log
+        .retain(|(.., output)| matches!(output, OriginOutput::Send { response: OriginResponse::Symbols { .. }, .. }));
+    let mut phones: Vec<_> = driver.log.iter().map(|(_, phone, _)| *phone).collect();
+    phones.dedup();
+    assert_eq!(phones, [2, 1, 3, 1, 2]);
+}
+
+#[test]
+fn seeks_have_a_separate_allowance_that_ends_at_the_deadline() {
+    let (mut driver, acceptance) = (Driver::new(), create_acceptance(get_time(9000)));
+    let (seek, whole_clip) = (FetchAuthorization::Seek(acceptance.clone()), query_pieces(0..SOURCE_PIECE_COUNT));
+    (0..2).for_each(|_| assert_eq!(driver.try_fetch(&seek, whole_clip.clone()), None));
+    assert_eq!(driver.try_fetch(&seek, query_pieces(0..1)), Some(FetchRejection::AllowanceExceeded));
+    assert_eq!(driver.try_fetch(&FetchAuthorization::Acceptance(acceptance), whole_clip), None);
+
+    let mut driver = Driver { now: get_time(9001), ..Driver::new() };
+    assert_eq!(driver.try_fetch(&seek, query_pieces(0..1)), Some(FetchRejection::Expired));
+}
+
+#[test]
+fn block_hashes_match_the_manifest_and_have_a_limit() {
+    let (mut driver, seek) = (Driver::new(), FetchAuthorization::Seek(create_acceptance(get_time(9000))));
+    let query = FetchQuery::BlockHashes { first_piece: 0, stripe: 1 };
+    driver.try_fetch(&seek, query.clone());
+    let Some(OriginResponse::BlockHashes { hashes, .. }) = driver.list_responses(1).last() else { panic!("no hashes") };
+    assert!(verify_block_hashes(hashes, 4000, &CLIP.get_manifest().stripe_hashes[1]));
+    for (first_piece, stripe) in [(1, 0), (0, 2), (0, StripeIndex::MAX), (PieceIndex::MAX, 0)] {
+        let rejection = driver.try_fetch(&seek, FetchQuery::BlockHashes { first_piece, stripe });
+        assert_eq!(rejection, Some(FetchRejection::InvalidQuery));
+    }
+    let rejection = (0..200).find_map(|_| driver.try_fetch(&seek, query.clone()));
+    assert_eq!(rejection, Some(FetchRejection::AllowanceExceeded));
 }

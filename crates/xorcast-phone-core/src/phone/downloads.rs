@@ -31,7 +31,7 @@ impl Phone {
             download.require_full_cache_check();
         }
         for (piece, data) in self.retained.list_relay_pieces(content) {
-            download.append_origin_piece(piece, 0..self.config.geometry.stripe_count, data)?;
+            download.append_origin_symbols(piece, 0..self.config.geometry.stripe_count, data, None)?;
         }
         self.downloads.push(download);
         self.update_subscriptions(outputs);
@@ -90,6 +90,7 @@ impl Phone {
             outputs.push(self.build_job(content, Some(id), task));
         }
         self.fetch_with_acceptance(now, index, outputs);
+        self.fetch_for_seeks(now, index, outputs);
         Ok(())
     }
 

@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{
-    Acceptance, ContentId, FetchAuthorization, FetchId, FetchQuery, FetchRejection, Grant, OriginRequest,
-    OriginResponse, PerSegment, PhoneMessage, PieceIndex, PieceMap, PieceSet, Priority, ReplicaIndex, Signed,
-    SymbolHash, Term, Timestamp,
+    ContentId, FetchAuthorization, FetchId, FetchQuery, FetchRejection, Grant, Hash, OriginRequest, OriginResponse,
+    PerSegment, PhoneMessage, PieceIndex, PieceMap, PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term,
+    Timestamp,
 };
 
 use super::Phone;
+use super::seeks::SEEK_RETRY_DELAY;
 use crate::download::Download;
 use crate::{DownloadError, OriginIndex, Output};
 
@@ -81,8 +82,12 @@ impl Fetch {
     pub fn get_grant(&self) -> Option<&Grant> {
         match &*self.authorization {
             FetchAuthorization::Grant(grant) => Some(&grant.payload),
-            FetchAuthorization::Acceptance(_) => None,
+            FetchAuthorization::Acceptance(_) | FetchAuthorization::Seek(_) => None,
         }
+    }
+
+    fn is_for_seek(&self) -> bool {
+        matches!(*self.authorization, FetchAuthorization::Seek(_))
     }
 
     fn list_remaining_pieces(&self) -> &[PieceIndex] {
@@ -110,6 +115,7 @@ impl Phone {
         }
         let (OriginResponse::Symbols { id, .. }
         | OriginResponse::SymbolHashes { id, .. }
+        | OriginResponse::BlockHashes { id, .. }
         | OriginResponse::Rejected { id, .. }) = response
         else {
             return;
@@ -123,9 +129,10 @@ impl Phone {
         let is_origin_usable = match response {
             OriginResponse::Symbols { offset, data, .. } => self.receive_symbols(now, index, offset, data, outputs),
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
+            OriginResponse::BlockHashes { hashes, .. } => self.receive_block_hashes(index, hashes),
             OriginResponse::Rejected { reason: FetchRejection::Unavailable | FetchRejection::UnknownClip, .. } => false,
             OriginResponse::Rejected { reason: FetchRejection::Expired, .. }
-                if self.fetches[index].get_grant().is_none() =>
+                if matches!(*self.fetches[index].authorization, FetchAuthorization::Acceptance(_)) =>
             {
                 self.fail_requests(now, self.fetches[index].content, DownloadError::AcceptanceExpired, outputs);
                 true
@@ -185,14 +192,16 @@ impl Phone {
         }
     }
 
-    pub(super) fn start_own_fetch(
+    /// Starts a fetch whose result no planner waits for.
+    pub(super) fn start_fetch(
         &mut self,
         now: Timestamp,
-        acceptance: Signed<Acceptance>,
+        content: ContentId,
+        authorization: FetchAuthorization,
         query: FetchQuery,
         outputs: &mut Vec<Output>,
     ) {
-        self.fetches.push(Fetch::new(acceptance.payload.content, FetchAuthorization::Acceptance(acceptance), query));
+        self.fetches.push(Fetch::new(content, authorization, query));
         self.send_fetch(now, self.fetches.len() - 1, outputs);
     }
 
@@ -203,8 +212,9 @@ impl Phone {
         fetch.is_delayed = false;
         fetch.timeout_at = now + ORIGIN_TIMEOUT;
         let mut query = fetch.query.clone();
-        let (FetchQuery::Symbols { pieces, .. } | FetchQuery::SymbolHashes { pieces, .. }) = &mut query;
-        pieces.drain(..fetch.received_count);
+        if let FetchQuery::Symbols { pieces, .. } | FetchQuery::SymbolHashes { pieces, .. } = &mut query {
+            pieces.drain(..fetch.received_count);
+        }
         let request = OriginRequest::Fetch { id, authorization: fetch.authorization.clone(), query };
         outputs.push(Output::SendToOrigin { origin, request });
     }
@@ -244,7 +254,10 @@ impl Phone {
         } else if !fetch.list_remaining_pieces().is_empty()
             && let Some(index) = self.find_download(fetch.content)
         {
-            self.downloads[index].is_fetch_delayed = true;
+            match (fetch.is_for_seek(), &mut self.downloads[index]) {
+                (true, download) => download.seek.iter_mut().for_each(|seek| seek.retry_at = now + SEEK_RETRY_DELAY),
+                (false, download) => download.is_fetch_delayed = true,
+            }
         }
     }
 
@@ -264,13 +277,17 @@ impl Phone {
         let Some(pieces) = fetch.list_chunk_pieces(offset, data.len(), piece_bytes) else { return false };
         let mut chunk = pieces.iter().zip(data.chunks(piece_bytes));
         let mut is_deficit_cleared = false;
+        let has_whole_pieces = stripes.len() == usize::from(self.config.geometry.stripe_count);
+        let (is_for_seek, own_id) = (fetch.is_for_seek(), self.config.phone);
+        let unchecked_sender = (is_for_seek && !has_whole_pieces).then_some(own_id);
         if fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Fill) {
             chunk.for_each(|(&piece, data)| self.retained.push_fill_piece(Term { content, piece }, data));
         } else if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
             let previous_deficits = download.list_deficits();
             download.has_granted_pieces |= is_granted;
-            let result =
-                chunk.try_for_each(|(&piece, data)| download.append_origin_piece(piece, stripes.clone(), data));
+            let result = chunk.try_for_each(|(&piece, data)| {
+                download.append_origin_symbols(piece, stripes.clone(), data, unchecked_sender)
+            });
             let mut deficits = previous_deficits.into_iter().zip(download.list_deficits());
             is_deficit_cleared = deficits.any(|(previous, current)| previous > 0 && current == 0);
             if let Err(error) = result {
@@ -281,6 +298,9 @@ impl Phone {
             chunk.for_each(|(&piece, data)| self.retained.push_relay_piece(Term { content, piece }, data));
         }
         self.fetches[index].record_chunk(data.len() / piece_bytes);
+        if is_for_seek && has_whole_pieces {
+            self.schedule_piece_set_report(content);
+        }
         let is_finished = self.fetches[index].list_remaining_pieces().is_empty();
         if is_finished {
             self.end_fetch(now, index, outputs);
@@ -308,6 +328,25 @@ impl Phone {
         true
     }
 
+    /// Returns whether the hashes match the manifest.
+    fn receive_block_hashes(&mut self, index: usize, hashes: Vec<Hash>) -> bool {
+        let Fetch { content, query: FetchQuery::BlockHashes { first_piece, stripe }, .. } = self.fetches[index] else {
+            return false;
+        };
+        let download = self.downloads.iter_mut().find(|download| download.content == content);
+        let Download { seek, segments, map, .. } = download.expect("the end of a download cancels its fetches");
+        let key = (map.locate_piece(first_piece).0, stripe);
+        let is_valid = seek.as_mut().is_none_or(|seek| seek.record_block_hashes(segments, key, hashes));
+        if is_valid {
+            self.fetches.remove(index);
+        }
+        is_valid
+    }
+
+    pub(super) fn list_seek_queries(&self, content: ContentId) -> impl Iterator<Item = &FetchQuery> {
+        self.list_fetches(content).filter(|fetch| fetch.is_for_seek()).map(|fetch| &fetch.query)
+    }
+
     fn list_fetches(&self, content: ContentId) -> impl Iterator<Item = &Fetch> {
         self.fetches.iter().filter(move |fetch| fetch.content == content)
     }
@@ -333,7 +372,7 @@ impl Phone {
         let mut deficits: Vec<_> = store.list_stripes().map(|stripe| store.get_stripe_deficit(stripe)).collect();
         for fetch in self.list_fetches(download.content) {
             let FetchQuery::Symbols { stripes, .. } = &fetch.query else { continue };
-            if fetch.get_grant().is_some_and(|grant| grant.priority != Priority::Rescue) {
+            if fetch.is_for_seek() || fetch.get_grant().is_some_and(|grant| grant.priority != Priority::Rescue) {
                 continue;
             }
             let locations = fetch.list_remaining_pieces().iter().map(|&piece| download.map.locate_piece(piece));

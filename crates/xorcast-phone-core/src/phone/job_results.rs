@@ -110,6 +110,15 @@ impl Phone {
                     repair.withholding.conflicts = conflicts;
                 }
             }
+            SegmentOutcome::BlocksVerified(blocks) => {
+                let seek = download.seek.as_mut().expect("only the result of another job ends seeking");
+                for (block, is_correct) in blocks {
+                    seek.record_block(&mut download.segments, segment_index, &block, is_correct);
+                }
+                if download.sum_deficits() != previous_deficit {
+                    self.report_progress(now, content, outputs);
+                }
+            }
             SegmentOutcome::SymbolsHashed(hashes) => {
                 segment.check.as_mut().expect("a check waits for its job").local_hashes = Some(hashes);
             }

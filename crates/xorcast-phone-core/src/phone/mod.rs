@@ -11,6 +11,7 @@ mod receive;
 mod repairs;
 mod reports;
 mod requests;
+mod seeks;
 mod sharing;
 
 use std::sync::Arc;

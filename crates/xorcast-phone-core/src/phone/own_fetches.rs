@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_proto::timing::{FALLBACK_TIMEOUT, PLANNER_TIMEOUT};
-use xorcast_proto::{FetchQuery, Timestamp};
+use xorcast_proto::{FetchAuthorization, FetchQuery, Timestamp};
 
 use super::Phone;
 use crate::Output;
@@ -38,8 +38,9 @@ impl Phone {
                 queries.extend(self.plan_symbol_query(download, segment_index, target_count));
             }
         }
-        let fetches: Vec<_> = queries.into_iter().map(|query| ((*request.acceptance).clone(), query)).collect();
-        fetches.into_iter().for_each(|(acceptance, query)| self.start_own_fetch(now, acceptance, query, outputs));
+        let (content, authorization) =
+            (download.content, FetchAuthorization::Acceptance((*request.acceptance).clone()));
+        queries.into_iter().for_each(|query| self.start_fetch(now, content, authorization.clone(), query, outputs));
     }
 
     /// Returns how many of its earliest missing pieces the download keeps on order because no planner replies.

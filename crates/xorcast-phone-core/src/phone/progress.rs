@@ -90,6 +90,12 @@ impl Phone {
         }
     }
 
+    /// Adds the held pieces to the next report of each request for `content`, so that the bus does not repeat them.
+    pub(super) fn schedule_piece_set_report(&mut self, content: ContentId) {
+        let requests = self.accepted_requests.iter_mut().filter(|request| request.content == content);
+        requests.for_each(|request| request.progress.is_piece_set_requested = true);
+    }
+
     /// Reports the progress of each request for `content` at once.
     pub(super) fn report_progress(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
         for index in 0..self.accepted_requests.len() {

@@ -97,6 +97,7 @@ impl RequestReporter {
                 self.enqueue_report(now, report);
             }
             RequestEvent::Readable { stream_bytes } => request.extend_buffer(now, *stream_bytes),
+            RequestEvent::ReadableRanges { .. } => {}
             RequestEvent::Refused { reason, .. } => self.close_request(now, serial, RequestStage::Refused(*reason)),
             RequestEvent::Failed(_) => self.close_request(now, serial, RequestStage::Late),
             RequestEvent::Completed(completed) => {

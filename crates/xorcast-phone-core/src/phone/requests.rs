@@ -3,6 +3,7 @@
 //! Admission counts on the phone's placement record, so the app hears of an acceptance only after the download's
 //! [`CacheCheck`]. If that finds fewer pieces than admitted, the request is admitted again, or refused.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_coding::{hash_encoding, verify_manifest};
@@ -51,6 +52,8 @@ pub(super) struct AcceptedRequest {
     unconfirmed: Option<Box<UnconfirmedAcceptance>>,
     /// The value of the last [`RequestEvent::Readable`].
     readable_bytes: u64,
+    /// The value of the last [`RequestEvent::ReadableRanges`].
+    readable_ranges: Vec<Range<u64>>,
 }
 
 struct UnconfirmedAcceptance {
@@ -234,6 +237,7 @@ impl Phone {
             progress: ProgressState::new(now, was_suspended),
             unconfirmed: Some(Box::new(unconfirmed)),
             readable_bytes: 0,
+            readable_ranges: Vec::new(),
         };
         let index = self.accepted_requests.len();
         self.accepted_requests.push(request);
@@ -311,19 +315,25 @@ impl Phone {
 
     /// Tells each confirmed request of a download about the bytes that have become readable.
     pub(super) fn announce_readable_bytes(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let (content, stream_bytes) = (self.downloads[index].content, self.downloads[index].count_readable_bytes());
-        for index in 0..self.accepted_requests.len() {
-            let request = &mut self.accepted_requests[index];
-            if request.content == content && request.unconfirmed.is_none() && request.readable_bytes < stream_bytes {
+        let download = &self.downloads[index];
+        let (content, stream_bytes, mut events) = (download.content, download.count_readable_bytes(), Vec::new());
+        let requests = self.accepted_requests.iter_mut();
+        for request in requests.filter(|request| request.content == content && request.unconfirmed.is_none()) {
+            if request.readable_bytes < stream_bytes {
                 request.readable_bytes = stream_bytes;
-                self.emit_event(
-                    now,
-                    self.accepted_requests[index].serial,
-                    RequestEvent::Readable { stream_bytes },
-                    outputs,
-                );
+                events.push((request.serial, RequestEvent::Readable { stream_bytes }));
+            }
+            // A request that has the whole stream can refer to a buffer that the download has replaced.
+            if let Some(seek) = &download.seek
+                && request.readable_bytes < download.manifest.payload.size_bytes
+                && !seek.readable.iter().eq(&request.readable_ranges)
+            {
+                request.readable_ranges = seek.readable.iter().cloned().collect();
+                let stream_ranges = request.readable_ranges.clone();
+                events.push((request.serial, RequestEvent::ReadableRanges { stream_ranges }));
             }
         }
+        events.into_iter().for_each(|(serial, event)| self.emit_event(now, serial, event, outputs));
     }
 
     pub(super) fn handle_rescheduled(

@@ -9,7 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use xorcast_coding::{Coder, SigningKey, build_manifest, generate_clip, hash_encoding, hash_symbol, xor_into};
+use xorcast_coding::{
+    Coder, SigningKey, build_manifest, generate_clip, get_stripe_range, hash_blocks, hash_encoding, hash_symbol,
+    read_segment, xor_into,
+};
 use xorcast_phone_core::*;
 use xorcast_proto::*;
 use xorcast_radio_core::{FrameBatch, FrameBatchBuilder, RadioCommand, RadioEvent};
@@ -120,7 +123,7 @@ impl Clip {
 
     /// Returns an origin's answer, in chunks of four pieces.
     pub fn build_chunks(&self, fetch: &OpenFetch) -> Vec<OriginResponse> {
-        let (FetchQuery::Symbols { pieces, stripes } | FetchQuery::SymbolHashes { pieces, stripes, .. }) = &fetch.query;
+        let (pieces, stripes) = (fetch.query.pieces(), fetch.query.get_stripes());
         let build_chunk = |(offset, pieces): (u32, &[PieceIndex])| {
             let list_symbols = |&piece| stripes.clone().map(move |stripe| self.get_symbol(piece, stripe));
             let (id, symbols) = (fetch.id, Vec::from_iter(pieces.iter().flat_map(list_symbols)));
@@ -129,6 +132,13 @@ impl Clip {
                 FetchQuery::SymbolHashes { key, .. } => {
                     let hashes = symbols.iter().map(|symbol| hash_symbol(key, symbol)).collect();
                     OriginResponse::SymbolHashes { id, offset, hashes }
+                }
+                &FetchQuery::BlockHashes { first_piece, stripe } => {
+                    let manifest = &self.manifest.payload;
+                    let segment = manifest.build_piece_map().locate_piece(first_piece).0;
+                    let range = get_stripe_range(&manifest.extract_segment(segment), stripe);
+                    let hashes = hash_blocks(&read_segment(manifest, &self.bytes, segment)[range]);
+                    OriginResponse::BlockHashes { id, hashes }
                 }
             }
         };
@@ -241,6 +251,7 @@ pub struct OpenFetch {
     pub id: FetchId,
     pub content: ContentId,
     pub query: FetchQuery,
+    pub is_for_seek: bool,
 }
 
 pub fn build_symbol_query(pieces: impl IntoIterator<Item = PieceIndex>) -> FetchQuery {
@@ -256,6 +267,8 @@ pub struct OutputLog {
     pub events: Vec<(u64, RequestEvent)>,
     pub damaged_pieces: Vec<Term>,
     pub jobs: Vec<Job>,
+    /// The value of the last [`RequestEvent::ReadableRanges`].
+    pub readable_ranges: Vec<Range<u64>>,
     readable_parts: Vec<ReadablePart>,
 }
 
@@ -363,11 +376,14 @@ impl Fixture {
                     self.log.messages.push((replica.0, message));
                 }
                 Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
+                    let is_for_seek = matches!(*authorization, FetchAuthorization::Seek(_));
                     let content = match *authorization {
                         FetchAuthorization::Grant(grant) => grant.payload.content,
-                        FetchAuthorization::Acceptance(acceptance) => acceptance.payload.content,
+                        FetchAuthorization::Acceptance(acceptance) | FetchAuthorization::Seek(acceptance) => {
+                            acceptance.payload.content
+                        }
                     };
-                    self.log.fetches.push(OpenFetch { origin, id, content, query });
+                    self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek });
                 }
                 Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {
                     self.log.fetches.retain(|fetch| fetch.id != id);
@@ -376,6 +392,9 @@ impl Fixture {
                 Output::RunJob(job) => self.log.jobs.push(job),
                 Output::Request { serial, event: RequestEvent::Readable { stream_bytes } } => {
                     self.log.record_readable_parts(serial.0, stream_bytes);
+                }
+                Output::Request { event: RequestEvent::ReadableRanges { stream_ranges }, .. } => {
+                    self.log.readable_ranges = stream_ranges;
                 }
                 Output::Request { serial, event } => self.log.events.push((serial.0, event)),
                 Output::PieceDamaged(term) => self.log.damaged_pieces.push(term),

@@ -7,6 +7,7 @@ mod receive;
 mod repair;
 mod reports;
 mod requests;
+mod seeks;
 mod segments;
 mod sharing;
 mod stress;

@@ -76,6 +76,7 @@ impl Client {
                 return;
             }
             RequestEvent::Readable { stream_bytes } => return request.read_prefix(runtime.context, now, stream_bytes),
+            RequestEvent::ReadableRanges { .. } => return,
             RequestEvent::Refused { reason, .. } if record.decided_at_s.is_none() => {
                 *runtime.counters.refusal_counts.entry(format!("{reason:?}")).or_default() += 1;
                 Outcome::Refused

@@ -228,12 +228,13 @@ impl PhoneNode {
         if let OriginRequest::Fetch { id, authorization, query } = &request {
             let content = match &**authorization {
                 FetchAuthorization::Grant(grant) => grant.payload.content,
+                FetchAuthorization::Seek(acceptance) => acceptance.payload.content,
                 FetchAuthorization::Acceptance(acceptance) => {
                     match query {
                         FetchQuery::Symbols { pieces, .. } => {
                             runtime.counters.unplanned_piece_count += pieces.len() as u64
                         }
-                        FetchQuery::SymbolHashes { .. } => runtime.counters.hash_fetch_count += 1,
+                        _ => runtime.counters.hash_fetch_count += 1,
                     }
                     acceptance.payload.content
                 }

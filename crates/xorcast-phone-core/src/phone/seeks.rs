@@ -1,0 +1,82 @@
+//! A player's jumps within an accepted request. They are targets: no deadline depends on their fetches.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use xorcast_proto::{FetchAuthorization, RequestSerial, Timestamp};
+
+use super::Phone;
+use crate::Output;
+
+/// A download has at most this many open fetches for seeks, and one of each kind for a stripe.
+const MAX_SEEK_FETCHES: usize = 16;
+/// The delay after a failed fetch.
+pub(super) const SEEK_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+impl Phone {
+    /// Reports that the request's player has jumped to the playback time `position`, and plays on from there.
+    /// It has no effect unless the request is accepted and open, and its clip has a duration.
+    pub fn seek_request(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        position: Duration,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(index) = self.find_request_download(serial) else { return };
+        let download = &mut self.downloads[index];
+        if download.manifest.payload.playback.is_some() {
+            let piece_bytes = self.config.geometry.piece_bytes();
+            download.enable_seeking(self.config.deadline).playheads.report_position(now, position, piece_bytes);
+            self.advance_downloads(now, outputs);
+        }
+    }
+
+    /// Reports that a player waits for the first byte of `file_range`, and will then read the others.
+    /// A read ahead of the readable prefix is a jump. The player repeats the call whenever it has to wait.
+    pub fn request_range(
+        &mut self,
+        now: Timestamp,
+        serial: RequestSerial,
+        file_range: Range<u64>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(index) = self.find_request_download(serial) else { return };
+        let download = &mut self.downloads[index];
+        let version = &download.manifest.payload;
+        let Some(range) = version.locate_file_range(file_range) else { return };
+        // The first segment, which has the container's index, is already due.
+        let is_in_first_segment = version.playback.is_some() && version.get_segment_range(0).contains(&range.start);
+        let can_be_jump = range.start > download.count_readable_bytes() && !is_in_first_segment;
+        if can_be_jump || download.seek.is_some() {
+            let seek = download.enable_seeking(self.config.deadline);
+            seek.playheads.record_read(now, range, &seek.readable, can_be_jump);
+            self.advance_downloads(now, outputs);
+        }
+    }
+
+    fn find_request_download(&self, serial: RequestSerial) -> Option<usize> {
+        self.find_download(self.accepted_requests[self.find_accepted_request(serial)?].content)
+    }
+
+    pub(super) fn fetch_for_seeks(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let download = &self.downloads[index];
+        let Some(seek) = download.seek.as_ref().filter(|seek| now >= seek.retry_at) else { return };
+        let request = self.get_earliest_request(download.content);
+        // The final fetch has already ordered every missing symbol.
+        if request.is_final_fetch_due {
+            return;
+        }
+        let (content, acceptance) = (download.content, request.acceptance.clone());
+        for query in seek.list_queries(now, &download.segments, &download.map) {
+            let map = &self.downloads[index].map;
+            let classify_query = |query: &xorcast_proto::FetchQuery| {
+                (map.locate_piece(query.pieces()[0]).0, query.get_stripes(), query.is_for_hashes())
+            };
+            let open_classes: Vec<_> = self.list_seek_queries(content).map(classify_query).collect();
+            if open_classes.len() < MAX_SEEK_FETCHES && !open_classes.contains(&classify_query(&query)) {
+                self.start_fetch(now, content, FetchAuthorization::Seek((*acceptance).clone()), query, outputs);
+            }
+        }
+    }
+}
