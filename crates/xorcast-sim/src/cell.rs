@@ -52,6 +52,8 @@ pub(crate) struct Runtime<'a> {
 #[derive(Default)]
 pub(crate) struct Records {
     pub requests: Vec<ClientRequest>,
+    /// The request, the time and the share of each seek in a clip that was already complete.
+    pub completed_seeks: Vec<(xorcast_proto::RequestSerial, f64, f64)>,
     pub frames: Vec<FrameRecord>,
     pub traffic: Vec<TrafficRecord>,
     pub orders: Vec<OrderRecord>,

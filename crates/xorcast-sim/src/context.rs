@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use xorcast_coding::{SigningKey, VerifyingKey, hash_bytes};
 use xorcast_proto::{Geometry, Timestamp, VenueParameters};
-use xorcast_workload::Workload;
+use xorcast_workload::{EventKind, Workload};
 
 use crate::SimulationOptions;
 use crate::library::Library;
 
 /// Real bytes of a symbol.
 const SYMBOL_BYTES: u32 = 4;
+/// Real bytes of a piece if the workload has seeks. A verified block has at least 1,024 bytes, so it then spans 16
+/// pieces, against 12 at the nominal size. Nothing else depends on the real size.
+const SEEK_PIECE_BYTES: u32 = 64;
 /// A realistic Unix time for the start of halftime, so that timestamps have their real encoded length.
 const TIME_ZERO: Timestamp = Timestamp(1_800_000_000_000_000);
 /// A shorter delay would need more windows, and change no result that matters at the protocol's time scales.
@@ -36,7 +39,10 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn new(workload: &'a Workload, options: &'a SimulationOptions) -> Self {
         let parameters = workload.get_venue_parameters(options.scheme);
-        let payload_geometry = Geometry { symbol_bytes: SYMBOL_BYTES, ..parameters.geometry };
+        let has_seeks = workload.events.iter().any(|event| matches!(event.kind, EventKind::Seek { .. }));
+        let seek_symbol_bytes = SEEK_PIECE_BYTES.div_ceil(parameters.geometry.stripe_count.into());
+        let symbol_bytes = if has_seeks { seek_symbol_bytes.next_multiple_of(SYMBOL_BYTES) } else { SYMBOL_BYTES };
+        let payload_geometry = Geometry { symbol_bytes, ..parameters.geometry };
         let (coordinator_key, origin_key) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
         Self {
             workload,

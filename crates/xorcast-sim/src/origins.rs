@@ -180,7 +180,10 @@ impl<'a> Origins<'a> {
                     }
                 }
                 OriginOutput::Send { connection, response, charged_bytes } => {
-                    if let OriginResponse::Symbols { id, .. } | OriginResponse::SymbolHashes { id, .. } = response {
+                    if let OriginResponse::Symbols { id, .. }
+                    | OriginResponse::SymbolHashes { id, .. }
+                    | OriginResponse::BlockHashes { id, .. } = response
+                    {
                         *self.bytes_by_content.entry(self.fetch_contents[&(connection, id)]).or_default() +=
                             charged_bytes;
                     }

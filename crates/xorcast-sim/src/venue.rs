@@ -50,6 +50,7 @@ pub(crate) struct Venue<'a> {
     versions: Vec<VersionRecord>,
     request_count: usize,
     finished_requests: Vec<ClientRequest>,
+    completed_seeks: Vec<(xorcast_proto::RequestSerial, f64, f64)>,
     frame_writer: Option<RecordWriter<FrameRecord>>,
     traffic_writer: Option<RecordWriter<TrafficRecord>>,
     order_writer: RecordWriter<OrderRecord>,
@@ -77,6 +78,7 @@ impl<'a> Venue<'a> {
             versions: Vec::new(),
             request_count: workload.list_requests().count(),
             finished_requests: Vec::new(),
+            completed_seeks: Vec::new(),
             frame_writer: is_tracing_frames.then(|| RecordWriter::create(output_directory, labels)).transpose()?,
             traffic_writer: (!is_tracing_frames).then(|| RecordWriter::create(output_directory, labels)).transpose()?,
             order_writer: RecordWriter::create(output_directory, labels)?,
@@ -194,6 +196,7 @@ impl<'a> Venue<'a> {
             let records = &mut self.cells[index].runtime.records;
             records.error.take().map_or(Ok(()), Err)?;
             self.finished_requests.append(&mut records.requests);
+            self.completed_seeks.append(&mut records.completed_seeks);
             records.orders.drain(..).try_for_each(|order| self.order_writer.write(&order))?;
             if let Some(writer) = &mut self.traffic_writer {
                 records.traffic.drain(..).try_for_each(|traffic| writer.write(&traffic))?;
@@ -309,6 +312,13 @@ impl<'a> Venue<'a> {
         let egress =
             self.origins.bytes_by_second.iter().map(|(&second, &sent_bytes)| OriginRecord { second, sent_bytes });
         self.finished_requests.sort_by_key(|request| request.serial);
+        for &(serial, time_s, share) in &self.completed_seeks {
+            let index = self.finished_requests.partition_point(|request| request.serial < serial);
+            self.finished_requests[index].seeks.start_seek(time_s, share);
+        }
+        let requests = self.finished_requests.iter().enumerate();
+        let seeks = requests.flat_map(|(index, request)| request.seeks.list_records(index, &request.record));
+        write_records(directory, &workload.phone_labels, &Vec::from_iter(seeks))?;
         let progress = self.finished_requests.iter().map(|request| &request.progress[..]);
         write_records(directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
         let labels = &workload.phone_labels;

@@ -42,3 +42,20 @@ fn slow_decoders_wait_longer_and_are_never_late() {
     assert!(fast.latency_p50_s < 2.0 && slow.latency_p50_s > 2.5, "{fast:?}\n{slow:?}");
     assert!(simulate_rate(2.0, 20.0).served_share > 0.4);
 }
+
+#[test]
+fn seeks_continue_playback_long_before_the_clip_is_complete() {
+    let (figures, _) = simulate_demo(|options| options.seek_share = 0.1);
+    assert!(figures.seek_count > 0 && figures.seek_p50_s < 0.5 && figures.latency_p50_s > 5.0, "{figures:?}");
+}
+
+#[test]
+fn each_seek_of_an_accepted_request_is_recorded_and_is_verified_despite_malicious_senders() {
+    for demand in [0.1, 1.0] {
+        let (figures, records) = simulate_demo(|options| {
+            (options.demand, options.seek_share, options.malicious_share) = (demand, 1.0, 0.05);
+        });
+        let accepted_count = records.iter().filter(|record| record.outcome != Outcome::Refused).count();
+        assert_eq!(figures.seek_count, accepted_count as u64);
+    }
+}

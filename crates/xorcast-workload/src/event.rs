@@ -31,6 +31,12 @@ pub enum EventKind {
         phone: usize,
         clip: usize,
     },
+    /// The player of the phone's latest request for the clip jumps to this share of it.
+    Seek {
+        phone: usize,
+        clip: usize,
+        share: f64,
+    },
     OptOut {
         phone: usize,
     },
@@ -123,6 +129,7 @@ impl EventKind {
         match self {
             Self::Request { phone, .. }
             | Self::Cancel { phone, .. }
+            | Self::Seek { phone, .. }
             | Self::OptOut { phone }
             | Self::OptIn { phone }
             | Self::Move { phone, .. }
@@ -150,6 +157,7 @@ impl Event {
         let (name, clip, cell, value) = match self.kind {
             Request { clip, .. } => ("request", Some(clip), None, None),
             Cancel { clip, .. } => ("cancel", Some(clip), None, None),
+            Seek { clip, share, .. } => ("seek", Some(clip), None, Some(share.to_string())),
             OptOut { .. } => ("opt_out", None, None, None),
             OptIn { .. } => ("opt_in", None, None, None),
             Move { cell, .. } => ("move", None, Some(cell), None),
@@ -252,6 +260,7 @@ impl EventParser<'_> {
         let kind = match row.get_text("event").to_ascii_lowercase().as_str() {
             "request" => Request { phone: parse_phone()?, clip: parse_clip()? },
             "cancel" => Cancel { phone: parse_phone()?, clip: parse_clip()? },
+            "seek" => Seek { phone: parse_phone()?, clip: parse_clip()?, share: parse_share()? },
             "opt_out" => OptOut { phone: parse_phone()? },
             "opt_in" => OptIn { phone: parse_phone()? },
             "move" => Move { phone: parse_phone()?, cell: CellId(parse_index(row, "cell", self.scenario.cell_count)?) },

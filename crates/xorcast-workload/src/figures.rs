@@ -35,6 +35,10 @@ pub struct Figures {
     pub startup_p50_s: f64,
     pub startup_p99_s: f64,
     pub startup_max_s: f64,
+    pub seek_count: u64,
+    pub seek_p50_s: f64,
+    pub seek_p99_s: f64,
+    pub seek_max_s: f64,
     pub latency_p50_s: f64,
     pub latency_p99_s: f64,
     pub latency_max_s: f64,
@@ -106,9 +110,15 @@ impl Figures {
             latency_max_s: get_quantile(&latencies, 1.0),
             slowest_refusal_s: get_quantile(&refusal_delays, 1.0),
             source_bytes: SourceBytes { cache, origin, xor, plain },
-            origin_sent_bytes: 0,
-            max_phone_sent_bytes: None,
+            ..Self::default()
         }
+    }
+
+    pub(crate) fn set_seek_waits(&mut self, mut waits_s: Vec<f64>) {
+        waits_s.sort_by(f64::total_cmp);
+        self.seek_count = waits_s.len() as u64;
+        [self.seek_p50_s, self.seek_p99_s, self.seek_max_s] =
+            [0.5, 0.99, 1.0].map(|share| get_quantile(&waits_s, share));
     }
 }
 

@@ -14,6 +14,7 @@ mod process_state;
 mod records;
 mod report;
 mod scenario;
+mod seek_log;
 mod timeline;
 mod workload;
 
@@ -27,4 +28,5 @@ pub use phone_labels::{ParsedPhoneId, PhoneLabel, PhoneLabels};
 pub use records::*;
 pub use report::{Report, check_results, write_report};
 pub use scenario::Scenario;
+pub use seek_log::SeekLog;
 pub use workload::{Clip, DEFAULT_SCALE, Phone, Workload};

@@ -94,6 +94,14 @@ define_records! {
         readable_bytes: u64,
     }
 
+    /// A `seek` event of an accepted request, recorded by the client. The file is optional, in any order.
+    SeekRecord in "seeks.csv" {
+        request_index: usize,
+        time_s: f64,
+        /// The earliest time from which the client could play from the new position without a stall.
+        playable_at_s: f64,
+    }
+
     /// Capped origin egress in one whole second. Rows with the same `second` add up.
     OriginRecord in "origin.csv" {
         second: i64,

@@ -127,6 +127,10 @@ impl fmt::Display for Report {
             ("Startup time", format_quantiles(figures.startup_p50_s, figures.startup_p99_s, figures.startup_max_s)),
             ("Wait", format_quantiles(figures.latency_p50_s, figures.latency_p99_s, figures.latency_max_s)),
         ];
+        if figures.seek_count > 0 {
+            let waits = format_quantiles(figures.seek_p50_s, figures.seek_p99_s, figures.seek_max_s);
+            lines.push(("Wait after a seek", format!("{waits} ({} seeks)", figures.seek_count)));
+        }
         lines.extend(
             figures
                 .max_phone_sent_bytes

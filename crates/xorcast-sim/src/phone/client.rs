@@ -1,11 +1,13 @@
 //! The app on a phone: it makes the workload's requests, reads each readable prefix and records what it receives.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_phone_core::{Buffer, CompletedClip, RequestEvent};
 use xorcast_proto::{PhoneId, RequestSerial, Timestamp};
-use xorcast_workload::{Outcome, RequestRecord};
+use xorcast_workload::{Outcome, RequestRecord, SeekLog};
 
 use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
@@ -13,21 +15,28 @@ use crate::context::{Context, to_seconds};
 #[derive(Default)]
 pub(crate) struct Client {
     pub open_requests: Vec<ClientRequest>,
+    /// The clip and the serial of each request that is completed and is the phone's latest for its clip.
+    completed_requests: Vec<(usize, RequestSerial)>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct ClientRequest {
     /// Derived from the index of the request's event, so serials sort in the order of requests.csv.
     pub serial: RequestSerial,
     pub record: RequestRecord,
     /// The time and the nominal length of each readable prefix.
     pub progress: Vec<(f64, u64)>,
+    pub seeks: SeekLog,
     /// Index into the workload's clips.
     clip: usize,
     /// Present from the acceptance to the end of the request.
     buffer: Option<Arc<dyn Buffer>>,
     /// The real bytes, as they were when they became readable.
     content: Vec<u8>,
+    /// The readable ranges of real bytes, beyond the prefix.
+    readable_ranges: Vec<Range<u64>>,
+    /// The offsets and the real bytes that the client has read beyond the prefix.
+    seek_parts: Vec<(u64, Vec<u8>)>,
 }
 
 impl ClientRequest {
@@ -37,15 +46,38 @@ impl ClientRequest {
         let Some(buffer) = self.buffer.as_ref().filter(|_| byte_count > offset as u64) else { return };
         self.content.resize(byte_count as usize, 0);
         buffer.read_at(offset as u64, &mut self.content[offset..]).expect("a readable prefix is in the buffer");
-        let symbol_count = byte_count / u64::from(context.payload_geometry.symbol_bytes);
-        let nominal_bytes = symbol_count * u64::from(context.parameters.geometry.symbol_bytes);
         let size_bytes = context.workload.get_rendition_size(self.clip, self.record.rendition);
-        self.progress.push((to_seconds(now), nominal_bytes.min(size_bytes)));
+        self.progress.push((to_seconds(now), to_nominal_bytes(context, byte_count).min(size_bytes)));
+        self.read_after_seek(context, now);
+    }
+
+    /// Reads from the position of the last seek on, as far as the bytes are readable.
+    fn read_after_seek(&mut self, context: &Context, now: Timestamp) {
+        let Some((share, buffer)) = self.seeks.get_share().zip(self.buffer.as_ref()) else { return };
+        let size_bytes = context.workload.get_rendition_size(self.clip, self.record.rendition);
+        let symbol = (share * size_bytes as f64) as u64 / u64::from(context.parameters.geometry.symbol_bytes);
+        let start = (symbol * u64::from(context.payload_geometry.symbol_bytes)).max(self.content.len() as u64);
+        let end = self.readable_ranges.iter().find(|range| range.contains(&start)).map_or(start, |range| range.end);
+        let read_end = self.seek_parts.last().map(|(offset, bytes)| offset + bytes.len() as u64);
+        let offset = read_end.filter(|offset| (start..=end).contains(offset)).unwrap_or(start);
+        let mut bytes = vec![0; (end - offset) as usize];
+        buffer.read_at(offset, &mut bytes).expect("a readable range is in the buffer");
+        self.seek_parts.extend((end > offset).then_some((offset, bytes)));
+        let end_share = to_nominal_bytes(context, end) as f64 / size_bytes as f64;
+        self.seeks.record_progress(to_seconds(now), end_share, context.workload.clips[self.clip].duration_s);
+    }
+
+    /// Returns the playback time of the last seek.
+    fn get_position(&self, context: &Context) -> Option<Duration> {
+        Some(Duration::from_secs_f64(self.seeks.get_share()? * context.workload.clips[self.clip].duration_s))
     }
 
     fn record_completion(&mut self, context: &Context, now: Timestamp, completed: CompletedClip) {
         self.buffer = Some(completed.buffer);
         self.read_prefix(context, now, completed.clip.size_bytes);
+        for (offset, bytes) in &self.seek_parts {
+            self.content[*offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        }
         self.record.hash = Some(format_hash(&hash_bytes(&self.content)));
         self.record.version = Some(completed.clip.version);
         let size_bytes = context.workload.get_rendition_size(self.clip, self.record.rendition);
@@ -53,11 +85,38 @@ impl ClientRequest {
     }
 }
 
+fn to_nominal_bytes(context: &Context, byte_count: u64) -> u64 {
+    byte_count / u64::from(context.payload_geometry.symbol_bytes) * u64::from(context.parameters.geometry.symbol_bytes)
+}
+
 impl Client {
     pub fn open_request(&mut self, serial: RequestSerial, phone_id: PhoneId, clip: usize, clip_id: &str) {
         let record = RequestRecord { phone_id, clip_id: clip_id.to_owned(), ..Default::default() };
-        let (progress, content) = Default::default();
-        self.open_requests.push(ClientRequest { serial, record, progress, clip, buffer: None, content });
+        self.completed_requests.retain(|&(other, _)| other != clip);
+        self.open_requests.push(ClientRequest { serial, record, clip, ..ClientRequest::default() });
+    }
+
+    /// Returns the serial and the new position of the latest request for `clip`, if that is open.
+    pub fn start_seek(
+        &mut self,
+        now: Timestamp,
+        clip: usize,
+        share: f64,
+        runtime: &mut Runtime,
+    ) -> Option<(RequestSerial, Duration)> {
+        let Some(request) = self.open_requests.iter_mut().rfind(|request| request.clip == clip) else {
+            let &(_, serial) = self.completed_requests.iter().rfind(|&&(other, _)| other == clip)?;
+            runtime.records.completed_seeks.push((serial, to_seconds(now), share));
+            return None;
+        };
+        request.seeks.start_seek(to_seconds(now), share);
+        request.read_after_seek(runtime.context, now);
+        Some((request.serial, request.get_position(runtime.context)?))
+    }
+
+    /// Returns the position to which the player of an open request has jumped, if any.
+    pub fn get_position(&self, context: &Context, serial: RequestSerial) -> Option<Duration> {
+        self.open_requests.iter().find(|request| request.serial == serial)?.get_position(context)
     }
 
     pub fn count_accepted_requests(&self) -> usize {
@@ -76,13 +135,17 @@ impl Client {
                 return;
             }
             RequestEvent::Readable { stream_bytes } => return request.read_prefix(runtime.context, now, stream_bytes),
-            RequestEvent::ReadableRanges { .. } => return,
+            RequestEvent::ReadableRanges { stream_ranges } => {
+                request.readable_ranges = stream_ranges;
+                return request.read_after_seek(runtime.context, now);
+            }
             RequestEvent::Refused { reason, .. } if record.decided_at_s.is_none() => {
                 *runtime.counters.refusal_counts.entry(format!("{reason:?}")).or_default() += 1;
                 Outcome::Refused
             }
             RequestEvent::Completed(completed) => {
                 request.record_completion(runtime.context, now, completed);
+                self.completed_requests.push((request.clip, serial));
                 Outcome::Completed
             }
             RequestEvent::Refused { .. } | RequestEvent::Failed(_) => {
@@ -108,7 +171,8 @@ impl Client {
             if outcome == Outcome::Refused {
                 record.decided_at_s = record.finished_at_s;
             }
-            runtime.records.requests.push(ClientRequest { buffer: None, content: Vec::new(), ..request });
+            (request.buffer, request.content, request.seek_parts) = Default::default();
+            runtime.records.requests.push(request);
             serial
         };
         let matches = self.open_requests.extract_if(.., |request| predicate(request.serial, &request.record));

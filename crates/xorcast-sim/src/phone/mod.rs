@@ -191,6 +191,11 @@ impl PhoneNode {
                     self.call_phone(now, runtime, |phone, outputs| _ = phone.cancel_request(now, serial, outputs));
                 }
             }
+            EventKind::Seek { clip, share, .. } => {
+                if let Some((serial, position)) = self.client.start_seek(now, clip, share, runtime) {
+                    self.call_phone(now, runtime, |phone, outputs| phone.seek_request(now, serial, position, outputs));
+                }
+            }
             EventKind::OptOut { .. } => self.set_consent(now, false, runtime),
             EventKind::OptIn { .. } => self.set_consent(now, true, runtime),
             EventKind::PhoneCrash { .. } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_control::Session;
 use xorcast_origin_core::{ConnectionId, verify_request};
 use xorcast_phone_core::placement::Placement;
-use xorcast_phone_core::{Job, Output, Phone, PhoneConfig};
+use xorcast_phone_core::{Job, Output, Phone, PhoneConfig, RequestEvent};
 use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
 use xorcast_proto::{
     CoordinatorMessage, FetchAuthorization, FetchQuery, OriginRequest, PhoneMessage, Priority, ReplicaIndex, Timestamp,
@@ -168,7 +168,7 @@ impl PhoneNode {
         let Some(process) = &self.process else { return };
         let connection = process.connection;
         self.schedule_timeout(process.phone.next_timeout(), runtime);
-        let mut outputs = std::mem::take(&mut runtime.phone_outputs);
+        let (mut outputs, mut accepted_serials) = (std::mem::take(&mut runtime.phone_outputs), Vec::new());
         for output in outputs.drain(..) {
             if self.is_traced {
                 tracing::info!("{:.3} s: phone {} in cell {} -> {output:?}", to_seconds(now), self.id, runtime.cell);
@@ -185,11 +185,20 @@ impl PhoneNode {
                     runtime.radio_commands.push((self.id, command));
                 }
                 Output::RunJob(job) => self.run_job(now, connection, job, runtime),
-                Output::Request { serial, event } => self.client.handle_event(now, serial, event, runtime),
+                Output::Request { serial, event } => {
+                    accepted_serials.extend(matches!(event, RequestEvent::Accepted(_)).then_some(serial));
+                    self.client.handle_event(now, serial, event, runtime)
+                }
                 Output::PieceDamaged(_) => self.start_scrub(now, connection, runtime),
             }
         }
         runtime.phone_outputs = outputs;
+        // A seek that precedes the acceptance takes effect now.
+        for serial in accepted_serials {
+            if let Some(position) = self.client.get_position(runtime.context, serial) {
+                self.call_phone(now, runtime, |phone, outputs| phone.seek_request(now, serial, position, outputs));
+            }
+        }
     }
 
     pub(super) fn send_to_replica(

@@ -12,6 +12,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use playback::INITIAL_BUFFER_S;
 pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
 pub(crate) use traffic::get_window_index;
 
@@ -182,6 +183,7 @@ pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Fi
     let summaries = requests::check_requests(workload, directory, &requests, &replay, &mut findings)?;
     let mut figures = Figures::compute(workload, &summaries);
     traffic::check_traffic(workload, directory, &replay, &mut figures, &mut findings)?;
+    figures.set_seek_waits(playback::check_seeks(directory, &requests, &mut findings)?);
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;
     Ok((figures, findings.0))
 }

@@ -1,13 +1,14 @@
-//! Startup times, from the clients' records of the readable prefix.
+//! Startup times, from the clients' records of the readable prefix, and the waits after seeks.
 
 use std::path::Path;
 
 use rustc_hash::FxHashMap;
 
-use crate::{PlaybackRecord, WorkloadError, visit_records};
+use super::{Findings, Promise};
+use crate::{PlaybackRecord, RequestRecord, SeekRecord, WorkloadError, visit_records};
 
 /// The video that must be readable before playback begins.
-const INITIAL_BUFFER_S: f64 = 1.0;
+pub(crate) const INITIAL_BUFFER_S: f64 = 1.0;
 
 /// One request's `(time_s, readable_bytes)` pairs, in ascending order.
 pub(super) type Progress = Vec<(f64, u64)>;
@@ -46,4 +47,22 @@ pub(super) fn compute_playback_start_s(
         buffered_s = readable_bytes as f64 / size_bytes as f64 * duration_s;
     }
     playback_start_s
+}
+
+/// Returns the wait of each row of seeks.csv.
+pub(super) fn check_seeks(
+    directory: &Path,
+    requests: &[RequestRecord],
+    findings: &mut Findings,
+) -> Result<Vec<f64>, WorkloadError> {
+    let mut waits_s = Vec::new();
+    visit_records(directory, |seek @ SeekRecord { request_index, time_s, playable_at_s }| {
+        let is_valid = requests.get(request_index).is_some_and(|request| {
+            let is_decided = request.decided_at_s.is_some_and(|decided_s| decided_s <= playable_at_s);
+            time_s <= playable_at_s && (is_decided || request.finished_at_s.is_none())
+        });
+        findings.require(is_valid, Promise::ConsistentRecords, "invalid_seek", || format!("{seek:?}"));
+        waits_s.extend(is_valid.then_some(playable_at_s - time_s));
+    })?;
+    Ok(waits_s)
 }

@@ -8,6 +8,7 @@ mod moves;
 mod options;
 mod pauses;
 mod random_presets;
+mod seeks;
 mod stalls;
 
 use std::ops::Range;
@@ -94,6 +95,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Workloa
         Generator::add_busiest_cell_outages,
         Generator::add_requester_stalls,
         Generator::add_radio_stalls,
+        Generator::add_seeks,
     ] {
         generator.rng = seeds.fork();
         run_stage(&mut generator);

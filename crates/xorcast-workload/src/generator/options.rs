@@ -117,6 +117,9 @@ pub struct GeneratorOptions {
     /// Share of requests that are cancelled within 10 s
     #[arg(long, help_heading = "Requests")]
     pub cancel_share: f64,
+    /// Share of requests whose player jumps to a random position within 5 s
+    #[arg(long, help_heading = "Requests")]
+    pub seek_share: f64,
     /// Cache quota of a phone
     #[arg(long, help_heading = "Phones")]
     pub storage_mb: f64,
@@ -270,6 +273,7 @@ impl GeneratorOptions {
         arrival_shape: ArrivalShape::Uniform,
         repeat_share: 0.0,
         cancel_share: 0.0,
+        seek_share: 0.0,
         storage_mb: 1500.0,
         refusal_share: 0.3,
         refusal_spread: 0.0,
@@ -393,6 +397,7 @@ impl GeneratorOptions {
             ("--burst-s", self.burst_s, 0.001, 86_400.0),
             ("--repeat-share", self.repeat_share, 0.0, 1.0),
             ("--cancel-share", self.cancel_share, 0.0, 1.0),
+            ("--seek-share", self.seek_share, 0.0, 1.0),
             ("--storage-mb", self.storage_mb, 0.0, 1e6),
             ("--refusals", self.refusal_share, 0.0, 1.0),
             ("--refusal-spread", self.refusal_spread, 0.0, 1.0),

@@ -1,0 +1,53 @@
+//! A client's measurement of the seeks of one request.
+
+use crate::check::INITIAL_BUFFER_S;
+use crate::{RequestRecord, SeekRecord};
+
+#[derive(Clone, Copy, Debug)]
+struct Seek {
+    time_s: f64,
+    /// The new position, as a share of the clip.
+    share: f64,
+    playable_at_s: f64,
+    /// The playback that is readable from the position on. Infinite once nothing more is needed.
+    buffered_s: f64,
+}
+
+impl Seek {
+    fn extend_buffer(&mut self, time_s: f64, buffered_s: f64) {
+        let playable_s = if self.buffered_s >= INITIAL_BUFFER_S { self.buffered_s } else { 0.0 };
+        self.playable_at_s = self.playable_at_s.max(time_s - playable_s);
+        self.buffered_s = self.buffered_s.max(buffered_s);
+    }
+}
+
+/// A seek is measured until the next one, or until its request ends.
+#[derive(Clone, Debug, Default)]
+pub struct SeekLog(Vec<Seek>);
+
+impl SeekLog {
+    pub fn start_seek(&mut self, time_s: f64, share: f64) {
+        self.0.last_mut().into_iter().for_each(|seek| seek.extend_buffer(time_s, f64::INFINITY));
+        self.0.push(Seek { time_s, share, playable_at_s: time_s, buffered_s: 0.0 });
+    }
+
+    /// Returns the position of the last seek, as a share of the clip.
+    pub fn get_share(&self) -> Option<f64> {
+        self.0.last().map(|seek| seek.share)
+    }
+
+    /// Records that the client has read from the position of the last seek up to `end_share` of the clip.
+    pub fn record_progress(&mut self, time_s: f64, end_share: f64, duration_s: f64) {
+        let Some(seek) = self.0.last_mut() else { return };
+        seek.extend_buffer(time_s, if end_share < 1.0 { (end_share - seek.share) * duration_s } else { f64::INFINITY });
+    }
+
+    /// Returns no rows unless `request` was accepted.
+    pub fn list_records(&self, request_index: usize, request: &RequestRecord) -> impl Iterator<Item = SeekRecord> {
+        let is_accepted = request.decided_at_s.is_some() && request.outcome != crate::Outcome::Refused;
+        self.0.iter().copied().filter(move |_| is_accepted).map(move |mut seek| {
+            request.finished_at_s.into_iter().for_each(|time_s| seek.extend_buffer(time_s, f64::INFINITY));
+            SeekRecord { request_index, time_s: seek.time_s, playable_at_s: seek.playable_at_s }
+        })
+    }
+}
