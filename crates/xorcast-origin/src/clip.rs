@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use xorcast_coding::hash_encoding;
 use xorcast_origin_core::{ClipPieces, DamagedPiece};
-use xorcast_proto::{Hash, MAX_SEGMENTS, Manifest, PerSegment, PieceIndex, PieceMap};
+use xorcast_proto::{Hash, MAX_SEGMENTS, Manifest, PerSegment, PieceIndex, PieceMap, StripeIndex};
 
 use crate::clip_file::ClipFile;
 use crate::codeword::{Codeword, Purpose};
@@ -110,6 +110,22 @@ impl StoredClip {
         store.allocate_scratch(&mut lock_mutex(&self.recovery_file), get_offset(pieces.start)..get_offset(pieces.end))
     }
 
+    /// Appends `byte_count` bytes, which `read` fills from the codeword that has `piece`.
+    fn append_bytes(
+        &self,
+        piece: PieceIndex,
+        byte_count: usize,
+        output: &mut Vec<u8>,
+        read: impl FnOnce(&Codeword, PieceIndex, &mut [u8]) -> Result<(), Damage>,
+    ) -> Result<(), DamagedPiece> {
+        let ((segment, local_piece), start) = (self.map.locate_piece(piece), output.len());
+        output.resize(start + byte_count, 0);
+        read(&self.codewords[segment], local_piece, &mut output[start..]).map_err(|cause| {
+            self.report_damage(cause);
+            DamagedPiece
+        })
+    }
+
     pub fn get_piece_digest(&self, piece: PieceIndex) -> [u8; 32] {
         let (segment, local_piece) = self.map.locate_piece(piece);
         self.codewords[segment].get_piece_digest(local_piece)
@@ -122,11 +138,18 @@ impl ClipPieces for StoredClip {
     }
 
     fn append_piece(&self, piece: PieceIndex, output: &mut Vec<u8>) -> Result<(), DamagedPiece> {
-        let ((segment, local_piece), start) = (self.map.locate_piece(piece), output.len());
-        output.resize(start + self.file.manifest.geometry.piece_bytes() as usize, 0);
-        self.codewords[segment].read_piece(local_piece, &mut output[start..]).map_err(|cause| {
-            self.report_damage(cause);
-            DamagedPiece
+        self.append_bytes(piece, self.file.manifest.geometry.piece_bytes() as usize, output, Codeword::read_piece)
+    }
+
+    fn append_unchecked_symbols(
+        &self,
+        piece: PieceIndex,
+        stripes: Range<StripeIndex>,
+        output: &mut Vec<u8>,
+    ) -> Result<(), DamagedPiece> {
+        let byte_count = stripes.len() * self.file.manifest.geometry.symbol_bytes as usize;
+        self.append_bytes(piece, byte_count, output, |codeword, piece, output| {
+            codeword.read_unchecked_symbols(piece, stripes.start, output)
         })
     }
 }

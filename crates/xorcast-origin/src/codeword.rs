@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use xorcast_coding::{Coder, digest_piece, get_stripe_range};
-use xorcast_proto::{Hash, Manifest, PieceIndex};
+use xorcast_proto::{Hash, Manifest, PieceIndex, StripeIndex};
 
 use crate::region::Region;
 use crate::store_error::{Damage, StoreError};
@@ -96,6 +96,19 @@ impl Codeword {
     pub fn read_piece(&self, piece: PieceIndex, output: &mut [u8]) -> Result<(), Damage> {
         let (block, index) = self.locate_piece(piece);
         self.get_block(block).read_pieces(index, output.len(), output)
+    }
+
+    /// Fills `output` with the piece's symbols from `first_stripe` on. The checksum covers only the whole piece.
+    pub fn read_unchecked_symbols(
+        &self,
+        piece: PieceIndex,
+        first_stripe: StripeIndex,
+        output: &mut [u8],
+    ) -> Result<(), Damage> {
+        let (block, index) = self.locate_piece(piece);
+        let offset =
+            index * self.piece_bytes() + usize::from(first_stripe) * self.manifest.geometry.symbol_bytes as usize;
+        Ok(self.get_block(block).region.read_bytes(offset as u64, output)?)
     }
 
     pub fn get_piece_digest(&self, piece: PieceIndex) -> [u8; 32] {

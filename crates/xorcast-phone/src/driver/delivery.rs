@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -213,6 +214,14 @@ impl RequestControl for Driver {
 
     fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64> {
         self.update_delivery(|delivery, _, _| delivery.get_received_fraction(serial))
+    }
+
+    fn seek_request(&self, serial: RequestSerial, position: Duration) {
+        self.update_delivery(|delivery, now, outputs| delivery.seek_request(now, serial, position, outputs));
+    }
+
+    fn request_range(&self, serial: RequestSerial, file_range: Range<u64>) {
+        self.update_delivery(|delivery, now, outputs| delivery.request_range(now, serial, file_range, outputs));
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use xorcast_phone_core::{AcceptedClip, ClipVersion, DownloadError};
@@ -16,6 +17,12 @@ pub trait RequestControl: Send + Sync {
 
     /// Returns `None` unless the request is accepted and open.
     fn get_received_fraction(&self, serial: RequestSerial) -> Option<f64>;
+
+    /// See [`xorcast_phone_core::Phone::seek_request`].
+    fn seek_request(&self, serial: RequestSerial, position: Duration);
+
+    /// See [`xorcast_phone_core::Phone::request_range`].
+    fn request_range(&self, serial: RequestSerial, file_range: Range<u64>);
 }
 
 #[derive(Debug, Default)]
@@ -25,6 +32,8 @@ pub(crate) struct RequestState {
     pub stream_bytes: u64,
     /// The parts of the file that `stream_bytes` covers.
     pub readable_ranges: Vec<Range<u64>>,
+    /// Further verified parts of the file, after a seek.
+    pub seek_ranges: Vec<Range<u64>>,
     pub result: Option<Result<Clip, RequestError>>,
 }
 
@@ -79,12 +88,24 @@ impl RequestHandle {
         let find_readable_end = |state: &RequestState| match &state.result {
             Some(result) => Some(result.clone().map(|clip| (clip.buffer, clip.version.size_bytes))),
             None => {
-                let readable = state.readable_ranges.iter().find(|readable| readable.contains(&range.start))?;
+                let mut ranges = state.readable_ranges.iter().chain(&state.seek_ranges);
+                let readable = ranges.find(|readable| readable.contains(&range.start))?;
                 Some(Ok((state.acceptance.as_ref()?.buffer.clone(), readable.end)))
             }
         };
+        // The phone's call changes the state, so the borrow must have ended.
+        let must_wait = find_readable_end(&self.state.borrow()).is_none();
+        if must_wait && let Some(control) = self.get_control() {
+            control.request_range(self.serial, range.clone());
+        }
         let (buffer, end) = self.wait_for_state(find_readable_end).await?;
         Ok(read_buffer(&*buffer, range.start..end.min(range.end), max_bytes).map_err(DownloadError::from)?)
+    }
+
+    pub fn seek_to(&self, position: Duration) {
+        if let Some(control) = self.get_control() {
+            control.seek_request(self.serial, position);
+        }
     }
 
     pub fn get_progress(&self) -> f64 {

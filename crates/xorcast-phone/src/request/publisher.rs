@@ -39,6 +39,11 @@ impl RequestPublisher {
                 (state.stream_bytes, state.readable_ranges) =
                     (stream_bytes, manifest.list_file_ranges(0..stream_bytes));
             }),
+            RequestEvent::ReadableRanges { stream_ranges } => self.state.send_modify(|state| {
+                let manifest = &state.acceptance.as_ref().expect("Accepted precedes ReadableRanges").manifest.payload;
+                state.seek_ranges =
+                    stream_ranges.into_iter().flat_map(|range| manifest.list_file_ranges(range)).collect();
+            }),
             RequestEvent::Completed(clip) => {
                 let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
                 let clip = self.registry.register_clip(clip, rendition.unwrap_or_default());

@@ -1,6 +1,7 @@
 //! A clip that is played while it arrives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_phone_core::{AcceptedClip, ClipVersion};
 use xorcast_proto::Rendition;
@@ -37,6 +38,12 @@ impl ClipStream {
             return Ok(Vec::new());
         }
         self.request.read_bytes(offset..self.version.size_bytes, max_bytes).await
+    }
+
+    /// Reports that the player has jumped to the playback time `position`. A read ahead of the verified bytes has the
+    /// same effect, but a jump within the player's own buffer causes no such read.
+    pub fn seek_to(&self, position: Duration) {
+        self.request.seek_to(position);
     }
 
     /// Waits until the whole clip has arrived and matches its published hash.
