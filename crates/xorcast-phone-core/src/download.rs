@@ -19,6 +19,7 @@ use crate::job::{DownloadId, SegmentTask, Task};
 use crate::playback_clock::PlaybackClock;
 use crate::seek::SeekState;
 use crate::segment_download::SegmentDownload;
+use crate::symbol_check::SymbolCheck;
 use crate::symbol_store::{Entry, Source, SymbolStore, Validity};
 use crate::{Buffer, Storage};
 
@@ -272,10 +273,20 @@ impl Download {
         Some(FetchQuery::Symbols { pieces, stripes })
     }
 
+    /// Returns the check whose hashes `query` asks for.
+    pub fn find_check(&mut self, query: &FetchQuery) -> Option<&mut SymbolCheck> {
+        self.segments[find_checked_segment(&self.map, query)?].check.as_deref_mut()
+    }
+
     /// Returns the query for the hashes that the check of `segment` lacks.
     pub fn build_hash_query(&self, segment: usize) -> Option<FetchQuery> {
         self.segments[segment].check.as_ref()?.build_query(|piece| self.map.get_piece(segment, piece))
     }
+}
+
+/// Returns the segment whose symbol hashes `query` asks for, if it is such a query.
+pub(crate) fn find_checked_segment(map: &PieceMap, query: &FetchQuery) -> Option<usize> {
+    matches!(query, FetchQuery::SymbolHashes { .. }).then(|| map.locate_piece(query.pieces()[0]).0)
 }
 
 /// Returns, for each segment, as many cached pieces as it can use, with the indexes of its codeword.

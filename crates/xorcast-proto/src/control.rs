@@ -82,6 +82,8 @@ pub enum PhoneMessage {
     Fill(crate::FillReport),
     /// To any one replica, repeated at another until `Catalog` answers.
     Catalog(CatalogRequest),
+    /// To the planner: the fan may soon request this clip. It is neither a request nor demand.
+    Prefetch { clip_id: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
@@ -153,6 +155,8 @@ pub enum CoordinatorMessage {
     },
     /// Sent on connecting.
     DatagramKey(DatagramKey),
+    /// Answers `Prefetch`, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
+    Prefetch(Box<crate::PrefetchGrant>),
 }
 
 impl PhoneMessage {

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ContentId, GrantSerial, Hash, PhoneId, Rendition, RequestId, Signed, Timestamp};
+use crate::{ContentId, GrantSerial, Hash, PerSegment, PhoneId, Rendition, RequestId, Signed, Timestamp};
+
+/// Limit on the pieces of one prefetch: 3.4 s of a typical clip.
+pub const MAX_PREFETCH_PIECES: u32 = 128;
 
 /// Proof that a request's admission has committed.
 ///
@@ -61,4 +64,23 @@ pub enum FetchAuthorization {
     /// Covers a further copy of the clip at [`Priority::Playback`], until the acceptance's deadline.
     /// The origin checks only whole pieces against its checksums, so the phone must verify a part of a piece.
     Seek(Signed<Acceptance>),
+}
+
+impl FetchAuthorization {
+    pub fn get_content(&self) -> ContentId {
+        match self {
+            Self::Grant(grant) => grant.payload.content,
+            Self::Acceptance(acceptance) | Self::Seek(acceptance) => acceptance.payload.content,
+        }
+    }
+}
+
+/// A planner's permission to fetch the start of a clip's current original, which the phone has not requested.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchGrant {
+    pub clip_id: String,
+    /// For pieces of the first segment, at [`Priority::Spare`].
+    pub grant: Signed<Grant>,
+    /// The source piece count of each segment.
+    pub segment_piece_counts: PerSegment<u32>,
 }

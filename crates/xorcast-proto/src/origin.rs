@@ -80,6 +80,18 @@ pub enum OriginResponse {
     },
 }
 
+impl OriginResponse {
+    pub fn get_fetch_id(&self) -> Option<FetchId> {
+        match *self {
+            Self::Symbols { id, .. }
+            | Self::SymbolHashes { id, .. }
+            | Self::BlockHashes { id, .. }
+            | Self::Rejected { id, .. } => Some(id),
+            Self::Keepalive => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FetchRejection {
     #[error("the authorization has an invalid signature or names another phone")]

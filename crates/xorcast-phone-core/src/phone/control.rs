@@ -139,6 +139,7 @@ impl Phone {
             CoordinatorMessage::Fetch { grant, pieces } => {
                 return self.start_granted_fetch(now, replica, *grant, pieces, outputs);
             }
+            CoordinatorMessage::Prefetch(grant) => return self.handle_prefetch_grant(now, *grant, outputs),
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),

@@ -7,6 +7,7 @@ use xorcast_radio_core::RadioCommand;
 use super::own_fetches::MAX_FETCH_JITTER;
 use super::{AcceptedRequest, Phone};
 use crate::download::Download;
+use crate::fetcher::Purpose;
 use crate::job::{DownloadId, JobDescription, Task};
 use crate::{CompletedClip, DownloadError, Job, Output, RequestEvent};
 
@@ -30,7 +31,9 @@ impl Phone {
         if !self.config.can_origin_supply(download.count_unchecked_bytes(), self.config.deadline / 2) {
             download.require_full_cache_check();
         }
-        for (piece, data) in self.retained.list_relay_pieces(content) {
+        self.cancel_fetches(now, |fetch| fetch.content == content && fetch.purpose == Purpose::Prefetch, outputs);
+        let prefetched_pieces = self.prefetches.list_pieces(content, accepted.acceptance.payload.encoding_hash);
+        for (piece, data) in self.retained.list_relay_pieces(content).chain(prefetched_pieces) {
             download.append_origin_symbols(piece, 0..self.config.geometry.stripe_count, data, None)?;
         }
         self.downloads.push(download);

@@ -6,6 +6,7 @@ mod fetches;
 mod job_results;
 mod own_fetches;
 mod pieces;
+mod prefetch;
 mod progress;
 mod receive;
 mod repairs;
@@ -22,7 +23,6 @@ use xorcast_proto::{CellId, Timestamp, VenueParameters};
 use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
-use self::fetches::Fetch;
 use self::pieces::RetainedPieces;
 use self::receive::SideInformation;
 use self::reports::RequestReporter;
@@ -30,7 +30,9 @@ use self::requests::{AcceptedRequest, UndecidedRequest};
 use self::sharing::Sharing;
 use crate::decode_rate::DecodeRate;
 use crate::download::Download;
-use crate::{OriginIndex, Output, PhoneConfig, Storage};
+use crate::fetcher::Fetcher;
+use crate::prefetches::Prefetches;
+use crate::{Output, PhoneConfig, Storage};
 
 /// A new phone has no connections, no radio link and no consent.
 pub struct Phone {
@@ -44,8 +46,8 @@ pub struct Phone {
     /// Each of these has a download of its clip version, and each download has at least one of these.
     accepted_requests: Vec<AcceptedRequest>,
     downloads: Vec<Download>,
-    fetches: Vec<Fetch>,
-    preferred_origin: OriginIndex,
+    fetcher: Fetcher,
+    prefetches: Prefetches,
     retained: RetainedPieces,
     side_information: SideInformation,
     decode_rate: DecodeRate,
@@ -53,10 +55,9 @@ pub struct Phone {
 }
 
 impl Phone {
-    pub fn new(mut config: PhoneConfig, storage: Arc<dyn Storage>) -> Self {
-        config.origin_count = config.origin_count.max(1);
+    pub fn new(config: PhoneConfig, storage: Arc<dyn Storage>) -> Self {
         Self {
-            preferred_origin: 0,
+            fetcher: Fetcher::new(config.origin_count),
             decode_rate: DecodeRate::new(config.decode_mb_s),
             config,
             storage,
@@ -67,7 +68,7 @@ impl Phone {
             undecided_requests: Vec::new(),
             accepted_requests: Vec::new(),
             downloads: Vec::new(),
-            fetches: Vec::new(),
+            prefetches: Prefetches::default(),
             retained: RetainedPieces::default(),
             side_information: SideInformation::default(),
             last_id: 0,
@@ -77,7 +78,7 @@ impl Phone {
     /// Follows a later cluster configuration, which has the same geometry and no fewer origins.
     pub fn set_venue(&mut self, venue: &VenueParameters, origin_count: usize, origin_key: VerifyingKey) {
         (self.config.deadline, self.config.origin_mbit_s) = (venue.deadline(), venue.origin_mbit_s);
-        (self.config.origin_count, self.config.origin_key) = (origin_count, Arc::new(origin_key));
+        (self.fetcher.origin_count, self.config.origin_key) = (origin_count, Arc::new(origin_key));
     }
 
     /// A [`RadioEvent::Frame`] that produces no output does not change [`Self::next_timeout`].
@@ -92,9 +93,14 @@ impl Phone {
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let decisions = self.undecided_requests.iter().map(UndecidedRequest::get_timeout);
         let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
-        let fetches = self.fetches.iter().map(Fetch::get_timeout);
-        let others = [self.link.get_timeout(), self.retained.get_timeout(), self.reporter.get_timeout()];
-        decisions.chain(reports).chain(fetches).chain(others.into_iter().flatten()).min()
+        let others = [
+            self.link.get_timeout(),
+            self.retained.get_timeout(),
+            self.reporter.get_timeout(),
+            self.fetcher.get_timeout(),
+            self.prefetches.get_timeout(),
+        ];
+        decisions.chain(reports).chain(others.into_iter().flatten()).min()
     }
 
     /// An early call is harmless. A driver that has fallen behind passes the queued messages first, so that the phone
@@ -106,6 +112,7 @@ impl Phone {
         self.handle_request_timers(now, outputs);
         self.retained.remove_expired_stores(now);
         self.advance_downloads(now, outputs);
+        self.send_prefetch_requests(now, outputs);
         self.send_request_reports(now, outputs);
     }
 

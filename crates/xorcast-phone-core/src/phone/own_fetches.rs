@@ -7,7 +7,8 @@ use xorcast_proto::{FetchAuthorization, FetchQuery, Timestamp};
 
 use super::Phone;
 use crate::Output;
-use crate::download::Download;
+use crate::download::{Download, find_checked_segment};
+use crate::fetcher::{Fetch, Purpose};
 
 /// Without a planner, a phone has at most this many pieces on order, so little is wasted when a planner returns.
 const FALLBACK_WINDOW_PIECES: u32 = 256;
@@ -28,7 +29,8 @@ impl Phone {
         let mut window = if request.is_final_fetch_due { u32::MAX } else { self.choose_fetch_window(now, download) };
         let mut queries = Vec::new();
         for (segment_index, segment) in download.segments.iter().enumerate() {
-            if segment.check.is_some() && !self.is_fetching_hashes(download, segment_index) {
+            let is_for_check = |fetch: &Fetch| find_checked_segment(&download.map, &fetch.query) == Some(segment_index);
+            if segment.check.is_some() && !self.fetcher.list_fetches(download.content).any(is_for_check) {
                 queries.extend(download.build_hash_query(segment_index));
             }
             if window > 0 || segment.is_replacing_symbols {
@@ -38,9 +40,10 @@ impl Phone {
                 queries.extend(self.plan_symbol_query(download, segment_index, target_count));
             }
         }
-        let (content, authorization) =
-            (download.content, FetchAuthorization::Acceptance((*request.acceptance).clone()));
-        queries.into_iter().for_each(|query| self.start_fetch(now, content, authorization.clone(), query, outputs));
+        let acceptance = &request.acceptance;
+        let build_fetch = |query| Fetch::new(Purpose::Own, FetchAuthorization::Acceptance(*acceptance.clone()), query);
+        let fetches: Vec<_> = queries.into_iter().map(build_fetch).collect();
+        fetches.into_iter().for_each(|fetch| self.fetcher.start_fetch(now, fetch, outputs));
     }
 
     /// Returns how many of its earliest missing pieces the download keeps on order because no planner replies.

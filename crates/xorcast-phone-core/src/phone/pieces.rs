@@ -90,6 +90,10 @@ impl RetainedPieces {
         self.seeds.iter().map(|seed| Seed { content: seed.content, piece_count: seed.count_pieces() }).collect()
     }
 
+    pub fn has_completed_clip(&self, content: ContentId) -> bool {
+        self.seeds.iter().any(|seed| seed.content == content)
+    }
+
     pub fn find_completed_clip(&self, content: ContentId, manifest: &Manifest) -> Option<Arc<dyn Buffer>> {
         let seed = self.seeds.iter().find(|seed| seed.content == content && seed.manifest.payload == *manifest);
         seed.map(|seed| seed.clip.clone())
@@ -150,6 +154,7 @@ impl Phone {
     }
 
     fn remove_clips(&mut self, is_removed: impl Fn(ContentId) -> bool, outputs: &mut Vec<Output>) {
+        self.prefetches.remove_clips(&is_removed);
         self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.fill_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.stores.retain(|retained| !is_removed(retained.content));

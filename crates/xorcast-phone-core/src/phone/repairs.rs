@@ -7,7 +7,7 @@ use xorcast_proto::{PhoneId, PhoneMessage, Timestamp};
 
 use super::Phone;
 use crate::Output;
-use crate::download::Download;
+use crate::download::{Download, find_checked_segment};
 use crate::symbol_check::{CHECK_TIMEOUT, SymbolCheck, can_origin_supply_hashes};
 
 /// The planner needs about this long to replace discarded symbols over the radio.
@@ -53,7 +53,11 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         let (content, map) = (self.downloads[index].content, self.downloads[index].map.clone());
-        self.cancel_fetches(now, |fetch| fetch.is_for_hashes(content, &map, segment), outputs);
+        self.cancel_fetches(
+            now,
+            |fetch| fetch.content == content && find_checked_segment(&map, &fetch.query) == Some(segment),
+            outputs,
+        );
         self.downloads[index].segments[segment].check = check.map(|mut check| {
             (check.key, check.overdue_at) = (self.draw_random_bytes(), now + CHECK_TIMEOUT);
             Box::new(check)

@@ -102,6 +102,7 @@ impl Phone {
         if self.count_open_requests() >= MAX_OPEN_REQUESTS_PER_PHONE {
             return self.refuse_locally(now, serial, RefusalReason::TooManyRequests, outputs);
         }
+        self.prefetches.stop_attempts(&clip_id);
         let request = UndecidedRequest {
             serial,
             clip_id,

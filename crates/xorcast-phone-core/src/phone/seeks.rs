@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::{FetchAuthorization, RequestSerial, Timestamp};
+use xorcast_proto::{FetchAuthorization, FetchQuery, RequestSerial, Timestamp};
 
 use super::Phone;
 use crate::Output;
+use crate::fetcher::{Fetch, Purpose};
 
 /// A download has at most this many open fetches for seeks, and one of each kind for a stripe.
 const MAX_SEEK_FETCHES: usize = 16;
@@ -67,15 +68,17 @@ impl Phone {
         if request.is_final_fetch_due {
             return;
         }
-        let (content, acceptance) = (download.content, request.acceptance.clone());
+        let classify_query = |query: &FetchQuery| {
+            (download.map.locate_piece(query.pieces()[0]).0, query.get_stripes(), query.is_for_hashes())
+        };
+        let open_fetches = self.fetcher.list_fetches(download.content).filter(|fetch| fetch.purpose == Purpose::Seek);
+        let mut open_classes: Vec<_> = open_fetches.map(|fetch| classify_query(&fetch.query)).collect();
+        let acceptance = request.acceptance.clone();
         for query in seek.list_queries(now, &download.segments, &download.map) {
-            let map = &self.downloads[index].map;
-            let classify_query = |query: &xorcast_proto::FetchQuery| {
-                (map.locate_piece(query.pieces()[0]).0, query.get_stripes(), query.is_for_hashes())
-            };
-            let open_classes: Vec<_> = self.list_seek_queries(content).map(classify_query).collect();
             if open_classes.len() < MAX_SEEK_FETCHES && !open_classes.contains(&classify_query(&query)) {
-                self.start_fetch(now, content, FetchAuthorization::Seek((*acceptance).clone()), query, outputs);
+                open_classes.push(classify_query(&query));
+                let fetch = Fetch::new(Purpose::Seek, FetchAuthorization::Seek(*acceptance.clone()), query);
+                self.fetcher.start_fetch(now, fetch, outputs);
             }
         }
     }

@@ -377,12 +377,7 @@ impl Fixture {
                 }
                 Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
                     let is_for_seek = matches!(*authorization, FetchAuthorization::Seek(_));
-                    let content = match *authorization {
-                        FetchAuthorization::Grant(grant) => grant.payload.content,
-                        FetchAuthorization::Acceptance(acceptance) | FetchAuthorization::Seek(acceptance) => {
-                            acceptance.payload.content
-                        }
-                    };
+                    let content = authorization.get_content();
                     self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek });
                 }
                 Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {

@@ -3,6 +3,7 @@
 mod control;
 mod fetches;
 mod fixture;
+mod prefetch;
 mod receive;
 mod repair;
 mod reports;
