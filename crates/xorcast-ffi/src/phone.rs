@@ -109,6 +109,11 @@ impl Phone {
         self.call_phone(|phone| ClipRequest(phone.request_any_rendition(clip_id)))
     }
 
+    /// Fetches the first second of a clip with idle origin capacity, so that a later request plays at its acceptance.
+    pub fn prefetch_clip(&self, clip_id: &str) -> Result<(), PhoneError> {
+        self.call_phone(|phone| phone.prefetch_clip(clip_id))
+    }
+
     /// Requests a clip, and returns at its acceptance a stream that a player can read.
     pub async fn open_stream(&self, clip_id: String, allows_low_rendition: bool) -> Result<ClipStream, PhoneError> {
         let request = self.call_phone(|phone| match allows_low_rendition {

@@ -1,5 +1,7 @@
 //! Requests and clips.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use xorcast_phone::Rendition;
 
@@ -127,6 +129,11 @@ impl ClipStream {
     /// Waits until the byte at `offset` is verified, and returns up to `max_bytes` from there on.
     pub async fn read_bytes(&self, offset: u64, max_bytes: u32) -> Result<Vec<u8>, PhoneError> {
         Ok(self.get_stream()?.read_bytes(offset, max_bytes as usize).await?)
+    }
+
+    /// Reports that the player has jumped to the playback time `position`.
+    pub fn seek_to(&self, position: Duration) -> Result<(), PhoneError> {
+        self.get_stream().map(|stream| stream.seek_to(position))
     }
 
     /// Waits until the whole clip has arrived and matches its published hash.

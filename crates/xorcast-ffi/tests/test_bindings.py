@@ -115,6 +115,8 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         phone = await self.start_phone(self.build_options())
         stream = await phone.open_stream(CLIP_ID, allows_low_rendition=True)
         self.assertEqual(stream.get_rendition(), xorcast.Rendition.ORIGINAL)
+        stream.seek_to(timedelta(seconds=1))
+        phone.prefetch_clip(CLIP_ID)
         self.assertEqual(await stream.read_bytes(1000, 10), CONTENT[1000:1010])
         stream.release()
         with self.assertRaises(PhoneError.Cancelled):

@@ -24,6 +24,10 @@ pub enum Command {
     },
     /// Has no effect on a request that has ended.
     Cancel { tag: RequestTag },
+    /// See [`crate::ClipStream::seek_to`]. Has no effect unless the request is accepted and open.
+    Seek { tag: RequestTag, position_ms: u64 },
+    /// See [`crate::Phone::prefetch_clip`].
+    Prefetch { clip_id: String },
     /// Answered by `ConsentChanged`.
     SetConsent { is_sharing: bool },
     /// Allows or forbids storing pieces, and changes `--fill-fraction`. It lasts until the phone restarts.

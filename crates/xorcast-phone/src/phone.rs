@@ -129,6 +129,12 @@ impl Phone {
         self.driver.request_clip(clip_id, true)
     }
 
+    /// Fetches the first second of a clip with idle origin capacity, so that a later request plays at its acceptance.
+    /// It is no request, and has no result. The phone keeps the last four.
+    pub fn prefetch_clip(&self, clip_id: &str) {
+        self.driver.prefetch_clip(clip_id);
+    }
+
     /// Requests a clip, and repeats a refused request after its retry delay if that ends within `retry_timeout`.
     pub fn fetch_clip(
         &self,

@@ -8,6 +8,7 @@ mod legacy;
 mod origins;
 mod ownership;
 mod placement;
+mod prefetch;
 mod renditions;
 mod requests;
 mod stored_format;

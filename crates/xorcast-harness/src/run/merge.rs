@@ -10,8 +10,8 @@ use xorcast_net::ClusterConfig;
 use xorcast_proto::Scheme;
 use xorcast_workload::{
     FrameRecord, OrderRecord, OriginRecord, PhoneLabels, PlacementAckRecord, PlacementStateRecord, PlaybackRecord,
-    Record, RecordWriter, ReplayRecord, Report, RequestRecord, SenderRecord, StallRecord, TrafficRecord, VersionRecord,
-    Workload, prepare_output_directory, read_records, visit_records, write_records, write_report,
+    Record, RecordWriter, ReplayRecord, Report, RequestRecord, SeekRecord, SenderRecord, StallRecord, TrafficRecord,
+    VersionRecord, Workload, prepare_output_directory, read_records, visit_records, write_records, write_report,
 };
 
 use super::HostOptions;
@@ -85,16 +85,22 @@ pub fn merge_results(
         host_directories.iter().map(|directory| HostSummary::load(directory)).collect::<Result<Vec<_>>>()?;
     let settings = &summaries.first().context("no host directory was given")?.settings;
     let (mut statistics, mut requests, mut progress) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut seeks = Vec::new();
     for (HostSummary { host, settings: other, request_indexes, statistics: host_statistics }, directory) in
         summaries.iter().zip(host_directories)
     {
         ensure!(other == settings, "the results of {host} belong to another run: {other:?}; expected {settings:?}");
         ensure!(statistics.insert(host, host_statistics).is_none(), "the results of {host} were given twice");
         requests.extend(request_indexes.iter().zip(read_records::<RequestRecord>(directory)?));
+        let get_event_index = |file_name: &str, request_index: usize| {
+            let event_index = request_indexes.get(request_index);
+            event_index.with_context(|| format!("{file_name} of {host} has the unknown request_index {request_index}"))
+        };
+        for row in read_records::<SeekRecord>(directory)? {
+            seeks.push((get_event_index(SeekRecord::FILE_NAME, row.request_index)?, row));
+        }
         for row in read_records::<PlaybackRecord>(directory)? {
-            let event_index = request_indexes.get(row.request_index).with_context(|| {
-                format!("playback.csv of {host} has the unknown request_index {}", row.request_index)
-            })?;
+            let event_index = get_event_index(PlaybackRecord::FILE_NAME, row.request_index)?;
             progress.entry(event_index).or_default().push((row.time_s, row.readable_bytes));
         }
     }
@@ -108,6 +114,12 @@ pub fn merge_results(
     let workload = Workload::load(workload_directory, &settings.overrides, settings.scale)?;
 
     prepare_output_directory(output_directory)?;
+    let event_indexes = Vec::from_iter(requests.keys().copied());
+    let renumber_seek = |(event_index, row)| SeekRecord {
+        request_index: event_indexes.partition_point(|&other| other < event_index),
+        ..row
+    };
+    write_records(output_directory, &workload.phone_labels, &Vec::from_iter(seeks.into_iter().map(renumber_seek)))?;
     let progress = requests.keys().map(|index| progress.get(index).map_or(&[][..], Vec::as_slice));
     write_records(output_directory, &workload.phone_labels, &PlaybackRecord::from_progress(progress))?;
     write_records(output_directory, &workload.phone_labels, &Vec::from_iter(requests.into_values()))?;

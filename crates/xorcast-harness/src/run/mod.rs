@@ -10,6 +10,7 @@ mod phone_replay;
 mod preflight;
 mod records;
 mod repetition;
+mod seek_reader;
 mod stall_monitor;
 mod statistics;
 

@@ -6,12 +6,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 use xorcast_net::get_timestamp;
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
-use xorcast_proto::{ContentId, Holding, Timestamp};
-use xorcast_workload::{EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, Workload};
+use xorcast_proto::{ContentId, Holding, Rendition, Timestamp};
+use xorcast_workload::{
+    EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog, Workload,
+};
 
 use super::clock::MatchClock;
+use super::seek_reader::{WrongBytes, read_to_end};
 use crate::{PhoneLauncher, PhoneOptions, PhoneProcess};
 
 /// What the replays of all phones have in common.
@@ -32,6 +36,7 @@ pub struct Observations {
     pub requests: BTreeMap<RequestTag, RequestRecord>,
     /// The time and the length of each prefix that the client has read of a request's clip.
     pub progress: BTreeMap<RequestTag, Vec<(f64, u64)>>,
+    pub seeks: BTreeMap<RequestTag, SeekLog>,
     pub placement_acks: Vec<PlacementAckRecord>,
     pub replayed_events: Vec<ReplayRecord>,
     /// The index in `replayed_events` and the value of each change of consent that the process has yet to confirm.
@@ -112,6 +117,15 @@ pub fn count_pieces(holding: &Holding) -> u64 {
     u64::from(holding.prefix_length).saturating_sub(holding.retracted.len() as u64)
 }
 
+/// An accepted request that is open.
+struct Player {
+    url: String,
+    version: u32,
+    rendition: Rendition,
+    /// The read from the position of the last seek on. Dropping it ends the read.
+    seek_read: JoinSet<()>,
+}
+
 pub struct PhoneReplay {
     context: Arc<ReplayContext>,
     observations: SharedObservations,
@@ -121,6 +135,7 @@ pub struct PhoneReplay {
     is_crashed: bool,
     is_malicious: bool,
     process: Option<PhoneProcess>,
+    players: BTreeMap<RequestTag, Player>,
 }
 
 impl PhoneReplay {
@@ -138,6 +153,7 @@ impl PhoneReplay {
             is_crashed: false,
             is_malicious: false,
             process: None,
+            players: BTreeMap::new(),
         }
     }
 
@@ -200,6 +216,18 @@ impl PhoneReplay {
                     }
                 }
             }
+            EventKind::Seek { clip, share, .. } => {
+                let mut observations = self.observations.lock();
+                let latest =
+                    observations.requests.iter().rfind(|(_, record)| record.clip_id == workload.clips[clip].id);
+                if let Some((&tag, record)) = latest
+                    && (record.finished_at_s.is_none() || record.outcome == Outcome::Completed)
+                {
+                    observations.seeks.entry(tag).or_default().start_seek(time_s, share);
+                    drop(observations);
+                    self.start_seek_read(tag);
+                }
+            }
             EventKind::OptIn { .. } | EventKind::OptOut { .. } => {
                 self.options.is_sharing = matches!(kind, EventKind::OptIn { .. });
                 self.send_command(Command::SetConsent { is_sharing: self.options.is_sharing });
@@ -229,6 +257,43 @@ impl PhoneReplay {
             _ => {}
         }
         self.update_process().await
+    }
+
+    /// Reports the request's last seek to the phone and reads from there on, if the request is accepted and open.
+    fn start_seek_read(&mut self, tag: RequestTag) {
+        let (context, observations) = (self.context.clone(), self.observations.clone());
+        let share = observations.lock().seeks.get(&tag).and_then(SeekLog::get_share);
+        let (Some(share), Some(player), Some(process), Some(clock), EventKind::Request { clip, .. }) = (
+            share,
+            self.players.get_mut(&tag),
+            &self.process,
+            *context.clock.borrow(),
+            context.workload.events[tag as usize].kind,
+        ) else {
+            return;
+        };
+        let (duration_s, url) = (context.workload.clips[clip].duration_s, player.url.clone());
+        process.send_command(Command::Seek { tag, position_ms: (share * duration_s * 1000.0) as u64 });
+        let size_bytes = context.workload.get_rendition_size(clip, player.rendition) as usize;
+        let content = context.workload.generate_content(clip, player.version, player.rendition, size_bytes);
+        player.seek_read = JoinSet::new();
+        player.seek_read.spawn(async move {
+            let record_offset = |offset: usize| {
+                let mut observations = observations.lock();
+                let seeks = observations.seeks.entry(tag).or_default();
+                seeks.record_progress(clock.get_time_s(), offset as f64 / size_bytes as f64, duration_s);
+            };
+            let offset = ((share * size_bytes as f64) as usize).min(size_bytes - 1);
+            match read_to_end(&url, &content, offset, record_offset).await {
+                Ok(None) => {}
+                Ok(Some(WrongBytes(range))) => {
+                    let mut observations = observations.lock();
+                    let record = observations.requests.entry(tag).or_default();
+                    record.hash = Some(format!("wrong bytes {range:?} after a seek"));
+                }
+                Err(error) => tracing::debug!(tag, "the read after a seek has ended: {error:#}"),
+            }
+        });
     }
 
     /// Starts or kills the process, so that it runs while the phone is present and not crashed.
@@ -275,7 +340,10 @@ impl PhoneReplay {
     async fn observe_next_event(&mut self) -> Result<()> {
         let Some(process) = &mut self.process else { return std::future::pending().await };
         match process.receive_event().await {
-            Ok((time, event)) => self.record_event(time, event),
+            Ok((time, event)) => {
+                self.record_event(time, event.clone());
+                self.update_players(event);
+            }
             Err(error) if self.context.clock.borrow().is_none() => return Err(error),
             Err(error) => {
                 (self.process, self.is_crashed) = (None, true);
@@ -285,6 +353,16 @@ impl PhoneReplay {
             }
         }
         Ok(())
+    }
+
+    fn update_players(&mut self, event: ClientEvent) {
+        if let ClientEvent::Phone(Event::Accepted { tag, version, rendition, url, .. }) = event {
+            self.players.insert(tag, Player { url, version, rendition, seek_read: JoinSet::new() });
+            self.start_seek_read(tag);
+        }
+        let observations = self.observations.lock();
+        self.players
+            .retain(|tag, _| observations.requests.get(tag).is_some_and(|record| record.finished_at_s.is_none()));
     }
 
     fn to_time_s(&self, time: Timestamp) -> f64 {
@@ -299,7 +377,9 @@ impl PhoneReplay {
             ClientEvent::Phone(event) => event,
             ClientEvent::Received(clip) => {
                 if let Some(record) = observations.close_request(clip.tag, Outcome::Completed, time_s) {
-                    (record.version, record.hash) = (Some(clip.version), Some(xorcast_coding::format_hash(&clip.hash)));
+                    // A read after a seek that has had wrong bytes has already set the hash.
+                    record.hash.get_or_insert(xorcast_coding::format_hash(&clip.hash));
+                    record.version = Some(clip.version);
                     record.rendition = clip.rendition;
                     record.set_source_bytes(clip.sources);
                     let EventKind::Request { clip: index, .. } = workload.events[clip.tag as usize].kind else {

@@ -47,6 +47,9 @@ pub fn write_client_records(phone_pool: &PhonePool, labels: &PhoneLabels, direct
     let progress: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.progress.clone()).flatten().collect();
     let progress = requests.keys().map(|tag| progress.get(tag).map_or(&[][..], Vec::as_slice));
     write_records(directory, labels, &PlaybackRecord::from_progress(progress))?;
+    let seeks: BTreeMap<_, _> = phone_pool.map_observations(|phone| phone.seeks.clone()).flatten().collect();
+    let list_seeks = |(index, (tag, request))| Some(seeks.get(tag)?.list_records(index, request));
+    write_records(directory, labels, &Vec::from_iter(requests.iter().enumerate().filter_map(list_seeks).flatten()))?;
     let (event_indexes, records): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     write_records(directory, labels, &records)?;
     Ok(event_indexes)

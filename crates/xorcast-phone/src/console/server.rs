@@ -113,6 +113,12 @@ impl Interpreter<'_> {
                     ClipRequest(request).cancel();
                 }
             }
+            Command::Seek { tag, position_ms } => {
+                if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
+                    request.seek_to(Duration::from_millis(position_ms));
+                }
+            }
+            Command::Prefetch { clip_id } => self.phone.prefetch_clip(&clip_id),
             Command::SetConsent { is_sharing } => {
                 let (save, events) = (self.phone.set_consent(is_sharing), self.events.clone());
                 tokio::spawn(async move {

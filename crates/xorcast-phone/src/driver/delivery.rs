@@ -135,6 +135,10 @@ impl Driver {
         request
     }
 
+    pub fn prefetch_clip(&self, clip_id: &str) {
+        self.update_delivery(|delivery, now, outputs| delivery.prefetch_clip(now, clip_id.to_owned(), outputs));
+    }
+
     fn fail_requests(&self, error: RequestError) {
         let serials: Vec<_> = self.delivery.lock().requests.keys().copied().collect();
         serials.into_iter().for_each(|serial| self.cancel_request(serial, error.clone()));
