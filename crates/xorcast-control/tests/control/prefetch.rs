@@ -22,7 +22,7 @@ fn start_cluster() -> Cluster {
 fn prefetch_clip(cluster: &mut Cluster, clip_id: &str, count: usize) -> Vec<Grant> {
     cluster.phones[0].inbox.clear();
     (0..count).for_each(|_| cluster.send_to_planner(0, PhoneMessage::Prefetch { clip_id: clip_id.into() }));
-    cluster.advance_ms(10);
+    cluster.advance_ms(50);
     let get_grant = |message: &CoordinatorMessage| match message {
         CoordinatorMessage::Prefetch(prefetch) => Some(prefetch.grant.payload.clone()),
         _ => None,

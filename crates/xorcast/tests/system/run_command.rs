@@ -188,8 +188,9 @@ async fn interrupted_or_killed_run_leaves_no_process_or_file() {
 #[tokio::test]
 async fn results_of_two_hosts_merge_and_pass_the_check() {
     let _permit = acquire_cluster_permit().await;
-    let directory =
-        create_workload(|options| (options.segmented_delivery, options.low_rendition_ratio) = (true, 0.125));
+    let directory = create_workload(|options| {
+        (options.segmented_delivery, options.low_rendition_ratio, options.seek_share) = (true, 0.125, 0.5);
+    });
     rewrite_ids(&directory);
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
     topology.radios.push(RadioConfig { address: reserve_loopback_address().unwrap(), cells: 1..2 });
@@ -214,7 +215,7 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     assert_success(&run_command(&directory, "merge workload localhost 127.0.0.1 --output results").await);
     let report = check_results(&directory.path().join("workload"), &directory.path().join("results"), &[]).unwrap();
     assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{report}");
-    assert!(report.figures.served_share > 0.9, "{report}");
+    assert!(report.figures.served_share > 0.9 && report.figures.seek_count > 0, "{report}");
     // The check has compared each row with its request.
     let playback = read_records::<PlaybackRecord>(&directory.path().join("results")).unwrap();
     let request_indexes: BTreeSet<_> = playback.iter().map(|row| row.request_index).collect();
