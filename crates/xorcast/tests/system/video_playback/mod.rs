@@ -4,6 +4,7 @@ mod fan_page;
 mod hls;
 mod layouts;
 mod players;
+mod seeks;
 
 use std::ops::Range;
 use std::path::Path;

@@ -1,0 +1,63 @@
+//! Chromium jumps ahead in clips that are still arriving. Its range requests are all that the phone learns.
+
+use std::time::SystemTime;
+
+use futures_util::future::try_join_all;
+
+use super::*;
+
+/// Defines `seekVideo(url, position)`, which jumps soon after the start, and resolves 6 s of playback later.
+const SEEK_VIDEO_SCRIPT: &str = "window.seekVideo = (src, position) => new Promise((resolve, reject) => {
+  const video = Object.assign(document.createElement('video'), {muted: true, autoplay: true, style: 'height: 20px', src});
+  const report = {waitMs: null, resumedUnixMs: null, stalls: []};
+  const seek = () => {
+    const seekedAt = performance.now();
+    video.currentTime = position;
+    video.addEventListener('playing', () => report.waitMs ??= performance.now() - seekedAt);
+    video.addEventListener('playing', () => report.resumedUnixMs ??= Date.now());
+    video.addEventListener('waiting', () => report.waitMs && report.stalls.push(video.currentTime));
+    video.addEventListener('timeupdate', () => video.currentTime > position + 6 && resolve(report));
+  };
+  video.addEventListener('playing', () => setTimeout(seek, 500), {once: true});
+  video.addEventListener('error', () => reject(new Error(video.error.message)));
+  document.body.prepend(video);
+}), 0";
+
+/// Each video's options for ffmpeg, and the position of its jump in seconds.
+const VIDEOS: [(&str, f64); 3] = [("-movflags +faststart", 21.0), ("", 37.9), ("-f lavfi -i sine -shortest", 12.5)];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn playback_continues_after_a_seek_before_the_download_ends() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cell = Cell { clip_bytes: 8_000_000, stored_share: 0.25, video_count: 3, load_clip_count: 17, backlog_s: 13.5 };
+    let cluster = cell.start_cluster().await?;
+    let encodings = VIDEOS.iter().enumerate().map(async |(index, (options, _))| {
+        let path = format!("clips/video-{index}.mp4");
+        encode_video(cluster.get_directory(), &path, index, cell.clip_bytes, DURATION_S, options).await
+    });
+    try_join_all(encodings).await?;
+    let (mut peers, phones) = cell.place_clips(&cluster, VIDEOS.len()).await?;
+    let page = FanPage::start(&phones[0]).await?;
+    phones.iter().try_for_each(|phone| phone.allow_web_origin(page.url.split_once("/#").unwrap().0))?;
+    let browser = open_page(&page).await?;
+    browser.evaluate_expression(SEEK_VIDEO_SCRIPT).await?;
+
+    apply_load(&mut peers, 0..cell.load_clip_count).await?;
+    let mut downloads = Vec::new();
+    for (index, (phone, (_, position_s))) in phones.iter().zip(VIDEOS).enumerate() {
+        let stream = phone.request_clip(&format!("video-{index}")).wait_for_stream().await?;
+        let script = format!("void (window.seek{index} = seekVideo('{}', {position_s}))", stream.url);
+        browser.evaluate_expression(&script).await?;
+        downloads.push(tokio::spawn(async move { (stream.wait_for_clip().await, SystemTime::UNIX_EPOCH.elapsed()) }));
+    }
+    for (index, download) in downloads.into_iter().enumerate() {
+        let report = browser.evaluate_expression(&format!("window.seek{index}")).await?;
+        let (clip, completed_at) = download.await?;
+        let lead_ms = completed_at?.as_millis() as i64 - report["resumedUnixMs"].as_i64().unwrap();
+        println!("video-{index}: {report}, {lead_ms} ms before the end of the download");
+        assert!(lead_ms > 0 && report["stalls"] == serde_json::json!([]), "video-{index}");
+        let expected = std::fs::read(cluster.get_directory().join(format!("clips/video-{index}.mp4")))?;
+        assert!(clip?.read_bytes(0, usize::MAX)? == expected);
+    }
+    Ok(())
+}
