@@ -37,6 +37,11 @@ pub enum EventKind {
         clip: usize,
         share: f64,
     },
+    /// The app expects a request for the clip.
+    Prefetch {
+        phone: usize,
+        clip: usize,
+    },
     OptOut {
         phone: usize,
     },
@@ -130,6 +135,7 @@ impl EventKind {
             Self::Request { phone, .. }
             | Self::Cancel { phone, .. }
             | Self::Seek { phone, .. }
+            | Self::Prefetch { phone, .. }
             | Self::OptOut { phone }
             | Self::OptIn { phone }
             | Self::Move { phone, .. }
@@ -158,6 +164,7 @@ impl Event {
             Request { clip, .. } => ("request", Some(clip), None, None),
             Cancel { clip, .. } => ("cancel", Some(clip), None, None),
             Seek { clip, share, .. } => ("seek", Some(clip), None, Some(share.to_string())),
+            Prefetch { clip, .. } => ("prefetch", Some(clip), None, None),
             OptOut { .. } => ("opt_out", None, None, None),
             OptIn { .. } => ("opt_in", None, None, None),
             Move { cell, .. } => ("move", None, Some(cell), None),
@@ -261,6 +268,7 @@ impl EventParser<'_> {
             "request" => Request { phone: parse_phone()?, clip: parse_clip()? },
             "cancel" => Cancel { phone: parse_phone()?, clip: parse_clip()? },
             "seek" => Seek { phone: parse_phone()?, clip: parse_clip()?, share: parse_share()? },
+            "prefetch" => Prefetch { phone: parse_phone()?, clip: parse_clip()? },
             "opt_out" => OptOut { phone: parse_phone()? },
             "opt_in" => OptIn { phone: parse_phone()? },
             "move" => Move { phone: parse_phone()?, cell: CellId(parse_index(row, "cell", self.scenario.cell_count)?) },

@@ -21,8 +21,10 @@ impl ProcessState {
     pub fn validate_event(&self, kind: EventKind) -> Result<(), &'static str> {
         use EventKind::*;
         match kind {
-            Request { .. } | Cancel { .. } | Seek { .. } | OptOut { .. } | OptIn { .. } if self.is_paused => {
-                Err("a paused phone accepts no request, cancel, seek, opt_out or opt_in")
+            Request { .. } | Cancel { .. } | Seek { .. } | Prefetch { .. } | OptOut { .. } | OptIn { .. }
+                if self.is_paused =>
+            {
+                Err("a paused phone accepts no request, cancel, seek, prefetch, opt_out or opt_in")
             }
             PhonePause { .. } if self.is_crashed || !self.is_present => {
                 Err("a crashed or absent phone has no process for phone_pause")

@@ -216,6 +216,9 @@ impl PhoneReplay {
                     }
                 }
             }
+            EventKind::Prefetch { clip, .. } => {
+                self.send_command(Command::Prefetch { clip_id: workload.clips[clip].id.clone() });
+            }
             EventKind::Seek { clip, share, .. } => {
                 let mut observations = self.observations.lock();
                 let latest =
@@ -412,8 +415,9 @@ impl PhoneReplay {
                 let piece_count = piece_counts.values().sum();
                 observations.placement_acks.push(PlacementAckRecord { phone_id, sequence, piece_count });
             }
-            Event::Accepted { tag, .. } => {
-                observations.requests.entry(tag).and_modify(|record| record.decided_at_s = Some(time_s));
+            Event::Accepted { tag, rendition, .. } => {
+                let entry = observations.requests.entry(tag);
+                entry.and_modify(|record| (record.decided_at_s, record.rendition) = (Some(time_s), rendition));
             }
             Event::ConsentChanged { is_sharing } => observations.confirm_consent(is_sharing, time_s),
             Event::Refused { tag, .. } => observations.refuse_request(tag, time_s),

@@ -196,6 +196,10 @@ impl PhoneNode {
                     self.call_phone(now, runtime, |phone, outputs| phone.seek_request(now, serial, position, outputs));
                 }
             }
+            EventKind::Prefetch { clip, .. } => {
+                let clip_id = workload.clips[clip].id.clone();
+                self.call_phone(now, runtime, |phone, outputs| phone.prefetch_clip(now, clip_id, outputs));
+            }
             EventKind::OptOut { .. } => self.set_consent(now, false, runtime),
             EventKind::OptIn { .. } => self.set_consent(now, true, runtime),
             EventKind::PhoneCrash { .. } => {

@@ -235,21 +235,15 @@ impl PhoneNode {
     ) {
         let mut fetch = None;
         if let OriginRequest::Fetch { id, authorization, query } = &request {
-            let content = match &**authorization {
-                FetchAuthorization::Grant(grant) => grant.payload.content,
-                FetchAuthorization::Seek(acceptance) => acceptance.payload.content,
-                FetchAuthorization::Acceptance(acceptance) => {
-                    match query {
-                        FetchQuery::Symbols { pieces, .. } => {
-                            runtime.counters.unplanned_piece_count += pieces.len() as u64
-                        }
-                        _ => runtime.counters.hash_fetch_count += 1,
-                    }
-                    acceptance.payload.content
+            match (&**authorization, query) {
+                (FetchAuthorization::Acceptance(_), FetchQuery::Symbols { pieces, .. }) => {
+                    runtime.counters.unplanned_piece_count += pieces.len() as u64
                 }
-            };
+                (FetchAuthorization::Acceptance(_), _) => runtime.counters.hash_fetch_count += 1,
+                _ => {}
+            }
             let is_fill = matches!(&**authorization, FetchAuthorization::Grant(grant) if grant.payload.priority == Priority::Fill);
-            fetch = Some((*id, content, is_fill));
+            fetch = Some((*id, authorization.get_content(), is_fill));
         }
         let request = verify_request(&runtime.context.coordinator_public_key, self.id, request);
         runtime.send_to_origin(now, origin, OriginInput::Request { connection, request, fetch });
