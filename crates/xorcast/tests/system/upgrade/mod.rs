@@ -1,4 +1,4 @@
-//! Opens the files of a cluster that release 0.1.0 filled. `scripts/create-upgrade-fixture` wrote the archive.
+//! Opens the files of clusters that earlier releases filled. `scripts/create-upgrade-fixture` wrote the archives.
 
 use std::fs;
 
@@ -10,7 +10,9 @@ use xorcast_proto::CellId;
 
 use crate::shell::{assign_free_ports, run_script};
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/upgrade/0.1.0.tar.gz");
+const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/upgrade");
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const QUOTA_BYTES: u64 = 5_000_000;
 
 /// Starts every node, and saves the catalogs before the phones can change them.
 const START_CLUSTER: &str = r#"
@@ -20,21 +22,22 @@ const START_CLUSTER: &str = r#"
     xorcast token recover > secrets/operator.token
     call_api() { curl -fsS --cacert ca.pem -H "Authorization: Bearer $(cat ${2:-secrets/operator.token})" "$1"; }
     until xorcast status > /dev/null && call_api $origin_url/readyz; do sleep 0.2; done
+    if xorcast status | grep -q 'has been restored'; then xorcast phase placement; fi
     save_catalogs() {
         for index in 0 1 2; do until call_api ${replica_urls[index]}/v1/clips > $1-$index.json; do sleep 0.2; done; done
     }
     save_catalogs catalog
     for phone in 1 2; do
-        xorcast phone --token-file phone-$phone.token --data-directory phone-$phone --quota-bytes 1000000 \
+        xorcast phone --token-file phone-$phone.token --data-directory phone-$phone --quota-bytes $quota_bytes \
             < /dev/null > phone-$phone.events &
     done
     for phone in 1 2; do until grep -qs '"is_complete":true' phone-$phone.events; do sleep 0.2; done; done
     watch_clip() { curl -fsS --retry 5 "$(grep -om1 'http://[^"]*' phone-$1.events)/clips/$2" | cmp - clips/$2.bin; }
 "#;
 
-fn extract_archive() -> TempDir {
+fn extract_archive(release: &str) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
-    run_script(directory.path(), &format!("tar --extract --file '{ARCHIVE_PATH}'"));
+    run_script(directory.path(), &format!("tar --extract --file '{ARCHIVE_DIRECTORY}/{release}.tar.gz'"));
     directory
 }
 
@@ -42,11 +45,18 @@ fn run_cluster_script(directory: &TempDir, script: &str) {
     let config = assign_free_ports(directory.path());
     let replica_urls: Vec<_> = config.coordinators.iter().map(|node| node.api_address.format_url("")).collect();
     let variables = format!(
-        "replica_urls=({}); origin_url={}",
+        "replica_urls=({}); origin_url={}; quota_bytes={QUOTA_BYTES}",
         replica_urls.join(" "),
         config.origins[0].http_address.format_url("")
     );
     run_script(directory.path(), &format!("{variables}\n{START_CLUSTER}\n{script}\nkill $(jobs -pr); wait"));
+}
+
+fn assert_has_fields(actual: &Value, expected: &Value, name: &str) {
+    match expected.as_object() {
+        Some(fields) => fields.iter().for_each(|(key, value)| assert_has_fields(&actual[key], value, key)),
+        None => assert_eq!(actual, expected, "{name}"),
+    }
 }
 
 /// Checks that each replica's catalog has every field of the one that the release printed.
@@ -58,16 +68,15 @@ fn check_catalogs(directory: &TempDir, prefix: &str, expected_file: &str) {
         let clips = read_clips(&format!("{prefix}-{index}.json"));
         assert_eq!(clips.len(), expected_clips.len());
         for (clip, expected) in clips.iter().zip(&expected_clips) {
-            expected.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&clip[key], value, "{key}"));
+            assert_has_fields(clip, expected, "clip");
         }
     }
 }
 
 /// Replica 0 has a snapshot, and the others have only a log.
-#[tokio::test]
-async fn cluster_restarts_without_downloading_a_piece() {
+async fn check_restart(release: &str, release_script: &str) {
     let _permit = crate::acquire_cluster_permit().await;
-    let directory = extract_archive();
+    let directory = extract_archive(release);
     let script = r#"
         xorcast seats list | grep A-2
         xorcast status | grep -E 'Peering: +off'
@@ -83,9 +92,28 @@ async fn cluster_restarts_without_downloading_a_piece() {
         for index in 0 1 2; do xorcast coordinator --index $index & done
         save_catalogs second-catalog
     "#;
-    run_cluster_script(&directory, script);
+    run_cluster_script(&directory, &format!("{release_script}\n{script}"));
     check_catalogs(&directory, "catalog", "clips.json");
     check_catalogs(&directory, "second-catalog", "clips.json");
+}
+
+#[tokio::test]
+async fn cluster_of_0_1_0_restarts_without_downloading_a_piece() {
+    check_restart("0.1.0", "").await;
+}
+
+/// This release also stored segments, a low rendition, a poster and the demand.
+#[tokio::test]
+async fn cluster_of_0_2_0_restarts_without_downloading_a_piece() {
+    let script = r#"
+        xorcast demand | grep -E '^lineup +1 +1 +0 +0'
+        xorcast phase live
+        watch_clip 2 highlight
+        gateway_url=$(grep -om1 'http://[^"]*' phone-1.events)
+        curl -fsS $gateway_url/catalog | grep 'Gol 1:0'
+        curl -fsS $gateway_url/posters/highlight | cmp - poster.png
+    "#;
+    check_restart("0.2.0", script).await;
 }
 
 #[tokio::test]
@@ -98,33 +126,47 @@ async fn stored_clips_get_segments() {
         watch_clip 1 lineup
         watch_clip 2 preview
     "#;
-    run_cluster_script(&extract_archive(), script);
+    run_cluster_script(&extract_archive("0.1.0"), script);
 }
 
 /// The phones have evicted `interview`, so its pieces come from the origin's store.
 #[tokio::test]
 async fn backup_restores() {
     let _permit = crate::acquire_cluster_permit().await;
-    let directory = extract_archive();
-    run_script(directory.path(), "rm -r coordinator-?; xorcast restore venue.backup --data-directory coordinator-1");
-    run_cluster_script(&directory, "xorcast phase live; watch_clip 2 interview");
-    check_catalogs(&directory, "catalog", "clips-of-backup.json");
+    for directory in RELEASES.map(extract_archive) {
+        run_script(
+            directory.path(),
+            "rm -r coordinator-?; xorcast restore venue.backup --data-directory coordinator-1",
+        );
+        run_cluster_script(&directory, "xorcast phase live; watch_clip 2 interview");
+        check_catalogs(&directory, "catalog", "clips-of-backup.json");
+    }
 }
 
-#[tokio::test]
-async fn tutorial_of_the_release_runs_unchanged() {
-    let page = fs::read_to_string(extract_archive().path().join("match-week.md")).unwrap();
+async fn check_release_tutorial(release: &str) {
+    let page = fs::read_to_string(extract_archive(release).path().join("match-week.md")).unwrap();
     crate::match_week::check_tutorial(&page).await;
 }
 
 #[tokio::test]
+async fn tutorial_of_0_1_0_runs_unchanged() {
+    check_release_tutorial("0.1.0").await;
+}
+
+#[tokio::test]
+async fn tutorial_of_0_2_0_runs_unchanged() {
+    check_release_tutorial("0.2.0").await;
+}
+
+#[tokio::test]
 async fn phones_keep_their_consent() {
-    let directory = extract_archive();
-    let config = assign_free_ports(directory.path());
-    for (name, expected) in [("phone-1", true), ("phone-2", false)] {
-        let path = directory.path().join(name);
-        let token = Token::load(&path.with_extension("token")).unwrap();
-        let phone = Phone::start(PhoneOptions::new(config.clone(), token, path, CellId(0), 1_000_000)).await.unwrap();
-        assert_eq!(phone.get_status().has_consent, expected);
+    for directory in RELEASES.map(extract_archive) {
+        let config = assign_free_ports(directory.path());
+        for (name, expected) in [("phone-1", true), ("phone-2", false)] {
+            let path = directory.path().join(name);
+            let token = Token::load(&path.with_extension("token")).unwrap();
+            let options = PhoneOptions::new(config.clone(), token, path, CellId(0), QUOTA_BYTES);
+            assert_eq!(Phone::start(options).await.unwrap().get_status().has_consent, expected);
+        }
     }
 }
