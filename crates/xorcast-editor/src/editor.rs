@@ -1,19 +1,23 @@
 //! The steps that use the coordinator and the origins.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use xorcast_api::{ApiClient, Clip, ClipDetails, ClipUpdate, LowRendition, MAX_BODY_BYTES, Phase, Publication};
 use xorcast_net::{ClusterConfig, ConfigError, Token};
-use xorcast_origin_client::{PublishError, Publisher};
-use xorcast_proto::{Geometry, MAX_EXTENTS, MAX_SEGMENTS, Manifest, MediaKind, MediaType, Signed};
+use xorcast_origin_client::Publisher;
+use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Signed};
 
-use crate::batch::{CheckedClip, estimate_manifest_bytes};
+use crate::checked_clip::CheckedClip;
+use crate::commit::commit_in_parts;
 use crate::media_file::{FileSummary, MediaFile};
 use crate::{Batch, Draft, DraftError, EditorError};
 
 const MAX_CONCURRENT_UPLOADS: usize = 4;
+/// `clip segment` commits after this many clips, so that an interruption loses little work.
+const SEGMENTATION_CHUNK_CLIPS: usize = 1000;
 
 pub struct Editor {
     pub api: ApiClient,
@@ -43,10 +47,7 @@ impl Editor {
         let mut unsegmented_count = 0;
         for clip in &mut batch.clips {
             let (Some(file), Some(current)) = (&mut clip.original, &clip.current) else { continue };
-            let is_unchanged = file.summary.size_bytes == current.size_bytes
-                && file.get_content().compute_hash().await.map_err(EditorError::for_clip(&clip.clip_id))?
-                    == current.clip_hash;
-            if is_unchanged {
+            if clip.is_unchanged {
                 unsegmented_count += usize::from(
                     file.playback.is_some() && file.summary.duration != FileSummary::from(current).duration,
                 );
@@ -70,8 +71,10 @@ impl Editor {
         Ok(batch)
     }
 
-    /// Uploads the files, and commits all clips or none. `on_upload` gets each uploaded file's size in bytes.
+    /// Uploads all files, and then commits the clips: all or none, if they fit in [`MAX_BODY_BYTES`].
+    /// `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
+        let indexes: HashMap<_, _> = batch.clips.iter().map(|clip| clip.clip_id.clone()).zip(0..).collect();
         let uploads = stream::iter(batch.clips).map(async |mut clip| {
             let manifest = self.upload_files(&mut clip, &on_upload).await;
             manifest.map_err(EditorError::for_clip(&clip.clip_id.clone())).map(|manifest| (clip, manifest))
@@ -85,10 +88,19 @@ impl Editor {
             }
         }
         assert!(publications.is_empty() || updates.is_empty(), "either all drafts have a file, or none has");
-        Ok(match updates.is_empty() {
-            true => self.api.publish_clips(&publications).await?,
-            false => self.api.update_clips(&updates).await?,
-        })
+        if !updates.is_empty() {
+            return self.commit_updates(&updates).await;
+        }
+        // A new clip's default weight is the catalog's mean, which the weights of earlier parts would move.
+        publications.sort_by_key(|publication| publication.forecast_weight.is_some());
+        let mut clips =
+            commit_in_parts(&publications, MAX_BODY_BYTES, async |part| self.api.publish_clips(part).await).await?;
+        clips.sort_by_key(|clip| indexes[&clip.clip_id]);
+        Ok(clips)
+    }
+
+    async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
+        commit_in_parts(updates, MAX_BODY_BYTES, async |part| self.api.update_clips(part).await).await
     }
 
     /// Downloads each of `clips` from an origin, and stores its media type and segments. Version numbers do not change.
@@ -103,7 +115,7 @@ impl Editor {
             return Err(EditorError::MatchIsLive);
         }
         let mut result = Segmentation::default();
-        for clips in clips.chunks(MAX_BODY_BYTES / estimate_manifest_bytes(self.geometry, MAX_SEGMENTS, MAX_EXTENTS)) {
+        for clips in clips.chunks(SEGMENTATION_CHUNK_CLIPS) {
             let updates = stream::iter(clips).map(async |clip| {
                 let temporary_file = self.download_clip(clip).await?;
                 on_download(clip.size_bytes);
@@ -120,7 +132,7 @@ impl Editor {
                 }
             }
             let is_changed = |updated: &Clip| clips.iter().all(|clip| clip.content != updated.content);
-            result.clips.extend(self.api.update_clips(&valid_updates).await?.into_iter().filter(is_changed));
+            result.clips.extend(self.commit_updates(&valid_updates).await?.into_iter().filter(is_changed));
         }
         Ok(result)
     }
@@ -138,7 +150,7 @@ impl Editor {
         &self,
         clip: &mut CheckedClip,
         on_upload: &impl Fn(u64),
-    ) -> Result<Option<Signed<Manifest>>, PublishError> {
+    ) -> Result<Option<Signed<Manifest>>, DraftError> {
         let upload_file = async |file: &MediaFile| {
             file.upload_content(&self.publisher).await.inspect(|_| on_upload(file.summary.size_bytes))
         };
@@ -179,8 +191,9 @@ impl Editor {
         Ok(stored.map_or(clip.into(), |stored| stored.summary))
     }
 
-    async fn download_clip(&self, clip: &Clip) -> Result<NamedTempFile, EditorError> {
-        let file = NamedTempFile::new().map_err(EditorError::TemporaryFile)?;
+    pub(crate) async fn download_clip(&self, clip: &Clip) -> Result<NamedTempFile, EditorError> {
+        let file =
+            NamedTempFile::new().map_err(DraftError::TemporaryFile).map_err(EditorError::for_clip(&clip.clip_id))?;
         self.publisher.download_clip(clip, file.path()).await.map_err(EditorError::for_clip(&clip.clip_id))?;
         Ok(file)
     }

@@ -2,12 +2,14 @@
 
 use std::path::PathBuf;
 
-use xorcast_api::{ApiError, MAX_BODY_BYTES};
+use xorcast_api::ApiError;
 use xorcast_coding::ManifestError;
 use xorcast_csv::CsvError;
 use xorcast_media::MediaError;
 use xorcast_origin_client::PublishError;
 use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MediaType, format_unknown_clips};
+
+use crate::HlsError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum EditorError {
@@ -39,14 +41,14 @@ pub enum EditorError {
         "the posters would have more than the limit of {MAX_TOTAL_POSTER_BYTES} bytes in total; use smaller images"
     )]
     PostersTooLarge,
-    #[error(
-        "the manifests and posters need about {0} bytes, and one commit holds {MAX_BODY_BYTES}; name fewer clips at a time"
-    )]
-    BatchTooLarge(usize),
+    #[error("{cause}; {committed_count} of the {clip_count} clips are committed, so repeat the command")]
+    PartialCommit { committed_count: usize, clip_count: usize, cause: ApiError },
+    #[error("the named clips are taken down, but the files of their playlists remain in `clip list`: {0}")]
+    FilesRemain(Box<Self>),
+    #[error("{} is a DASH manifest; publish an HLS playlist of its segments, as from `ffmpeg -hls_playlist 1`", .0.display())]
+    DashManifest(PathBuf),
     #[error("the match is live, and phones would lose their pieces; run the command in another phase")]
     MatchIsLive,
-    #[error("cannot create a temporary file: {0}")]
-    TemporaryFile(std::io::Error),
     #[error(transparent)]
     Csv(#[from] CsvError),
     #[error(transparent)]
@@ -70,6 +72,10 @@ pub enum DraftError {
     LowRenditionType { path: PathBuf, original: MediaType, low: MediaType },
     #[error("its low rendition {} lasts {low_s:.1} s, but the original lasts {original_s:.1} s", path.display())]
     LowRenditionDuration { path: PathBuf, original_s: f64, low_s: f64 },
+    #[error("cannot write a temporary file: {0}")]
+    TemporaryFile(std::io::Error),
+    #[error(transparent)]
+    Hls(#[from] HlsError),
     #[error(transparent)]
     Transfer(#[from] PublishError),
 }

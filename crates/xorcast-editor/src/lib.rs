@@ -4,17 +4,25 @@
 //! Nothing is uploaded unless every check has passed. A clip is committed only after an origin has synced it to disk.
 
 mod batch;
+mod checked_clip;
+mod commit;
+mod content;
 mod draft;
 mod editor;
 mod error;
+mod hls;
+mod listing;
 mod media_file;
 mod poster;
 mod selection;
 mod table;
+mod take_down;
 
 pub use batch::Batch;
+pub use checked_clip::count_clip_bytes;
 pub use draft::{Draft, parse_clock_duration};
 pub use editor::{Editor, Segmentation};
 pub use error::{DraftError, EditorError};
-pub use selection::{Selection, select_new_clips, select_stored_clips};
+pub use hls::HlsError;
+pub use selection::{NewClips, Selection, select_new_clips, select_stored_clips};
 pub use table::read_forecast;

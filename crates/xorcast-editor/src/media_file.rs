@@ -1,19 +1,26 @@
 //! A file whose size and format have been checked.
 
 use std::fs::File;
+use std::io::{BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tempfile::NamedTempFile;
 use xorcast_api::Clip;
 use xorcast_coding::validate_clip_size;
-use xorcast_media::{Media, MediaError, probe_media};
-use xorcast_origin_client::{ClipContent, PublishError, Publisher};
-use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Playback, Signed, validate_low_rendition};
+use xorcast_media::{Edit, Media, MediaError, probe_media};
+use xorcast_origin_client::{ClipContent, Publisher};
+use xorcast_proto::{Geometry, Hash, Manifest, MediaKind, MediaType, Playback, Signed, validate_low_rendition};
 
 use crate::DraftError;
+use crate::content::Concatenation;
+use crate::hls::{PlaylistFile, build_archive};
 
 /// Encoders pad the audio and round to whole frames, so renditions differ by up to this share of the duration plus 1 s.
 const DURATION_TOLERANCE_SHARE: f64 = 0.02;
+/// An index changes the file's hash, so it is added only if it divides the first segment by this much.
+const MIN_INDEX_GAIN: u32 = 2;
+const COPY_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct FileSummary {
@@ -30,6 +37,10 @@ pub(crate) struct MediaFile {
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
+    /// The clip's bytes, unless they are those of `path`.
+    content: Option<Concatenation>,
+    /// The edits that would add an index to a fragmented MP4 file.
+    index_edits: Option<Vec<Edit>>,
 }
 
 impl MediaFile {
@@ -43,8 +54,8 @@ impl MediaFile {
         let mut file = File::open(path).map_err(|error| wrap_error(error.into()))?;
         let size_bytes = file.metadata().map_err(|error| wrap_error(error.into()))?.len();
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
-        let named_type = get_named_type(path);
-        let Media { media_type, playback, has_slow_start } =
+        let named_type = MediaType::from_path(path);
+        let Media { media_type, playback, has_slow_start, index_edits } =
             probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
         let is_timed = matches!(media_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Opaque);
         let playback = playback
@@ -55,15 +66,75 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
             has_slow_start,
+            content: None,
+            index_edits,
         })
     }
 
-    pub(crate) fn get_content(&self) -> ClipContent {
-        ClipContent::File(self.path.clone())
+    /// Returns the clip of one `variant` of the playlist at `path`.
+    pub(crate) fn archive_variant(path: &Path, variant: &PlaylistFile, geometry: Geometry) -> Result<Self, DraftError> {
+        let archive = build_archive(path, variant)?;
+        let (size_bytes, media_type) = (archive.content.count_bytes(), MediaType::HlsPlaylist);
+        validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
+        let playback = archive.build_playback(geometry);
+        Ok(Self {
+            path: path.to_owned(),
+            summary: FileSummary { size_bytes, media_type, named_type: media_type, duration: Some(playback.duration) },
+            playback: Some(playback),
+            has_slow_start: false,
+            content: Some(archive.content),
+            index_edits: None,
+        })
     }
 
-    pub(crate) async fn upload_content(&self, publisher: &Publisher) -> Result<Signed<Manifest>, PublishError> {
-        publisher.upload_clip(&self.get_content(), self.playback.as_ref()).await
+    pub(crate) fn has_index_edits(&self) -> bool {
+        self.index_edits.is_some()
+    }
+
+    /// Adds an index to a fragmented MP4 file whose start needs one. Returns whether it has.
+    pub(crate) fn add_index(&mut self, geometry: Geometry) -> bool {
+        let Some(edits) = self.index_edits.take() else { return false };
+        let mut content = Concatenation::edit_file(&self.path, self.summary.size_bytes, edits);
+        let size_bytes = content.count_bytes();
+        let indexed =
+            validate_clip_size(geometry, size_bytes).ok().and_then(|_| probe_media(&mut content, None, geometry).ok());
+        let count_first_pieces = |playback: &Option<Playback>| Some(playback.as_ref()?.segments[0].source_piece_count);
+        let is_faster = |indexed: &Media| {
+            let counts = count_first_pieces(&indexed.playback).zip(count_first_pieces(&self.playback));
+            counts.is_some_and(|(indexed_count, count)| indexed_count * MIN_INDEX_GAIN <= count)
+        };
+        let Some(indexed) = indexed.filter(is_faster) else { return false };
+        (self.playback, self.has_slow_start) = (indexed.playback, indexed.has_slow_start);
+        (self.summary.size_bytes, self.content) = (size_bytes, Some(content));
+        true
+    }
+
+    pub(crate) fn is_stored_as(&self, clip: &Clip) -> Result<bool, DraftError> {
+        let compute_hash = || -> std::io::Result<Hash> {
+            let reader: Box<dyn Read> = match &self.content {
+                Some(content) => Box::new(content.clone_from_start()),
+                None => Box::new(File::open(&self.path)?),
+            };
+            Ok(blake3::Hasher::new().update_reader(reader)?.finalize().into())
+        };
+        let wrap_error = |error: std::io::Error| DraftError::Media { path: self.path.clone(), cause: error.into() };
+        Ok(self.summary.size_bytes == clip.size_bytes && compute_hash().map_err(wrap_error)? == clip.clip_hash)
+    }
+
+    pub(crate) async fn upload_content(&self, publisher: &Publisher) -> Result<Signed<Manifest>, DraftError> {
+        let write_content = |mut content: Concatenation| {
+            let file = NamedTempFile::new()?;
+            let mut writer = BufWriter::with_capacity(COPY_BUFFER_BYTES, file.as_file());
+            std::io::copy(&mut content, &mut writer).and_then(|_| writer.flush())?;
+            drop(writer);
+            Ok(file)
+        };
+        let content = self.content.as_ref().map(Concatenation::clone_from_start);
+        let joined = tokio::task::spawn_blocking(move || content.map(write_content).transpose()).await;
+        let joined: Option<NamedTempFile> =
+            joined.expect("copying does not panic").map_err(DraftError::TemporaryFile)?;
+        let path = joined.as_ref().map_or(self.path.as_path(), NamedTempFile::path);
+        Ok(publisher.upload_clip(&ClipContent::File(path.to_owned()), self.playback.as_ref()).await?)
     }
 
     /// Checks that the file is the same kind of content as `current`, the version that it would replace.
@@ -99,13 +170,15 @@ impl MediaFile {
 impl FileSummary {
     /// Content that was recognized must stay of its kind. The extension stands in for the type of opaque content.
     fn has_kind_of(self, other: Self) -> bool {
-        let get_kind = |file: Self| match file.media_type {
-            MediaType::Opaque => file.named_type.get_kind(),
-            media_type => media_type.get_kind(),
+        let get_kind = |media_type: MediaType| match media_type.get_kind() {
+            MediaKind::Playlist => MediaKind::Video,
+            kind => kind,
         };
-        match (other.media_type, [get_kind(self), get_kind(other)]) {
+        let get_likely_kind =
+            |file: Self| get_kind(if file.media_type == MediaType::Opaque { file.named_type } else { file.media_type });
+        match (other.media_type, [self, other].map(get_likely_kind)) {
             (MediaType::Opaque, kinds) => kinds[0] == kinds[1] || kinds.contains(&MediaKind::Opaque),
-            (recognized, _) => self.media_type.get_kind() == recognized.get_kind(),
+            (recognized, _) => get_kind(self.media_type) == get_kind(recognized),
         }
     }
 
@@ -127,8 +200,4 @@ impl From<&Clip> for FileSummary {
             duration: clip.duration_s.and_then(|duration_s| Duration::try_from_secs_f64(duration_s).ok()),
         }
     }
-}
-
-pub(crate) fn get_named_type(path: &Path) -> MediaType {
-    path.extension().and_then(|extension| MediaType::from_extension(extension.to_str()?)).unwrap_or_default()
 }

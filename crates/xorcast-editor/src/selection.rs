@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use walkdir::{DirEntry, WalkDir};
 use xorcast_api::Clip;
 use xorcast_csv::IdIndex;
 use xorcast_proto::{MediaKind, MediaType};
 
-use crate::media_file::get_named_type;
+use crate::listing::{Listing, list_path};
 use crate::table::read_drafts;
 use crate::{Draft, EditorError};
 
@@ -32,18 +31,29 @@ pub struct Selection {
 /// The drafts that a directory or a CSV file describes, without originals.
 type Source<'a> = (&'a Path, Vec<Draft>);
 
-/// Returns a draft for each file of `paths`, and for each file below a directory of `paths` except hidden files, CSV
-/// files, posters and low renditions. A clip's ID is its path relative to the directory, without the extension.
-pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<Vec<Draft>, EditorError> {
+/// The result of [`select_new_clips`].
+pub struct NewClips {
+    pub drafts: Vec<Draft>,
+    /// The files that are in no clip, other than hidden and CSV files.
+    pub skipped_files: Vec<PathBuf>,
+}
+
+/// Returns a draft for each clip at or below `paths`, except the posters and low renditions of `selection`.
+pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewClips, EditorError> {
+    let selection = &selection.resolve_low_rendition()?;
     let sources = selection.read_sources()?;
     let described =
         sources.iter().flat_map(|(_, drafts)| drafts).flat_map(|draft| [&draft.poster, &draft.low_rendition]);
     let attachments = described.chain([&selection.poster, &selection.low_rendition]).flatten();
     let attachments: BTreeSet<_> = attachments.filter_map(|path| path.canonicalize().ok()).collect();
     let is_original = |file: &Path| !file.canonicalize().is_ok_and(|file| attachments.contains(&file));
-    let mut files = Vec::new();
+    let (mut files, mut skipped_files) = (Vec::new(), Vec::new());
     for path in paths {
-        files.extend(list_files(path, |file| file == path || is_original(file))?);
+        let Listing { mut clips, companions, skipped, .. } = list_path(path)?;
+        clips.retain(|(_, file)| file == path || is_original(file));
+        files.extend(require_files(path, clips)?);
+        skipped_files
+            .extend(companions.into_iter().map(|(_, file)| file).chain(skipped).filter(|file| is_original(file)));
     }
     let create_draft = |(clip_id, file)| Draft {
         clip_id,
@@ -69,11 +79,12 @@ pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<Vec<
         merge_drafts(&mut drafts, &indexes, values)
             .map_err(|clip_ids| EditorError::UnselectedClips { path: path.to_owned(), clip_ids })?;
     }
-    Ok(drafts)
+    Ok(NewClips { drafts, skipped_files })
 }
 
 /// Returns a draft for each clip of `catalog` that `selection` changes.
 pub fn select_stored_clips(catalog: &[Clip], selection: &Selection) -> Result<Vec<Draft>, EditorError> {
+    let selection = &selection.resolve_low_rendition()?;
     let mut values: Vec<_> = selection.read_sources()?.into_iter().flat_map(|(_, drafts)| drafts).collect();
     if let Some(option) = selection.find_single_clip_option() {
         selection.clip_id.as_ref().ok_or(EditorError::MissingClipId(option))?;
@@ -95,22 +106,35 @@ pub fn select_stored_clips(catalog: &[Clip], selection: &Selection) -> Result<Ve
 }
 
 impl Selection {
+    /// The directory of one HLS video is a low rendition itself, and not a directory of them.
+    fn resolve_low_rendition(&self) -> Result<Self, EditorError> {
+        Ok(Self { low_rendition: self.low_rendition.clone().map(resolve_clip_path).transpose()?, ..self.clone() })
+    }
+
     /// Later sources override earlier ones.
     fn read_sources(&self) -> Result<Vec<Source<'_>>, EditorError> {
-        let is_image = |file: &Path| get_named_type(file).get_kind() == MediaKind::Image;
+        let is_image = |(_, file): &(String, PathBuf)| MediaType::from_path(file).get_kind() == MediaKind::Image;
         let mut sources = Vec::new();
         if let Some(directory) = self.poster.as_deref().filter(|path| path.is_dir()) {
             let create_draft = |(clip_id, file)| Draft { clip_id, poster: Some(file), ..Draft::default() };
-            let files = reject_duplicates(list_files(directory, is_image)?)?;
+            let Listing { clips, companions, .. } = list_path(directory)?;
+            // The first image in an HLS video's directory is its poster, unless one is named like the video.
+            let inner_images: BTreeMap<_, _> = companions.into_iter().filter(is_image).rev().collect();
+            let named_images = reject_duplicates(clips.into_iter().filter(is_image).collect())?;
+            let files = require_files(directory, inner_images.into_iter().chain(named_images).collect())?;
             sources.push((directory, files.into_iter().map(create_draft).collect()));
         }
         if let Some(directory) = self.low_rendition.as_deref().filter(|path| path.is_dir()) {
             let create_draft = |(clip_id, file)| Draft { clip_id, low_rendition: Some(file), ..Draft::default() };
-            let files = reject_duplicates(list_files(directory, |_| true)?)?;
+            let files = reject_duplicates(require_files(directory, list_path(directory)?.clips)?)?;
             sources.push((directory, files.into_iter().map(create_draft).collect()));
         }
         if let Some(path) = self.table.as_deref() {
-            sources.push((path, read_drafts(path)?));
+            let mut drafts = read_drafts(path)?;
+            for draft in &mut drafts {
+                draft.low_rendition = draft.low_rendition.take().map(resolve_clip_path).transpose()?;
+            }
+            sources.push((path, drafts));
         }
         Ok(sources)
     }
@@ -132,6 +156,16 @@ impl Selection {
     }
 }
 
+/// Replaces the directory of one HLS video with its main playlist.
+fn resolve_clip_path(path: PathBuf) -> Result<PathBuf, EditorError> {
+    let listing = path.is_dir().then(|| list_path(&path)).transpose()?.filter(|listing| listing.is_one_clip);
+    Ok(listing.and_then(|mut listing| listing.clips.pop()).map_or(path, |(_, playlist)| playlist))
+}
+
+fn require_files(path: &Path, files: Vec<(String, PathBuf)>) -> Result<Vec<(String, PathBuf)>, EditorError> {
+    if files.is_empty() { Err(EditorError::NoFiles(path.to_owned())) } else { Ok(files) }
+}
+
 fn get_file(path: &Option<PathBuf>) -> Option<PathBuf> {
     path.clone().filter(|path| !path.is_dir())
 }
@@ -146,46 +180,6 @@ fn merge_drafts(drafts: &mut [Draft], indexes: &IdIndex, values: Vec<Draft>) -> 
         }
     }
     if unknown_ids.is_empty() { Ok(()) } else { Err(unknown_ids) }
-}
-
-/// Returns the ID and the path of each file at or below `path` that `is_selected`.
-fn list_files(path: &Path, is_selected: impl Fn(&Path) -> bool) -> Result<Vec<(String, PathBuf)>, EditorError> {
-    let is_excluded = |entry: &DirEntry| {
-        entry.file_name().as_encoded_bytes().starts_with(b".")
-            || entry.path().extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"))
-    };
-    let entries = WalkDir::new(path).follow_links(true).sort_by_file_name().into_iter();
-    let mut files = Vec::new();
-    for entry in entries.filter_entry(|entry| entry.depth() == 0 || !is_excluded(entry)) {
-        let entry = entry.map_err(EditorError::Walk)?;
-        if entry.file_type().is_file() && is_selected(entry.path()) {
-            let stem = entry.path().with_extension("");
-            let names = stem.iter().skip(stem.iter().count() - entry.depth().max(1)).map(|name| name.to_str());
-            let names: Vec<_> =
-                names.collect::<Option<_>>().ok_or_else(|| EditorError::InvalidName(entry.path().to_owned()))?;
-            files.push((names.join("/"), entry.into_path()));
-        }
-    }
-    if files.iter().any(|(_, file)| get_named_type(file) == MediaType::HlsPlaylist) {
-        keep_distinguishing_extensions(&mut files);
-    }
-    if files.is_empty() { Err(EditorError::NoFiles(path.to_owned())) } else { Ok(files) }
-}
-
-/// A playlist refers to its files by name, so they cannot be renamed. Beside `main.m3u8`, both `main.ts` and
-/// `main.m3u8.key` keep their extensions, because their IDs would be the playlist's ID and its name.
-fn keep_distinguishing_extensions(files: &mut [(String, PathBuf)]) {
-    let format_name = |(clip_id, file): &(String, PathBuf)| Some(format!("{clip_id}.{}", file.extension()?.display()));
-    let names: BTreeSet<_> = files.iter().filter_map(format_name).collect();
-    let mut file_counts = BTreeMap::new();
-    files.iter().for_each(|(clip_id, _)| *file_counts.entry(clip_id.clone()).or_insert(0) += 1);
-    for entry in files {
-        let (clip_id, file) = &*entry;
-        let is_shared = file_counts[clip_id] > 1 && get_named_type(file) != MediaType::HlsPlaylist;
-        if let Some(name) = format_name(entry).filter(|_| is_shared || names.contains(clip_id)) {
-            entry.0 = name;
-        }
-    }
 }
 
 fn reject_duplicates(files: Vec<(String, PathBuf)>) -> Result<Vec<(String, PathBuf)>, EditorError> {

@@ -1,29 +1,38 @@
-//! Reads a file's media type, and the duration and read order of MP4 and MOV files (journal/mp4-layout.md).
-//!
-//! Only box headers and sample tables are read, so neither time nor memory depends on the size of the media data.
+//! Reads a file's media type, and the duration and read order of MP4, Matroska and MPEG-TS files
+//! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
+mod matroska;
 mod mp4;
 mod read_order;
 mod signature;
+mod transport_stream;
 
 use std::io::{Read, Seek, SeekFrom};
+use std::time::Duration;
 
-pub use mp4::{MAX_INDEX_BOX_BYTES, Mp4Error};
+pub use matroska::MatroskaError;
+pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
+pub use read_order::ReadOrder;
 use signature::Signature;
 use xorcast_proto::{Geometry, MediaType, Playback};
+
+/// A longer duration comes from a damaged file.
+pub const MAX_DURATION: Duration = Duration::from_hours(1000);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Media {
     pub media_type: MediaType,
-    /// Present for an MP4 or MOV file that has samples.
+    /// Present for an MP4, Matroska or MPEG-TS file that has samples.
     pub playback: Option<Playback>,
     /// The file's layout makes some player wait for a large part of it. Remuxing it would help.
     pub has_slow_start: bool,
+    /// For a fragmented MP4 file without an index, the edits that add one, in file order.
+    pub index_edits: Option<Vec<Edit>>,
 }
 
 impl From<MediaType> for Media {
     fn from(media_type: MediaType) -> Self {
-        Self { media_type, playback: None, has_slow_start: false }
+        Self { media_type, playback: None, has_slow_start: false, index_edits: None }
     }
 }
 
@@ -33,6 +42,8 @@ pub enum MediaError {
     Read(#[from] std::io::Error),
     #[error("the MP4 or MOV file is truncated or damaged: {0}")]
     Mp4(#[from] Mp4Error),
+    #[error("the Matroska or WebM file is truncated or damaged: {0}")]
+    Matroska(#[from] MatroskaError),
 }
 
 /// Identifies `file` by its leading bytes. `named_type` is what its extension suggests; it only confirms the signatures
@@ -42,10 +53,16 @@ pub fn probe_media(
     named_type: Option<MediaType>,
     geometry: Geometry,
 ) -> Result<Media, MediaError> {
-    let size_bytes = file.seek(SeekFrom::End(0))?;
-    let prefix = read_range(file, 0..size_bytes.min(signature::PREFIX_BYTES))?;
-    match signature::identify_file(&prefix, size_bytes, named_type) {
-        Signature::Other(media_type) => Ok(media_type.into()),
+    let (signature, size_bytes) = read_signature(file, named_type)?;
+    match signature {
+        Signature::Other(media_type) => {
+            let playback = match media_type {
+                MediaType::Matroska | MediaType::WebM => matroska::read_playback(file, size_bytes, geometry)?,
+                MediaType::MpegTs => transport_stream::read_playback(file, size_bytes, geometry)?,
+                _ => None,
+            };
+            Ok(Media { playback, ..media_type.into() })
+        }
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }
 }
@@ -54,4 +71,17 @@ fn read_range(file: &mut (impl Read + Seek), range: std::ops::Range<u64>) -> std
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.seek(SeekFrom::Start(range.start))?;
     file.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// Returns the type of a file that [`probe_media`] would find from its signature alone.
+pub fn identify_media(file: &mut (impl Read + Seek), named_type: Option<MediaType>) -> std::io::Result<MediaType> {
+    let (Signature::Boxes(media_type) | Signature::Other(media_type), _) = read_signature(file, named_type)?;
+    Ok(media_type)
+}
+
+/// Also returns the file's size in bytes.
+fn read_signature(file: &mut (impl Read + Seek), named_type: Option<MediaType>) -> std::io::Result<(Signature, u64)> {
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    let prefix = read_range(file, 0..size_bytes.min(signature::PREFIX_BYTES))?;
+    Ok((signature::identify_file(&prefix, size_bytes, named_type), size_bytes))
 }

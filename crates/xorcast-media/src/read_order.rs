@@ -19,7 +19,8 @@ const MAX_SAMPLE_GAP_S: f64 = 15.0;
 /// ffmpeg reads samples in file order unless their times differ by more than this.
 const FILE_ORDER_WINDOW: Duration = Duration::from_secs(1);
 
-pub(crate) struct ReadOrder {
+/// The time at which a player first reads each part of a file.
+pub struct ReadOrder {
     size_bytes: u64,
     /// For each block, the time of its earliest sample, or `Duration::MAX`.
     sample_times: Vec<Duration>,
@@ -35,22 +36,27 @@ struct Run {
 }
 
 impl ReadOrder {
-    pub(crate) fn new(size_bytes: u64) -> Self {
+    pub fn new(size_bytes: u64) -> Self {
         let times = vec![Duration::MAX; size_bytes.div_ceil(BLOCK_BYTES) as usize];
         Self { size_bytes, sample_times: times.clone(), header_times: times }
     }
 
     /// `range` must be within the file. `get_time` maps an offset from its start to the time at which it is read.
-    pub(crate) fn record_samples(&mut self, range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
+    pub fn record_samples(&mut self, range: Range<u64>, get_time: impl Fn(u64) -> Duration) {
         lower_times(&mut self.sample_times, range, get_time);
     }
 
-    pub(crate) fn record_header(&mut self, range: Range<u64>, time: Duration) {
+    pub fn record_header(&mut self, range: Range<u64>, time: Duration) {
         lower_times(&mut self.header_times, range, |_| time);
     }
 
+    /// Counts the bytes of the blocks that have a sample of `time` or earlier.
+    pub(crate) fn count_sample_bytes(&self, time: Duration) -> u64 {
+        self.sample_times.iter().filter(|&&other| other <= time).count() as u64 * BLOCK_BYTES
+    }
+
     /// Also returns whether a player that reads the samples in file order gets each in time.
-    pub(crate) fn build_playback(self, geometry: Geometry, duration: Duration) -> (Playback, bool) {
+    pub fn build_playback(self, geometry: Geometry, duration: Duration) -> (Playback, bool) {
         let mut segments = self.assign_sample_segments();
         let bytes_per_s = self.size_bytes as f64 / duration.as_secs_f64();
         close_gaps(&mut segments, (bytes_per_s * MAX_SAMPLE_GAP_S) as usize / BLOCK_BYTES as usize);

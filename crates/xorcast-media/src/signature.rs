@@ -2,7 +2,7 @@
 //!
 //! Random bytes must stay opaque, so a signature of fewer than 28 bits counts only if the file's extension agrees.
 
-use xorcast_proto::MediaType;
+use xorcast_proto::{MediaType, hls_archive};
 
 pub(crate) const PREFIX_BYTES: u64 = 1024;
 const TS_PACKET_BYTES: usize = 188;
@@ -35,9 +35,13 @@ pub(crate) fn identify_file(prefix: &[u8], size_bytes: u64, named_type: Option<M
 
 fn identify_other_format(prefix: &[u8], named_type: Option<MediaType>) -> MediaType {
     let text = prefix.strip_prefix("\u{feff}".as_bytes()).unwrap_or(prefix);
-    let is_transport_stream = prefix.len() >= TS_PACKET_BYTES
-        && prefix.iter().step_by(TS_PACKET_BYTES).all(|&sync_byte| sync_byte == 0x47)
-        && (prefix.len() > 3 * TS_PACKET_BYTES || named_type == Some(MediaType::MpegTs));
+    // An M2TS file has 4 bytes before each packet.
+    let is_transport_stream = [0, 4].into_iter().any(|gap_bytes| {
+        let stride = TS_PACKET_BYTES + gap_bytes;
+        prefix.len() >= stride
+            && prefix.iter().skip(gap_bytes).step_by(stride).all(|&sync_byte| sync_byte == 0x47)
+            && (prefix.len() > 3 * stride + gap_bytes || named_type == Some(MediaType::MpegTs))
+    });
     match (prefix, named_type) {
         ([0xff, 0xd8, 0xff, 0xc0 | 0xc4 | 0xdb | 0xe0..=0xe2 | 0xed | 0xee | 0xfe, ..], _) => MediaType::Jpeg,
         _ if prefix.starts_with(b"\x89PNG\r\n\x1a\n") => MediaType::Png,
@@ -47,7 +51,7 @@ fn identify_other_format(prefix: &[u8], named_type: Option<MediaType>) -> MediaT
             let is_webm = header.windows(4).take(64).any(|window| window == b"webm");
             if is_webm { MediaType::WebM } else { MediaType::Matroska }
         }
-        _ if text.starts_with(b"#EXTM3U") => MediaType::HlsPlaylist,
+        _ if text.starts_with(b"#EXTM3U") || hls_archive::parse_prefix(prefix).is_some() => MediaType::HlsPlaylist,
         _ if text.starts_with(b"WEBVTT") => MediaType::WebVtt,
         _ if is_transport_stream => MediaType::MpegTs,
         ([b'I', b'D', b'3', ..] | [0xff, 0xe0..=0xff, ..], Some(audio @ (MediaType::Aac | MediaType::Mp3))) => audio,

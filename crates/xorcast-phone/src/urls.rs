@@ -3,7 +3,7 @@
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use xorcast_coding::{format_hash, parse_hash};
 use xorcast_phone_core::ClipVersion;
-use xorcast_proto::{ContentId, Hash};
+use xorcast_proto::{ContentId, Hash, MediaType, hls_archive};
 
 /// All but the unreserved characters of RFC 3986.
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -34,8 +34,11 @@ impl VersionKey {
 
 /// The last component is a file name, so that the URLs relative to it name the same version.
 pub(crate) fn format_version_url(base_url: &str, version: &ClipVersion) -> String {
-    let (hash, extension) = (format_hash(&version.clip_hash), version.media_type.get_extension());
-    format!("{base_url}/versions/{hash}-{}/clip.{extension}", version.content.0)
+    let file_name = match version.media_type {
+        MediaType::HlsPlaylist => hls_archive::ENTRY_NAME.to_owned(),
+        media_type => format!("clip.{}", media_type.get_extension()),
+    };
+    format!("{base_url}/versions/{}-{}/{file_name}", format_hash(&version.clip_hash), version.content.0)
 }
 
 pub(crate) fn format_catalog_url(gateway_url: &str, version: &ClipVersion) -> String {
@@ -46,4 +49,10 @@ pub(crate) fn format_catalog_url(gateway_url: &str, version: &ClipVersion) -> St
 pub(crate) fn format_poster_url(gateway_url: &str, clip_id: &str, poster_hash: &Hash) -> String {
     let encoded_id = utf8_percent_encode(clip_id, RESERVED_CHARACTERS);
     format!("{gateway_url}/posters/{encoded_id}?hash={}", &format_hash(poster_hash)[..16])
+}
+
+/// Percent-encodes each component of `path`.
+pub(crate) fn encode_path(path: &str) -> String {
+    const RESERVED_IN_PATHS: &AsciiSet = &RESERVED_CHARACTERS.remove(b'/');
+    utf8_percent_encode(path, RESERVED_IN_PATHS).to_string()
 }

@@ -8,6 +8,7 @@ mod control;
 mod fill;
 mod frame;
 mod grant;
+pub mod hls_archive;
 mod ids;
 mod listing;
 mod media_type;

@@ -52,7 +52,7 @@ define_media_types! {
     /// Any other content.
     #[default]
     Opaque = "application/octet-stream", Opaque, ["bin"];
-    Mp4 = "video/mp4", Video, ["mp4", "m4v"];
+    Mp4 = "video/mp4", Video, ["mp4", "m4v", "3gp", "3g2", "f4v", "ismv"];
     QuickTime = "video/quicktime", Video, ["mov", "qt"];
     /// Fragments whose `moov` box is in another file.
     Mp4Segment = "video/iso.segment", Video, ["m4s", "cmfv"];
@@ -76,6 +76,11 @@ impl MediaType {
     /// Returns the usual file extension, without a dot.
     pub fn get_extension(self) -> &'static str {
         self.list_extensions()[0]
+    }
+
+    /// Returns the type that the extension of `path` suggests, or else [`Self::Opaque`].
+    pub fn from_path(path: &std::path::Path) -> Self {
+        path.extension().and_then(|extension| Self::from_extension(extension.to_str()?)).unwrap_or_default()
     }
 
     /// Returns the type that a file extension suggests, in any letter case.

@@ -1,22 +1,50 @@
 //! The samples that a `moof` box describes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use mp4_atom::{Tfhd, Trex, Trun, TrunEntry, TrunSamples};
+use mp4_atom::{Atom, Tfdt, Tfhd, Trex, Trun, TrunEntry, TrunSamples};
 
+use super::Mp4Error;
 use super::boxes::Container;
+use super::recorder::SampleRecorder;
 use super::track::{SampleRun, Track};
-use super::{Mp4Error, SampleRecorder};
 
-/// Appends the samples of the `moof` box at `moof_offset` to `tracks`. Both maps have track IDs as keys.
+/// The bit `sample_is_non_sync_sample` of a sample's flags.
+const NON_SYNC_FLAG: u32 = 1 << 16;
+/// In the body of a `tfhd` box, the flags and the track ID precede `base_data_offset`.
+const BASE_OFFSET_POSITION: u64 = 8;
+
+/// What an index needs to know of a `moof` box.
+pub(super) struct Fragment {
+    pub(super) offset: u64,
+    pub(super) first_sample_offset: u64,
+    /// By track ID.
+    pub(super) spans: BTreeMap<u32, Span>,
+    /// The position in the file and the value of each `base_data_offset` field.
+    pub(super) base_offsets: Vec<(u64, u64)>,
+}
+
+/// The decode times of one track's samples in a fragment.
+pub(super) struct Span {
+    pub(super) ticks: Range<u64>,
+    /// That of the first sync sample.
+    pub(super) sync_ticks: Option<u64>,
+    /// Without a `tfdt` box, a player takes the fragment's start time from the index.
+    pub(super) has_stated_time: bool,
+}
+
+/// Appends the samples of a `moof` box to `tracks`. `head` is the range of its header. Both maps have track IDs as keys.
 pub(super) fn read_fragment(
     moof: &Container,
-    moof_offset: u64,
+    head: Range<u64>,
     tracks: &mut BTreeMap<u32, Track>,
     defaults: &BTreeMap<u32, Trex>,
     recorder: &mut SampleRecorder,
-) -> Result<(), Mp4Error> {
-    let mut offset = moof_offset;
+) -> Result<Fragment, Mp4Error> {
+    let mut fragment =
+        Fragment { offset: head.start, first_sample_offset: u64::MAX, spans: BTreeMap::new(), base_offsets: vec![] };
+    let mut offset = head.start;
     for traf in moof.list_containers(b"traf") {
         let traf = traf?;
         let header: Tfhd = traf.require_box()?;
@@ -24,14 +52,25 @@ pub(super) fn read_fragment(
         let (Some(track), Some(defaults)) = (tracks.get_mut(&id), defaults.get(&id)) else {
             return Err(Mp4Error::InvalidTrack { id, cause: "a fragment, but no description in the moov box" });
         };
+        if let Some((body, base_offset)) = traf.list_bodies(Tfhd::KIND).next().zip(header.base_data_offset) {
+            fragment.base_offsets.push((head.end + moof.locate_descendant(body) + BASE_OFFSET_POSITION, base_offset));
+        }
+        let stated_ticks = traf.find_box::<Tfdt>()?.map(|time| time.base_media_decode_time);
+        let start_ticks = stated_ticks.unwrap_or(track.decode_time);
+        let span = Span { ticks: start_ticks..start_ticks, sync_ticks: None, has_stated_time: stated_ticks.is_some() };
+        let span = fragment.spans.entry(id).or_insert(span);
         let base_offset =
-            header.base_data_offset.unwrap_or(if header.default_base_is_moof { moof_offset } else { offset });
+            header.base_data_offset.unwrap_or(if header.default_base_is_moof { head.start } else { offset });
+        let default_flags = header.default_sample_flags.unwrap_or(defaults.default_sample_flags);
         offset = base_offset;
         for trun in traf.list_boxes::<Trun>() {
             let Trun { data_offset, samples } = trun?;
             offset = data_offset.map_or(offset, |data_offset| base_offset.wrapping_add_signed(data_offset.into()));
+            fragment.first_sample_offset = fragment.first_sample_offset.min(offset);
             let (count, entries) = match samples {
-                TrunSamples::Inherited { count, .. } => (count, vec![TrunEntry::default()]),
+                TrunSamples::Inherited { count, first_flags } => {
+                    (count, vec![TrunEntry { flags: first_flags, ..TrunEntry::default() }])
+                }
                 TrunSamples::Explicit(entries) => (1, entries),
             };
             for entry in entries {
@@ -44,8 +83,12 @@ pub(super) fn read_fragment(
                     composition_offset: entry.cts.unwrap_or(0),
                 };
                 offset = track.append_samples(run, recorder)?;
+                if entry.flags.unwrap_or(default_flags) & NON_SYNC_FLAG == 0 {
+                    span.sync_ticks.get_or_insert(span.ticks.end);
+                }
+                span.ticks.end = span.ticks.end.saturating_add(u64::from(count) * u64::from(run.sample_ticks));
             }
         }
     }
-    Ok(())
+    Ok(fragment)
 }

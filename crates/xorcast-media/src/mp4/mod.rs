@@ -1,61 +1,34 @@
 //! Walks the top-level boxes of an MP4 or MOV file, and records when a player reads each part.
 
 mod boxes;
+mod error;
 mod fragment;
+mod fragment_index;
+mod recorder;
 mod track;
 
 use std::collections::BTreeMap;
 use std::io::{Read, Seek};
-use std::ops::Range;
 use std::time::Duration;
 
 use boxes::{Container, decode_box};
+pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
+pub use fragment_index::Edit;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
+use recorder::SampleRecorder;
 use track::Track;
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
-use crate::{Media, MediaError, read_range};
+use crate::{MAX_DURATION, Media, MediaError, read_range};
 
-/// Limit on a `moov`, `moof` or `sidx` box, which is read into memory. An hour of video and audio needs about 4 MB.
-pub const MAX_INDEX_BOX_BYTES: u64 = 64 << 20;
 const MAX_HEADER_BYTES: u64 = 16;
-/// A longer duration comes from a damaged table.
-const MAX_DURATION: Duration = Duration::from_secs(1000 * 3600);
-/// A start is slow if the first segment has more than these bytes, than 2% of the file, and than the bytes of this
-/// playback time. The share allows for the `moov` box of a long file.
+/// A start is slow if the first segment has more than these bytes, and more than the `moov` box with the samples of
+/// this playback time.
 const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
 /// Boxes that only fill space. Players seek past them.
 const PADDING_KINDS: [FourCC; 3] = [FourCC::new(b"free"), FourCC::new(b"skip"), FourCC::new(b"wide")];
-
-#[derive(Debug, thiserror::Error)]
-pub enum Mp4Error {
-    #[error("the {kind} box ends at byte {end}, but the file has {size_bytes} bytes")]
-    BoxExceedsFile { kind: FourCC, end: u64, size_bytes: u64 },
-    #[error("there is no valid box at byte {0}")]
-    InvalidHeader(u64),
-    #[error("it has no moov box, which describes the tracks")]
-    MissingMovie,
-    #[error("the {kind} box has {size_bytes} bytes; the limit is {MAX_INDEX_BOX_BYTES}")]
-    BoxTooLarge { kind: FourCC, size_bytes: u64 },
-    #[error("the {kind} box exceeds its {parent} box")]
-    BoxExceedsParent { kind: FourCC, parent: FourCC },
-    #[error("the {parent} box has no {kind} box")]
-    MissingBox { kind: FourCC, parent: FourCC },
-    #[error("the {kind} box is invalid ({cause})")]
-    InvalidBox { kind: FourCC, cause: mp4_atom::Error },
-    #[error("track {id} has {cause}")]
-    InvalidTrack { id: u32, cause: &'static str },
-    #[error("a sample of track {id} ends at byte {end}, but the file has {size_bytes} bytes")]
-    SampleExceedsFile { id: u32, end: u64, size_bytes: u64 },
-    #[error("the sidx box describes fragments up to byte {end}, but the file has {size_bytes} bytes")]
-    IndexExceedsFile { end: u64, size_bytes: u64 },
-    #[error("it has no samples")]
-    NoSamples,
-    #[error("its duration is {} s; the limit is {} s", .0.as_secs(), MAX_DURATION.as_secs())]
-    TooLong(Duration),
-}
 
 #[derive(Clone, Copy)]
 struct TopLevelBox {
@@ -63,39 +36,6 @@ struct TopLevelBox {
     start: u64,
     body_start: u64,
     end: u64,
-}
-
-struct SampleRecorder {
-    order: ReadOrder,
-    size_bytes: u64,
-    sample_bytes: u64,
-    /// The earliest read time of a sample since the last reset.
-    earliest_time: Duration,
-}
-
-impl SampleRecorder {
-    /// See [`ReadOrder::record_samples`].
-    fn record_samples(
-        &mut self,
-        id: u32,
-        range: Range<u64>,
-        get_time: impl Fn(u64) -> Duration,
-    ) -> Result<(), Mp4Error> {
-        if range.is_empty() {
-            return Ok(());
-        }
-        if range.end > self.size_bytes {
-            return Err(Mp4Error::SampleExceedsFile { id, end: range.end, size_bytes: self.size_bytes });
-        }
-        // Tracks may share samples. The limit bounds the work that a small table can cause.
-        self.sample_bytes += range.end - range.start;
-        if self.sample_bytes / 16 > self.size_bytes {
-            return Err(Mp4Error::InvalidTrack { id, cause: "samples that overlap" });
-        }
-        self.earliest_time = self.earliest_time.min(get_time(0));
-        self.order.record_samples(range, get_time);
-        Ok(())
-    }
 }
 
 #[derive(Default)]
@@ -141,24 +81,27 @@ pub(crate) fn read_movie(
     let mut movie: Option<Movie> = None;
     // A player that opens the file reads every box but the media data. Only an index of all fragments stops it early.
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
+    let (mut fragments, mut index_offsets, mut moov_bytes) = (Vec::new(), Vec::new(), 0);
     while position < size_bytes {
         let allows_trailer = movie.as_ref().is_some_and(|movie| !movie.is_fragmented());
         let current = read_header(file, position, size_bytes, allows_trailer)?;
         let TopLevelBox { kind, start, body_start, end } = current;
         match (kind, &mut movie) {
             (Moov::KIND, None) => {
+                moov_bytes = end - start;
                 movie = Some(Movie::parse(&Container::parse(kind, &read_body(file, current)?)?, &mut recorder)?);
             }
             (Moof::KIND, Some(Movie { tracks, fragment_defaults })) => {
                 let body = read_body(file, current)?;
                 recorder.earliest_time = Duration::MAX;
-                fragment::read_fragment(
-                    &Container::parse(kind, &body)?,
-                    start,
+                let moof = Container::parse(kind, &body)?;
+                fragments.push(fragment::read_fragment(
+                    &moof,
+                    start..body_start,
                     tracks,
                     fragment_defaults,
                     &mut recorder,
-                )?;
+                )?);
                 box_time = if recorder.earliest_time == Duration::MAX { box_time } else { recorder.earliest_time };
             }
             (Sidx::KIND, Some(_)) => {
@@ -167,10 +110,14 @@ pub(crate) fn read_movie(
                     || read_header(file, index_end, size_bytes, false).is_ok_and(|next| next.kind == Mfra::KIND);
                 if is_complete && indexed_range.is_empty() {
                     indexed_range = end..index_end;
+                } else if index_end < size_bytes {
+                    // ffmpeg looks for the size of an `mfra` box in the last bytes.
+                    recorder.order.record_header(size_bytes - 4..size_bytes, Duration::ZERO);
                 }
             }
             _ => {}
         }
+        index_offsets.extend([Sidx::KIND, Mfra::KIND].contains(&kind).then_some(start));
         let is_skipped = kind == Mdat::KIND || PADDING_KINDS.contains(&kind);
         let time = if indexed_range.contains(&start) { box_time } else { Duration::ZERO };
         recorder.order.record_header(start..if is_skipped { body_start } else { end }, time);
@@ -192,15 +139,18 @@ pub(crate) fn read_movie(
         Duration::ZERO => Ok(media_type.into()),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
+            let early_bytes = moov_bytes + recorder.order.count_sample_bytes(SLOW_START_DURATION);
             let (playback, is_in_file_order) = recorder.order.build_playback(geometry, duration);
-            let first_bytes = u64::from(playback.segments[0].source_piece_count) * geometry.piece_bytes();
-            let first_duration = duration.mul_f64(first_bytes.min(size_bytes) as f64 / size_bytes as f64);
-            let is_first_segment_large =
-                first_bytes > SMALL_SEGMENT_BYTES.max(size_bytes / 50) && first_duration > SLOW_START_DURATION;
+            let first_bytes = u64::from(playback.segments[0].source_piece_count - 1) * geometry.piece_bytes();
+            let is_first_segment_large = first_bytes > SMALL_SEGMENT_BYTES.max(early_bytes);
+            let is_indexed = fragments.first().is_none_or(|first| indexed_range.contains(&first.offset));
+            let plan_index = || fragment_index::plan_index(&movie.tracks, &fragments, &index_offsets, size_bytes);
             Ok(Media {
+                index_edits: (!is_indexed).then(plan_index).flatten(),
                 media_type,
                 playback: Some(playback),
-                has_slow_start: !is_in_file_order || is_first_segment_large,
+                has_slow_start: (!is_in_file_order || is_first_segment_large)
+                    && !movie.tracks.values().any(|track| track.is_delayed),
             })
         }
     }

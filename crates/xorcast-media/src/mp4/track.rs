@@ -2,22 +2,27 @@
 
 use std::time::Duration;
 
-use mp4_atom::{Atom, Co64, Ctts, Elst, Hdlr, Mdhd, Stco, Stsc, Stsz, StszSamples, Stts, Tkhd};
+use mp4_atom::{Atom, Co64, Ctts, Elst, FourCC, Hdlr, Mdhd, Stco, Stsc, Stsz, StszSamples, Stts, Tkhd};
 
+use super::Mp4Error;
 use super::boxes::Container;
-use super::{Mp4Error, SampleRecorder};
+use super::recorder::SampleRecorder;
 
 pub(super) struct Track {
     pub(super) id: u32,
     pub(super) handler: [u8; 4],
     /// Ticks per second.
-    timescale: u32,
+    pub(super) timescale: u32,
     /// Ticks by which the edit list moves a sample earlier, at most.
     edit_shift: u64,
+    /// The edit list starts the track later than the movie, which no layout can change.
+    pub(super) is_delayed: bool,
     /// The sum of the edits, if the track has any.
     edited_duration: Option<Duration>,
     /// The sum of the durations of the samples so far, in ticks.
-    decode_time: u64,
+    pub(super) decode_time: u64,
+    /// The end of the last sample that the `moov` box describes.
+    pub(super) table_samples_end: u64,
 }
 
 /// Samples of equal size and duration that are adjacent in the file and in time.
@@ -49,8 +54,10 @@ impl Track {
             handler: handler.unwrap_or_default(),
             timescale,
             edit_shift: 0,
+            is_delayed: false,
             edited_duration: None,
             decode_time: 0,
+            table_samples_end: 0,
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
             track.apply_edits(&edts?.find_box()?.unwrap_or_default(), movie_timescale);
@@ -69,13 +76,17 @@ impl Track {
     pub(super) fn append_samples(&mut self, run: SampleRun, recorder: &mut SampleRecorder) -> Result<u64, Mp4Error> {
         let end = run.offset.saturating_add(u64::from(run.count) * u64::from(run.sample_bytes));
         let shift = self.edit_shift.saturating_add(run.composition_offset.min(0).unsigned_abs());
+        // ffmpeg reads the chapter titles and the time code when it opens a file.
+        let is_read_at_open = matches!(&self.handler, b"text" | b"tmcd");
         recorder.record_samples(self.id, run.offset..end, |offset| {
+            if is_read_at_open {
+                return Duration::MAX;
+            }
             let elapsed_ticks = offset / u64::from(run.sample_bytes) * u64::from(run.sample_ticks);
             let ticks = self.decode_time.saturating_add(elapsed_ticks).saturating_sub(shift);
             convert_ticks(ticks, self.timescale)
         })?;
-        // ffmpeg reads the chapter titles and the time code when it opens a file.
-        if matches!(&self.handler, b"text" | b"tmcd") {
+        if is_read_at_open {
             recorder.order.record_header(run.offset..end, Duration::ZERO);
         }
         self.decode_time = self.decode_time.saturating_add(u64::from(run.count) * u64::from(run.sample_ticks));
@@ -88,6 +99,7 @@ impl Track {
         let mut presented_ticks = 0_u64;
         for edit in &edits.entries {
             if let Some(media_time) = edit.media_time {
+                self.is_delayed |= presented_ticks == 0 && movie_ticks > u64::from(movie_timescale);
                 let start_ticks =
                     u128::from(presented_ticks) * u128::from(self.timescale) / u128::from(movie_timescale);
                 self.edit_shift = self.edit_shift.max(u128::from(media_time).saturating_sub(start_ticks) as u64);
@@ -98,6 +110,20 @@ impl Track {
         self.edited_duration = (presented_ticks > 0).then(|| convert_ticks(movie_ticks, movie_timescale));
     }
 
+    /// Returns pairs of a count and a size. The parser lacks the compact table `stz2`.
+    fn read_sample_sizes(&self, stbl: &Container) -> Result<Vec<(u32, u32)>, Mp4Error> {
+        let sizes = match stbl.list_bodies(FourCC::new(b"stz2")).next() {
+            Some(body) => {
+                parse_compact_sizes(body).ok_or(Mp4Error::InvalidTrack { id: self.id, cause: "an invalid stz2 box" })?
+            }
+            None => match stbl.require_box::<Stsz>()?.samples {
+                StszSamples::Identical { count, size } => return Ok(vec![(count, size)]),
+                StszSamples::Different { sizes } => sizes,
+            },
+        };
+        Ok(sizes.into_iter().map(|size| (1, size)).collect())
+    }
+
     fn read_sample_tables(&mut self, stbl: &Container, recorder: &mut SampleRecorder) -> Result<(), Mp4Error> {
         let chunk_offsets = match stbl.find_box::<Co64>()? {
             Some(table) => table.entries,
@@ -106,10 +132,7 @@ impl Track {
         let (chunks, durations) = (stbl.require_box::<Stsc>()?.entries, stbl.require_box::<Stts>()?.entries);
         let composition_offsets = stbl.find_box::<Ctts>()?.unwrap_or_default().entries;
         let composition_offset = composition_offsets.iter().map(|entry| entry.sample_offset).min().unwrap_or(0);
-        let mut sizes = RunLengths::new(match stbl.require_box::<Stsz>()?.samples {
-            StszSamples::Identical { count, size } => vec![(count, size)],
-            StszSamples::Different { sizes } => sizes.into_iter().map(|size| (1, size)).collect(),
-        });
+        let mut sizes = RunLengths::new(self.read_sample_sizes(stbl)?);
         let mut durations = RunLengths::new(durations.iter().map(|run| (run.sample_count, run.sample_delta)).collect());
         let mut chunks = chunks.iter().peekable();
         let mut samples_per_chunk = 0;
@@ -126,6 +149,7 @@ impl Track {
                 let count = remaining_count.min(size_count).min(duration_count);
                 let run = SampleRun { offset, count, sample_bytes, sample_ticks, composition_offset };
                 offset = self.append_samples(run, recorder)?;
+                self.table_samples_end = self.table_samples_end.max(offset);
                 sizes.consume_values(count);
                 durations.consume_values(count);
                 remaining_count -= count;
@@ -136,6 +160,20 @@ impl Track {
             None => Ok(()),
         }
     }
+}
+
+/// The body has the bits per size at byte 7, then the sample count and the sizes.
+fn parse_compact_sizes(body: &[u8]) -> Option<Vec<u32>> {
+    let (count, table) = body.get(8..)?.split_first_chunk()?;
+    let mut sizes: Vec<u32> = match body[7] {
+        4 => table.iter().flat_map(|byte| [byte >> 4, byte & 0xf]).map(u32::from).collect(),
+        8 => table.iter().copied().map(u32::from).collect(),
+        16 => table.as_chunks().0.iter().map(|&size| u16::from_be_bytes(size).into()).collect(),
+        _ => return None,
+    };
+    let count = u32::from_be_bytes(*count) as usize;
+    sizes.truncate(count);
+    (sizes.len() == count).then_some(sizes)
 }
 
 /// A run-length encoded table: pairs of a count and a value, last first.

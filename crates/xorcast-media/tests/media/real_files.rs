@@ -43,11 +43,17 @@ fn run_program(program: &str, directory: &Path, options: &str) -> String {
 
 fn list_packets(directory: &Path, name: &str) -> Vec<(Duration, Range<u64>)> {
     let text = run_program("ffprobe", directory, &format!("-show_entries packet=pts_time,size,pos -of csv=p=0 {name}"));
-    let parse_line = |line: &str| {
-        let fields: Vec<f64> = line.split(',').take(3).map(|field| field.parse().unwrap()).collect();
-        (Duration::from_secs_f64(fields[0].max(0.0)), fields[2] as u64..(fields[2] + fields[1]) as u64)
+    // A packet that shares its header with the previous one has no position.
+    let parse_line = |line: &str| line.split(',').take(3).map(|field| field.parse().ok()).collect::<Option<Vec<f64>>>();
+    let packets: Vec<_> = text.lines().filter_map(parse_line).collect();
+    // A transport stream starts at any time.
+    let is_transport_stream = name.ends_with("ts");
+    let start_s = if is_transport_stream { packets[0][0] } else { 0.0 };
+    assert!(packets.len() >= 450, "{name}");
+    let convert_packet = |fields: &Vec<f64>| {
+        (Duration::from_secs_f64((fields[0] - start_s).max(0.0)), fields[2] as u64..(fields[2] + fields[1]) as u64)
     };
-    text.lines().filter(|line| !line.is_empty()).map(parse_line).collect()
+    packets.iter().map(convert_packet).collect()
 }
 
 /// Answers one range request, and stalls at the first byte that is not in `ranges`.
@@ -96,21 +102,129 @@ fn ffmpeg_starts_every_layout_from_the_first_segment() {
         let first_share = manifest.get_segment_range(0).end as f64 / bytes.len() as f64;
         assert!(first_share < 0.25, "{name}: {first_share}");
 
-        let url = start_server(bytes, list_ranges_before(&manifest, SEGMENT_END_TIMES[0]));
-        let play_time_s = SEGMENT_END_TIMES[0].as_secs_f64() / 2.0;
-        let options = format!("-rw_timeout 5000000 -threads 1 -i {url}{name} -t {play_time_s} -f framecrc -");
-        let frames = run_program("ffmpeg", directory, &options);
-        assert!(
-            frames.lines().filter(|line| line.starts_with("0,")).count() as f64 >= 25.0 * play_time_s - 3.0,
-            "{name}"
-        );
+        assert_ffmpeg_starts(directory, name, bytes, &manifest);
+    }
+}
+
+fn assert_ffmpeg_starts(directory: &Path, name: &str, bytes: Vec<u8>, manifest: &Manifest) {
+    let url = start_server(bytes, list_ranges_before(manifest, SEGMENT_END_TIMES[0]));
+    let play_time_s = SEGMENT_END_TIMES[0].as_secs_f64() / 2.0;
+    let options = format!("-rw_timeout 5000000 -threads 1 -i {url}{name} -t {play_time_s} -f framecrc -");
+    let frames = run_program("ffmpeg", directory, &options);
+    let frame_count = frames.lines().filter(|line| line.starts_with("0,")).count();
+    assert!(frame_count as f64 >= 25.0 * play_time_s - 3.0, "{name}");
+}
+
+#[test]
+fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_program("ffmpeg", directory, SOURCE_OPTIONS);
+    for (name, options, expected_type) in [
+        ("cues-last.mkv", "-c copy", MediaType::Matroska),
+        ("cues-first.mkv", "-c copy -reserve_index_space 4096", MediaType::Matroska),
+        ("recording.mkv", "-c copy -live 1", MediaType::Matroska),
+        ("web.webm", "-c:v libvpx -deadline realtime -cpu-used 16 -b:v 1M -c:a libopus", MediaType::WebM),
+        ("plain.ts", "-c copy", MediaType::MpegTs),
+        ("wrapping.ts", "-c copy -output_ts_offset 95435", MediaType::MpegTs),
+        ("camera.m2ts", "-c:v copy -c:a ac3", MediaType::MpegTs),
+    ] {
+        run_program("ffmpeg", directory, &format!("-i source.mp4 {options} {name}"));
+        let bytes = std::fs::read(directory.join(name)).unwrap();
+        let media = probe_bytes(&bytes).unwrap();
+        assert_eq!((media.media_type, media.has_slow_start), (expected_type, false), "{name}");
+        assert!((media.playback.unwrap().duration.as_secs_f64() - 20.0).abs() < 0.15, "{name}");
+        // A recording is valid wherever it ends.
+        let is_recording = expected_type == MediaType::MpegTs || name == "recording.mkv";
+        assert_eq!(probe_bytes(&bytes[..bytes.len() * 9 / 10]).is_ok(), is_recording, "{name}");
+        let manifest = build_manifest(&bytes);
+        assert_samples_are_in_time(&manifest, &list_packets(directory, name));
+        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 5, "{name}");
+
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..300 {
+            let mut damaged = bytes[..20_000].to_vec();
+            (0..20).for_each(|_| damaged[random.usize(..2000)] = random.u8(..));
+            if probe_bytes(&damaged).is_ok() {
+                build_manifest(&damaged);
+            }
+        }
+        assert_ffmpeg_starts(directory, name, bytes, &manifest);
+    }
+    let joined = std::fs::read(directory.join("plain.ts")).unwrap().repeat(2);
+    assert_eq!(probe_bytes(&joined).unwrap().playback.unwrap().duration, Duration::from_secs(40));
+}
+
+#[test]
+fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    run_program("ffmpeg", directory, SOURCE_OPTIONS);
+    for options in [
+        "-movflags empty_moov+default_base_moof -frag_duration 500000",
+        "-movflags empty_moov -frag_duration 700000",
+        "-frag_duration 500000",
+        "-movflags empty_moov+separate_moof+skip_trailer -frag_duration 500000",
+        "-movflags dash -frag_duration 500000",
+        "-movflags empty_moov+frag_every_frame",
+        "-f ismv",
+    ] {
+        run_program("ffmpeg", directory, &format!("-y -i source.mp4 -c copy {options} plain.mp4"));
+        let mut bytes = std::fs::read(directory.join("plain.mp4")).unwrap();
+        for edit in probe_bytes(&bytes).unwrap().index_edits.expect(options).into_iter().rev() {
+            bytes.splice(edit.range.start as usize..edit.range.end as usize, edit.bytes);
+        }
+        std::fs::write(directory.join("indexed.mp4"), &bytes).unwrap();
+        let media = probe_bytes(&bytes).unwrap();
+        assert_eq!((media.index_edits, media.has_slow_start), (None, false), "{options}");
+        for seek in ["", "-ss 3.9 -t 1", "-ss 13.3 -t 1"] {
+            let [plain, indexed] = ["plain", "indexed"].map(|name| {
+                let options = format!("-threads 1 {seek} -i {name}.mp4 -vsync passthrough -c:a copy -f framecrc -");
+                let frames = run_program("ffmpeg", directory, &options);
+                // How many audio packets precede the target differs.
+                frames.lines().filter(|line| !line.contains(" -")).map(str::to_owned).collect::<Vec<_>>()
+            });
+            assert!(plain.len() > 60 && plain == indexed, "{options} {seek}");
+        }
+        let manifest = build_manifest(&bytes);
+        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 10, "{options}");
+        assert_ffmpeg_starts(directory, "indexed.mp4", bytes, &manifest);
+    }
+}
+
+#[test]
+fn remuxed_file_gets_no_advice_to_remux() {
+    let directory = tempfile::tempdir().unwrap();
+    let chapter = |start: u32| format!("[CHAPTER]\nTIMEBASE=1/1\nSTART={start}\nEND={}\ntitle=part\n", start + 30);
+    std::fs::write(directory.path().join("chapters"), format!(";FFMETADATA1\n{}{}", chapter(0), chapter(30))).unwrap();
+    let video = "-f lavfi -i testsrc2=d=60:s=320x180,noise=alls=60:allf=t:enable=lt(t\\,3)";
+    for options in ["", "-i chapters -map_chapters 1", "-itsoffset 30 -f lavfi -i sine=d=30"] {
+        run_program("ffmpeg", directory.path(), &format!("-y {video} {options} -preset ultrafast clip.mp4"));
+        let bytes = std::fs::read(directory.path().join("clip.mp4")).unwrap();
+        assert!(!probe_bytes(&bytes).unwrap().has_slow_start, "{options}");
+    }
+}
+
+#[test]
+fn compact_sample_sizes_read_like_plain_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    run_program("ffmpeg", directory.path(), "-f lavfi -i sine=d=30 -b:a 16k clip.m4a");
+    let plain = std::fs::read(directory.path().join("clip.m4a")).unwrap();
+    let start = plain.windows(4).rposition(|kind| kind == b"stsz").unwrap();
+    let count = u32::from_be_bytes(plain[start + 12..start + 16].try_into().unwrap()) as usize;
+    for size_bytes in [1, 2] {
+        let sizes = plain[start + 16..].chunks(4).take(count).flat_map(|size| &size[4 - size_bytes..]);
+        let mut compact = plain.clone();
+        compact[start..start + 12].copy_from_slice(&[*b"stz2", [0; 4], [0, 0, 0, 8 * size_bytes as u8]].concat());
+        compact.splice(start + 16..start + 16 + count * size_bytes, sizes.copied());
+        assert_eq!(probe_bytes(&compact).unwrap(), probe_bytes(&plain).unwrap());
     }
 }
 
 #[test]
 fn parts_of_an_hls_stream_have_a_type_but_no_playback() {
     let directory = tempfile::tempdir().unwrap();
-    for options in ["-hls_segment_type fmp4 a.m3u8", "b.m3u8", "-vn c.m4a"] {
+    for options in ["-hls_segment_type fmp4 a.m3u8", "-vn c.m4a"] {
         run_program(
             "ffmpeg",
             directory.path(),
@@ -118,12 +232,9 @@ fn parts_of_an_hls_stream_have_a_type_but_no_playback() {
         );
     }
     let probe_file = |name| probe_bytes(&std::fs::read(directory.path().join(name)).unwrap()).unwrap();
-    for (name, media_type) in [
-        ("a.m3u8", MediaType::HlsPlaylist),
-        ("init.mp4", MediaType::Mp4),
-        ("a0.m4s", MediaType::Mp4Segment),
-        ("b0.ts", MediaType::MpegTs),
-    ] {
+    for (name, media_type) in
+        [("a.m3u8", MediaType::HlsPlaylist), ("init.mp4", MediaType::Mp4), ("a0.m4s", MediaType::Mp4Segment)]
+    {
         assert_eq!(probe_file(name), Media::from(media_type), "{name}");
     }
     assert_eq!(probe_file("c.m4a").media_type, MediaType::Mp4Audio);

@@ -5,7 +5,7 @@ use xorcast_proto::MediaType;
 use super::*;
 
 fn identify_bytes(bytes: &[u8], named_type: MediaType) -> MediaType {
-    probe_media(&mut Cursor::new(bytes), Some(named_type), GEOMETRY).unwrap().media_type
+    xorcast_media::identify_media(&mut Cursor::new(bytes), Some(named_type)).unwrap()
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! are available offline. Neither is needed to request a clip, and the copy can lag by a few seconds.
 
 mod events;
+mod names;
 mod posters;
 mod replicas;
 mod store;
@@ -16,9 +17,10 @@ use std::time::Duration;
 use futures_util::stream::{self, Stream};
 use tokio::sync::watch;
 use xorcast_coding::Listing;
-use xorcast_proto::{ListedClip, ListedFile, ListingSummary, MediaKind, MediaType, PieceMap, Rendition};
+use xorcast_proto::{ListedClip, ListedFile, ListingSummary, PieceMap, Rendition};
 
 pub use self::events::{CatalogEvent, CatalogEvents};
+pub(crate) use self::names::is_extension_of;
 use self::posters::PosterRequests;
 use self::replicas::Replicas;
 use self::store::CatalogStore;
@@ -120,19 +122,6 @@ impl Catalog {
         stream::unfold(self.0.state.subscribe(), async |mut state| Some((state.changed().await.ok()?, state)))
     }
 
-    /// Lists the IDs that `name` can mean, in the order in which to request them. It may add a file extension to an ID.
-    pub(crate) fn resolve_name<'a>(&self, name: &'a str) -> Vec<&'a str> {
-        let Some((clip_id, extension)) = name.rsplit_once('.').filter(|_| self.find_listed_clip(name).is_none()) else {
-            return vec![name];
-        };
-        match self.find_listed_clip(clip_id) {
-            Some(clip) if is_extension_of(extension, clip.original.media_type) => vec![clip_id],
-            // The clip may be too new for the listing.
-            None if is_extension_of(extension, MediaType::Opaque) => vec![name, clip_id],
-            _ => vec![name],
-        }
-    }
-
     pub(crate) fn set_fill_allowed(&self, is_allowed: bool) {
         self.0.state.send_if_modified(|state| std::mem::replace(&mut state.is_fill_allowed, is_allowed) != is_allowed);
     }
@@ -190,14 +179,4 @@ impl Catalog {
 fn describe_original(clip: &ListedClip) -> ClipVersion {
     let ListedFile { content, clip_hash, size_bytes, media_type, .. } = clip.original;
     ClipVersion { content, version: clip.version, clip_hash, size_bytes, media_type }
-}
-
-/// Any other suffix is part of a clip ID. Opaque content can be of any type, or the key of an encrypted HLS stream.
-pub(crate) fn is_extension_of(extension: &str, media_type: MediaType) -> bool {
-    let is_playable = |kind| matches!(kind, MediaKind::Video | MediaKind::Audio);
-    match (MediaType::from_extension(extension).map(MediaType::get_kind), media_type.get_kind()) {
-        (named, MediaKind::Opaque) => named.is_some() || extension == "key",
-        (Some(named), actual) => named == actual || (is_playable(named) && is_playable(actual)),
-        (None, _) => false,
-    }
 }

@@ -37,7 +37,7 @@ pub(super) struct VersionReader {
 
 impl VersionReader {
     /// Requests for the same version share a URL. When the one being read fails or is cancelled, another takes over.
-    async fn read_chunk(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub async fn read_chunk(&mut self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let key = VersionKey { clip_hash: self.version.clip_hash, content: Some(self.version.content) };
         loop {
             let error = match self.data.read_bytes(range.clone(), CHUNK_BYTES).await {

@@ -14,6 +14,7 @@
 mod access;
 mod body;
 mod catalog;
+mod hls;
 mod listener;
 mod names;
 mod pins;

@@ -3,14 +3,17 @@
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
+use xorcast_proto::MediaType;
+use xorcast_proto::hls_archive::ENTRY_NAME;
 
+use super::hls;
 use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use crate::catalog::is_extension_of;
 use crate::{RefusalReason, RequestError};
 
-/// `name` is a clip ID, or one with a file extension that suits the clip, as in an HLS playlist.
+/// `name` is a clip ID, one with a file extension that suits the clip, or that of an HLS video with a file's path.
 pub(super) async fn serve_named_clip(
     context: &RouteContext,
     request: &Parts,
@@ -18,18 +21,32 @@ pub(super) async fn serve_named_clip(
 ) -> Result<Response, HttpError> {
     let catalog = context.source.get_catalog();
     let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
+    let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
     if let Some(version) = context.find_version_for_head(request, clip_ids[0]) {
-        return Ok(build_response_head(request, version.into())?.into_response(None));
+        return Ok(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_ids[0])) {
+            true => hls::redirect_to_version(context, &version, get_file_path(clip_ids[0]).unwrap_or(ENTRY_NAME)),
+            false => build_response_head(request, version.into())?.into_response(None),
+        });
     }
     for clip_id in clip_ids {
         let (version, data) = match context.request_current_version(clip_id).await {
             Err(RequestError::Refused { reason: RefusalReason::UnknownClip, .. }) => continue,
             result => result?,
         };
-        if name.get(clip_id.len() + 1..).is_none_or(|extension| is_extension_of(extension, version.media_type)) {
-            // A response without a body drops `data`, which cancels a download that nobody else reads.
+        let (file_path, extension) = (get_file_path(clip_id), name[clip_id.len()..].strip_prefix('.'));
+        if extension.is_some_and(|extension| !is_extension_of(extension, version.media_type)) {
+            continue;
+        }
+        let pin = Pin { kind: PinKind::Download, clip_id: clip_id.to_owned(), version, data };
+        if version.media_type == MediaType::HlsPlaylist
+            && hls::read_index(&mut context.open_reader(version, pin.data.clone())).await?.is_some()
+        {
+            drop(context.pins.acquire_pin(Pin { kind: PinKind::Version, ..pin }));
+            return Ok(hls::redirect_to_version(context, &version, file_path.unwrap_or(ENTRY_NAME)));
+        }
+        if file_path.is_none() {
+            // A response without a body drops `pin`, which cancels a download that nobody else reads.
             let head = build_response_head(request, version.into())?;
-            let pin = Pin { kind: PinKind::Download, clip_id: clip_id.to_owned(), version, data };
             let reader = head.has_body().then(|| context.open_pinned_reader(pin));
             return Ok(head.into_response(reader));
         }

@@ -62,7 +62,11 @@ impl RouteContext {
     }
 
     pub fn open_pinned_reader(&self, pin: Pin) -> VersionReader {
-        let (version, data, registry) = (pin.version, pin.data.clone(), self.registry.clone());
-        VersionReader { version, data, registry, _pin: Some(self.pins.acquire_pin(pin)) }
+        let reader = self.open_reader(pin.version, pin.data.clone());
+        VersionReader { _pin: Some(self.pins.acquire_pin(pin)), ..reader }
+    }
+
+    pub fn open_reader(&self, version: ClipVersion, data: VersionData) -> VersionReader {
+        VersionReader { version, data, registry: self.registry.clone(), _pin: None }
     }
 }

@@ -2,12 +2,13 @@
 
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
+use xorcast_proto::{MediaType, hls_archive};
 
 use super::body::{VersionReader, build_full_body};
+use super::hls;
 use super::pins::{Pin, PinKind};
-use super::response::{HttpError, Response, ResponseHead, VALID_HEADERS, build_response_head};
+use super::response::{HttpError, Response, VALID_HEADERS, build_response_head};
 use super::source::RouteContext;
-use crate::ClipVersion;
 use crate::urls::VersionKey;
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
@@ -31,20 +32,23 @@ pub(super) async fn serve_version(
         None if is_catalog_url => {
             let listed = context.source.get_catalog().and_then(|catalog| catalog.find_listed_version(key));
             let (clip_id, version) = listed.ok_or_else(build_outdated_error)?;
-            let head = build_file_head(request, version, file_path)?;
-            if !head.has_body() {
-                return Ok(head.into_response(None));
+            if version.media_type != MediaType::HlsPlaylist {
+                let head = build_response_head(request, version.into())?;
+                if !head.has_body() {
+                    return Ok(head.into_response(None));
+                }
+            } else if request.method == Method::HEAD && file_path == hls_archive::ENTRY_NAME {
+                return Ok(hls::describe_entry(version));
             }
             open_listed_version(context, key, clip_id).await?
         }
         None => open_held_version(context, key)?,
     };
-    Ok(build_file_head(request, reader.version, file_path)?.into_response(Some(reader)))
-}
-
-/// A clip is one file, whatever `_file_path` is.
-fn build_file_head(request: &Parts, version: ClipVersion, _file_path: &str) -> Result<ResponseHead, HttpError> {
-    build_response_head(request, version.into())
+    match reader.version.media_type {
+        MediaType::HlsPlaylist => hls::serve_file(context, request, reader, file_path).await,
+        // Any other clip is one file, whatever `file_path` is.
+        _ => Ok(build_response_head(request, reader.version.into())?.into_response(Some(reader))),
+    }
 }
 
 fn open_held_version(context: &RouteContext, key: VersionKey) -> Result<VersionReader, HttpError> {
@@ -52,7 +56,7 @@ fn open_held_version(context: &RouteContext, key: VersionKey) -> Result<VersionR
     let (version, data) = context.registry.find_data(key).ok_or_else(not_found)?;
     match data.get_error() {
         Some(error) => Err(error.into()),
-        None => Ok(VersionReader { version, data, registry: context.registry.clone(), _pin: None }),
+        None => Ok(context.open_reader(version, data)),
     }
 }
 

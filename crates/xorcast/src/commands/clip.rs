@@ -7,7 +7,8 @@ use anyhow::ensure;
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
-    Draft, Editor, EditorError, Selection, parse_clock_duration, read_forecast, select_new_clips, select_stored_clips,
+    Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast, select_new_clips,
+    select_stored_clips,
 };
 use xorcast_proto::validate_weight;
 
@@ -23,12 +24,13 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Publish files and directories, all or none. A file with the ID of an existing clip becomes its new version.
+    /// Publish files and directories. A file with the ID of an existing clip becomes its new version.
     Publish {
-        /// Files, or directories with their subdirectories. Hidden and CSV files in directories are skipped.
+        /// Files, or directories with their subdirectories. An HLS video is one clip. Hidden and CSV files are skipped.
         #[arg(required = true)]
         paths: Vec<PathBuf>,
-        /// The ID of a single clip [default: the file's path within the directory, without the extension]
+        /// The ID of a single clip [default: the file's path within the directory, without the extension; for an
+        /// HLS video, the name of its directory]
         #[arg(long, allow_hyphen_values = true)]
         id: Option<String>,
         /// Expected popularity, on any scale from 0 [default: the clip's last weight, or the catalog's mean]
@@ -42,6 +44,7 @@ enum Action {
     /// Publish a new version of an existing clip.
     Replace {
         clip_id: String,
+        /// A file, or the directory of an HLS video.
         file: PathBuf,
         #[command(flatten)]
         options: FileOptions,
@@ -102,7 +105,7 @@ struct DetailOptions {
 struct FileOptions {
     #[command(flatten)]
     details: DetailOptions,
-    /// The duration of files that state none. MP4 and MOV files state theirs.
+    /// The duration of files that state none. MP4, MOV, WebM, MKV, MPEG-TS and HLS videos have theirs.
     #[arg(long, value_name = "SECONDS", allow_negative_numbers = true, value_parser = parse_clock_duration)]
     duration: Option<Duration>,
     /// Let a file replace another kind of content, such as an image that replaces a video.
@@ -134,7 +137,6 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
         Action::Replace { clip_id, file, options } => {
             let is_listed = editor.api.list_clips().await?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
-            ensure!(!file.is_dir(), "{} is a directory; expected a file", file.display());
             publish_files(editor, &[file], Some(clip_id), None, options).await?
         }
         Action::Update { clip_id, details } => {
@@ -149,7 +151,7 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { clip_ids } => {
-            editor.api.take_down_clips(&clip_ids).await?;
+            let clip_ids = editor.take_down_clips(&clip_ids).await?;
             return api.print_result(&clip_ids, |ids| format_table(["TAKEN DOWN"], ids.iter().map(|id| [id.clone()])));
         }
         Action::Forecast { file, id, weight } => {
@@ -177,7 +179,10 @@ async fn publish_files(
     FileOptions { details, duration, allow_type_change }: FileOptions,
 ) -> anyhow::Result<Vec<Clip>> {
     let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
-    let drafts = select_new_clips(paths, &selection)?;
+    let NewClips { drafts, skipped_files } = select_new_clips(paths, &selection)?;
+    if !skipped_files.is_empty() {
+        eprintln!("warning: these files are in no clip: {skipped_files:?}");
+    }
     if let Some(path) = selection.table.filter(|_| drafts.iter().any(|draft| draft.forecast_weight.is_some())) {
         for draft in drafts.iter().filter(|draft| draft.forecast_weight.is_none()) {
             eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);

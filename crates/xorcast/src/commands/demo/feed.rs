@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use xorcast_editor::{Draft, Editor, Selection, select_new_clips};
+use anyhow::Result;
+use xorcast_editor::{Draft, Editor, Selection, count_clip_bytes, select_new_clips};
 use xorcast_harness::{FanPage, LocalCluster};
 use xorcast_net::Scope;
 use xorcast_phone::Phone;
@@ -29,10 +29,9 @@ impl Videos {
     pub fn select(directory: &Path) -> Result<Self> {
         anyhow::ensure!(directory.is_dir(), "--clips is {}; expected a directory", directory.display());
         let selection = Selection { poster: Some(directory.to_owned()), ..Selection::default() };
-        let (drafts, mut max_size_bytes) = (select_new_clips(&[directory.to_owned()], &selection)?, 0);
+        let (drafts, mut max_size_bytes) = (select_new_clips(&[directory.to_owned()], &selection)?.drafts, 0);
         for path in drafts.iter().filter_map(|draft| draft.file.as_ref()) {
-            let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
-            max_size_bytes = max_size_bytes.max(metadata.len());
+            max_size_bytes = max_size_bytes.max(count_clip_bytes(path)?);
         }
         Ok(Self { drafts, max_size_bytes })
     }

@@ -1,6 +1,6 @@
-//! Real videos, low renditions, posters and HLS.
+//! Real videos, low renditions and posters.
 
-use xorcast_proto::MediaType;
+use xorcast_proto::{Geometry, MediaType};
 
 use super::*;
 
@@ -123,43 +123,59 @@ async fn stored_clips_get_segments_only_by_the_command_and_outside_a_match() -> 
 }
 
 #[tokio::test]
-async fn hls_directory_plays_as_it_was_published() -> Result<()> {
+async fn directory_yields_its_videos_and_no_junk() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
+    let junk = "Thumbs.db DESKTOP.INI __MACOSX/a.mp4 a.mp4:Zone.Identifier ~$list.xlsx list.xlsx camera.THM \
+        next.mp4.part cluster.toml secrets/editor.token player.m3u";
+    junk.split_whitespace().try_for_each(|name| editor.write_file(&format!("clips/{name}"), "#EXTM3U\ncamera.avi"))?;
+    let names = ["camera.avi", "encoder.flv", "phone.3gp", "sound.wav", "web.ogv"];
+    for name in names {
+        let codec = if name.ends_with("3gp") { "-c:a aac" } else { "" };
+        editor.run_ffmpeg(&format!("-f lavfi -i testsrc2=d=1:s=176x144 -f lavfi -i sine=d=1 {codec} clips/{name}"))?;
+    }
+    editor.run_line("publish clips").await?;
+    let (clips, phone) = (editor.list_entries().await?, editor.start_phone(0).await?);
+    assert_eq!(Vec::from_iter(clips.iter().map(|clip| &clip.clip_id)), ["camera", "encoder", "phone", "sound", "web"]);
+    for name in names {
+        let bytes = fetch_bytes(&format!("{}/clips/{name}", phone.get_gateway_url())).await?;
+        assert!(bytes == fs::read(editor.get_path(&format!("clips/{name}")))?, "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn fragmented_file_gets_an_index_unless_it_is_stored_without_one() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("new.mp4", 30, "-preset ultrafast -crf 5 -movflags empty_moov -frag_duration 500000")?;
+    let content = fs::read(editor.get_path("new.mp4"))?;
+    let old = ClipContent { clip_id: "old".into(), content: content.clone().into(), forecast_weight: 1.0 };
+    editor.cluster.operator.publish_clips([old]).await?;
+    for line in ["publish new.mp4", "publish new.mp4", "publish new.mp4 --id old"] {
+        editor.run_line(line).await?;
+    }
+    let [new, old] = <[Clip; 2]>::try_from(editor.list_entries().await?).unwrap();
+    assert_eq!((new.version, old.version, old.size_bytes), (1, 1, content.len() as u64));
+    assert!(new.size_bytes > old.size_bytes);
     let phone = editor.start_phone(0).await?;
-    editor.create_video("source.mp4", 4, "-g 25")?;
-    for (name, options) in [
-        ("ts", ""),
-        ("fmp4", "-hls_segment_type fmp4"),
-        ("single file", "-hls_flags single_file"),
-        ("encrypted", "-hls_enc 1 -hls_enc_key 0123456789abcdef"),
-    ] {
-        let directory = editor.get_path(&format!("hls/{name}"));
-        fs::create_dir_all(&directory)?;
-        run_ffmpeg(
-            &directory,
-            &format!("-i ../../source.mp4 -c copy -hls_time 1 -hls_playlist_type vod {options} index.m3u8"),
-        )?;
-    }
-    editor.run_line("publish hls").await?;
-    let (url, directory) = (format!("{}/clips", phone.get_gateway_url()), editor.get_path(""));
-    let hash_frames = async |input: String| {
-        let (directory, options) = (directory.clone(), format!("-i {input} -map 0:v -vsync passthrough -f md5 -"));
-        tokio::task::spawn_blocking(move || run_ffmpeg(&directory, &options)).await?
-    };
-    let expected = hash_frames("source.mp4".into()).await?;
-    for name in ["ts", "fmp4", "single%20file", "encrypted"] {
-        assert_eq!(hash_frames(format!("{url}/{name}/index.m3u8")).await?, expected, "{name}");
-    }
-    for (path, status, media_type) in [
-        ("ts/index.m3u8", 200, "application/vnd.apple.mpegurl"),
-        ("ts/index0.ts", 200, "video/mp2t"),
-        ("ts/index.jpg", 404, "text/plain; charset=utf-8"),
-        ("ts/index.v2", 404, "text/plain; charset=utf-8"),
-        ("ts/absent.ts", 404, "text/plain; charset=utf-8"),
-    ] {
-        let response = build_loopback_client().get(format!("{url}/{path}")).send().await?;
-        assert_eq!((response.status().as_u16(), response.headers()["content-type"].to_str()?), (status, media_type));
-    }
+    let url = format!("{}/clips/new", phone.get_gateway_url());
+    assert_eq!(editor.hash_frames(&url).await?, editor.hash_frames("new.mp4").await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn catalog_that_exceeds_one_request_is_published_by_one_command() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    // Each stripe of each segment has a hash in the manifest.
+    let geometry = Geometry { symbol_bytes: 64, stripe_count: 1024 };
+    let editor = Editor::start_with_venue(VenueParameters { geometry, ..VenueParameters::reference(50) }).await?;
+    let clip_count = 130;
+    (0..clip_count)
+        .try_for_each(|index| editor.write_file(&format!("clips/{index}"), &format!("{index:4}").repeat(400_000)))?;
+    editor.run_line("publish clips --duration 1:00").await?;
+    assert_eq!(editor.list_entries().await?.len(), clip_count);
+    let logs = editor.read_coordinator_logs()?;
+    assert!(logs.lines().filter(|line| line.contains("POST") && line.contains("/v1/clips")).count() > 1, "{logs}");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The editor's commands against a cluster of real processes.
 
+mod hls;
 mod media;
 mod phone_catalog;
 
@@ -20,10 +21,11 @@ use crate::{XORCAST, acquire_cluster_permit};
 const PHONE: PhoneId = PhoneId(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Returns the standard output.
+/// Returns the standard output. In `options`, `|` stands for a space within an argument.
 fn run_ffmpeg(directory: &Path, options: &str) -> Result<String> {
     let mut command = std::process::Command::new("ffmpeg");
-    let output = command.args(["-v", "error"]).args(options.split_whitespace()).current_dir(directory).output()?;
+    let arguments = options.split_whitespace().map(|argument| argument.replace('|', " "));
+    let output = command.args(["-v", "error"]).args(arguments).current_dir(directory).output()?;
     ensure!(output.status.success(), String::from_utf8(output.stderr)?);
     Ok(String::from_utf8(output.stdout)?)
 }
@@ -39,8 +41,11 @@ struct Editor {
 
 impl Editor {
     async fn start() -> Result<Self> {
-        let options =
-            ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, VenueParameters::reference(50)) };
+        Self::start_with_venue(VenueParameters::reference(50)).await
+    }
+
+    async fn start_with_venue(venue: VenueParameters) -> Result<Self> {
+        let options = ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, venue) };
         Ok(Self { cluster: LocalCluster::start(options).await?, directory: tempfile::tempdir()? })
     }
 
@@ -55,6 +60,17 @@ impl Editor {
 
     fn run_ffmpeg(&self, options: &str) -> Result<String> {
         run_ffmpeg(self.directory.path(), options)
+    }
+
+    /// `input` is a path or a URL. The result has a hash for the video, and one for any audio.
+    async fn hash_frames(&self, input: &str) -> Result<String> {
+        let (directory, options) = (self.get_path(""), format!("-i {input} -vsync passthrough -f streamhash -"));
+        tokio::task::spawn_blocking(move || run_ffmpeg(&directory, &options)).await?
+    }
+
+    fn read_coordinator_logs(&self) -> Result<String> {
+        let nodes = self.cluster.list_nodes(ProcessKind::Coordinator).into_iter();
+        nodes.map(|id| Ok(fs::read_to_string(self.cluster.get_data_directory(id).with_extension("log"))?)).collect()
     }
 
     fn create_video(&self, name: &str, duration_s: u32, options: &str) -> Result<String> {
@@ -127,9 +143,7 @@ async fn editor_publishes_replaces_reweights_and_takes_down_clips() -> Result<()
     editor.run_command(&["take-down", "half 1/save.v2"]).await?;
     assert_eq!(editor.list_clips().await?, json!({ "goal": [2, 3, 7.0], unusual_id: [1, 3, 0.5] }));
     assert!(editor.run_command(&["list"]).await?.contains(unusual_id));
-    let logs = editor.cluster.list_nodes(ProcessKind::Coordinator).into_iter();
-    let logs = logs.map(|id| fs::read_to_string(editor.cluster.get_data_directory(id).with_extension("log")));
-    let logs = logs.collect::<Result<String, _>>()?;
+    let logs = editor.read_coordinator_logs()?;
     assert!(logs.lines().any(|line| line.contains("/v1/takedowns") && line.contains("half 1/save.v2")), "{logs}");
     Ok(())
 }

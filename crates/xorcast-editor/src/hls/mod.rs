@@ -1,0 +1,10 @@
+//! An HLS video, with MPEG-TS or CMAF segments, as one clip (journal/one-video-one-clip.md).
+
+mod archive;
+mod playlist;
+mod variants;
+
+pub(crate) use archive::build_archive;
+pub use playlist::HlsError;
+pub(crate) use playlist::{PlaylistFile, resolve_uri};
+pub(crate) use variants::list_variants;

@@ -1,0 +1,189 @@
+//! Finds the clips at or below a path, and their default IDs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use walkdir::{DirEntry, WalkDir};
+use xorcast_proto::{MediaKind, MediaType};
+
+use crate::EditorError;
+use crate::hls::{PlaylistFile, resolve_uri};
+
+/// Files and directories that an operating system or a file server creates and hides, in lower case.
+const SYSTEM_NAMES: [&str; 9] = [
+    "thumbs.db",
+    "ehthumbs.db",
+    "desktop.ini",
+    "$recycle.bin",
+    "system volume information",
+    "__macosx",
+    "icon\r",
+    "@eadir",
+    "lost+found",
+];
+/// Spreadsheets, configuration and secrets, unfinished copies, and the files that cameras and editing tools add.
+const SKIPPED_EXTENSIONS: [&str; 22] = [
+    "tsv",
+    "xls",
+    "xlsx",
+    "ods",
+    "numbers",
+    "toml",
+    "token",
+    "pem",
+    "log",
+    "part",
+    "crdownload",
+    "tmp",
+    "bak",
+    "lnk",
+    "xmp",
+    "thm",
+    "lrv",
+    "aae",
+    "prproj",
+    "m3u",
+    "m3u8",
+    "mpd",
+];
+/// The names that packagers give a playlist. They say nothing about the video.
+const GENERIC_PLAYLIST_NAMES: [&str; 10] =
+    ["index", "master", "main", "playlist", "manifest", "prog_index", "stream", "video", "out", "output"];
+
+#[derive(Default)]
+pub(crate) struct Listing {
+    /// Each clip's default ID and its file. That of an HLS video is its main playlist.
+    pub(crate) clips: Vec<(String, PathBuf)>,
+    /// The files in an HLS video's directory that no playlist names, each with that video's ID.
+    pub(crate) companions: Vec<(String, PathBuf)>,
+    /// The other files that are no clips, but that the editor can see.
+    pub(crate) skipped: Vec<PathBuf>,
+    /// The path is itself one clip: a file, or the directory of an HLS video.
+    pub(crate) is_one_clip: bool,
+}
+
+/// A clip's ID is its path relative to the directory `path`, without the extension.
+/// An HLS video that has a directory of its own takes that directory's name.
+pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
+    if path.is_file() {
+        let clip_id = match convert_name(path, path.file_stem())? {
+            name if is_playlist(path) && is_generic(name) => get_directory_name(path)?,
+            name => name.to_owned(),
+        };
+        return Ok(Listing { clips: vec![(clip_id, path.to_owned())], is_one_clip: true, ..Listing::default() });
+    }
+    let mut files = list_files(path)?;
+    let playlists = remove_playlist_members(&mut files);
+    let mut directory_ids = BTreeMap::new();
+    for name in playlists.iter().filter(|name| has_own_directory(name, &playlists, &files)) {
+        let clip_id = match split_directory(name).0 {
+            "" => get_directory_name(&files[name])?,
+            directory => directory.to_owned(),
+        };
+        directory_ids.insert(split_directory(name).0, clip_id);
+    }
+    let mut listing = Listing::default();
+    for (name, file) in files {
+        let (directory, file_name) = split_directory(&name);
+        let stem = Path::new(&name).with_extension("").to_string_lossy().into_owned();
+        let mut ancestors = Path::new(directory).ancestors();
+        if playlists.contains(&name) {
+            listing.clips.push((directory_ids.get(directory).cloned().unwrap_or(stem), file));
+        } else if let Some(clip_id) = ancestors.find_map(|ancestor| directory_ids.get(ancestor.to_str()?)) {
+            listing.companions.push((clip_id.clone(), file));
+        } else if has_extension(file_name, "mpd") && playlists.iter().all(|other| split_directory(other).0 != directory)
+        {
+            return Err(EditorError::DashManifest(file));
+        } else if SKIPPED_EXTENSIONS.iter().any(|extension| has_extension(file_name, extension)) {
+            listing.skipped.push(file);
+        } else {
+            listing.clips.push((stem, file));
+        }
+    }
+    listing.is_one_clip = directory_ids.contains_key("") && listing.clips.len() == 1;
+    Ok(listing)
+}
+
+/// Maps each file's path within `directory`, with `/` between its components, to its full path.
+fn list_files(directory: &Path) -> Result<BTreeMap<String, PathBuf>, EditorError> {
+    let is_hidden = |entry: &DirEntry| {
+        let name = entry.file_name().to_string_lossy().to_lowercase();
+        SYSTEM_NAMES.contains(&name.as_str())
+            || [".", "~$"].iter().any(|prefix| name.starts_with(prefix))
+            || ["~", "zone.identifier", ".csv"].iter().any(|suffix| name.ends_with(suffix))
+    };
+    let (entries, mut files) = (WalkDir::new(directory).follow_links(true).into_iter(), BTreeMap::new());
+    for entry in entries.filter_entry(|entry| entry.depth() == 0 || !is_hidden(entry)) {
+        let entry = entry.map_err(EditorError::Walk)?;
+        if entry.file_type().is_file() {
+            let names = entry.path().iter().skip(entry.path().iter().count() - entry.depth());
+            let names = names.map(|name| convert_name(entry.path(), Some(name))).collect::<Result<Vec<_>, _>>()?;
+            files.insert(names.join("/"), entry.into_path());
+        }
+    }
+    Ok(files)
+}
+
+/// Removes the files that an HLS playlist names, and returns the playlists that remain.
+fn remove_playlist_members(files: &mut BTreeMap<String, PathBuf>) -> BTreeSet<String> {
+    let (mut playlists, mut members) = (BTreeSet::new(), BTreeSet::new());
+    for (name, file) in files.iter().filter(|(_, file)| is_playlist(file)) {
+        // Checking a clip reports what is wrong with its playlist.
+        match PlaylistFile::read(file) {
+            Ok(playlist) => members.extend(playlist.list_uris().iter().filter_map(|uri| resolve_uri(name, uri).ok())),
+            Err(_) if has_extension(name, "m3u") => continue,
+            Err(_) => {}
+        }
+        playlists.insert(name.clone());
+    }
+    files.retain(|name, _| !members.contains(name));
+    &playlists - &members
+}
+
+/// A directory is one video if it has one main playlist, with a generic name or without other videos beside it.
+fn has_own_directory(playlist: &str, playlists: &BTreeSet<String>, files: &BTreeMap<String, PathBuf>) -> bool {
+    let (directory, file_name) = split_directory(playlist);
+    let is_whole_video = |name: &&String| {
+        let media_type = MediaType::from_path(Path::new(name));
+        let is_segment = matches!(media_type, MediaType::MpegTs | MediaType::Mp4Segment);
+        media_type.get_kind() == MediaKind::Video && !is_segment
+    };
+    let mut neighbors =
+        files.range(directory.to_owned()..).map(|(name, _)| name).take_while(|name| name.starts_with(directory));
+    let has_other_playlist = playlists.iter().any(|other| other != playlist && split_directory(other).0 == directory);
+    !has_other_playlist
+        && (is_generic(file_name.rsplit_once('.').map_or(file_name, |(stem, _)| stem))
+            || !neighbors.any(|name| {
+                Path::new(name).starts_with(directory)
+                    && name != playlist
+                    && (is_whole_video(&name) || playlists.contains(name))
+            }))
+}
+
+fn is_playlist(path: &Path) -> bool {
+    MediaType::from_path(path) == MediaType::HlsPlaylist
+}
+
+fn is_generic(stem: &str) -> bool {
+    GENERIC_PLAYLIST_NAMES.iter().any(|name| name.eq_ignore_ascii_case(stem))
+}
+
+fn has_extension(name: &str, extension: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, actual)| actual.eq_ignore_ascii_case(extension))
+}
+
+fn split_directory(name: &str) -> (&str, &str) {
+    name.rsplit_once('/').unwrap_or(("", name))
+}
+
+/// Returns the name of the directory that holds `file`, also if the path spells it `.` or `..`.
+fn get_directory_name(file: &Path) -> Result<String, EditorError> {
+    let directory = file.with_file_name(".");
+    let directory =
+        if directory.file_name().is_some() { directory } else { directory.canonicalize().unwrap_or(directory) };
+    convert_name(file, directory.file_name()).map(str::to_owned)
+}
+
+fn convert_name<'a>(path: &Path, name: Option<&'a std::ffi::OsStr>) -> Result<&'a str, EditorError> {
+    name.and_then(|name| name.to_str()).ok_or_else(|| EditorError::InvalidName(path.to_owned()))
+}

@@ -1,0 +1,137 @@
+//! Walks the element headers of a Matroska or WebM file, and records when a player reads each part.
+//!
+//! The walk is flat, so a segment or cluster needs no size. A live recording states none, and no duration either.
+
+use std::io::{BufReader, Read, Seek};
+use std::time::Duration;
+
+use mkv_element::io::blocking_impl::{ReadElement, ReadFrom};
+use mkv_element::prelude::{
+    self as element, Block, BlockGroup, Cluster, Element, Header, Info, Segment, SimpleBlock, Timestamp,
+    TimestampScale, VInt64, Void,
+};
+use xorcast_proto::{Geometry, Playback};
+
+use crate::{MAX_DURATION, MediaError, ReadOrder};
+
+/// The 8-byte encoding of an unknown size, which the parser reports as a number.
+const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
+/// A number has at most this many bytes.
+const MAX_NUMBER_BYTES: u64 = 8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum MatroskaError {
+    #[error("an element ends at byte {end}, but the file has {size_bytes} bytes")]
+    ElementExceedsFile { end: u64, size_bytes: u64 },
+    #[error("there is no valid element at byte {0}")]
+    InvalidElement(u64),
+    #[error("it has no frames")]
+    NoFrames,
+}
+
+struct Walker<R> {
+    reader: BufReader<R>,
+    order: ReadOrder,
+    /// The end of the segment, or of the file.
+    end: u64,
+    is_live_recording: bool,
+    /// The bytes from here on have not been recorded.
+    recorded_end: u64,
+    tick_ns: u64,
+    stated_duration_ticks: f64,
+    cluster_ticks: u64,
+    first_block_ticks: Option<u64>,
+    last_time: Duration,
+}
+
+/// Returns `None` for a file of one frame.
+pub(crate) fn read_playback(
+    file: &mut (impl Read + Seek),
+    size_bytes: u64,
+    geometry: Geometry,
+) -> Result<Option<Playback>, MediaError> {
+    file.rewind()?;
+    let mut walker = Walker {
+        reader: BufReader::new(file),
+        order: ReadOrder::new(size_bytes),
+        end: size_bytes,
+        is_live_recording: false,
+        recorded_end: 0,
+        tick_ns: TimestampScale::default().0,
+        stated_duration_ticks: 0.0,
+        cluster_ticks: 0,
+        first_block_ticks: None,
+        last_time: Duration::ZERO,
+    };
+    let mut position = 0;
+    while position < walker.end {
+        position = match walker.read_element(position) {
+            Ok(next_position) => next_position,
+            // A recorder can stop anywhere.
+            Err(MediaError::Matroska(_)) if walker.is_live_recording => break,
+            Err(error) => return Err(error),
+        };
+    }
+    let first_ticks = walker.first_block_ticks.ok_or(MatroskaError::NoFrames)?;
+    let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
+    let duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default().max(walker.last_time);
+    let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
+    Ok(is_valid.then(|| walker.order.build_playback(geometry, duration).0))
+}
+
+impl<R: Read + Seek> Walker<R> {
+    /// Reads the element at `start`, where the reader is. Returns the position of the next element or first child.
+    fn read_element(&mut self, start: u64) -> Result<u64, MediaError> {
+        let wrap_error = |_| MatroskaError::InvalidElement(start);
+        let header = Header::read_from(&mut self.reader).map_err(wrap_error)?;
+        let body_start = self.reader.stream_position()?;
+        let is_unsized = header.size.is_unknown || *header.size == UNKNOWN_SIZE;
+        let end = if is_unsized { self.end } else { body_start + *header.size };
+        if end > self.end && !(self.is_live_recording && header.id == Cluster::ID) {
+            return Err(MatroskaError::ElementExceedsFile { end, size_bytes: self.end }.into());
+        }
+        let is_number = *header.size <= MAX_NUMBER_BYTES;
+        match header.id {
+            Segment::ID => {
+                (self.end, self.is_live_recording) = (end, is_unsized);
+                return Ok(body_start);
+            }
+            Info::ID | Cluster::ID | BlockGroup::ID => return Ok(body_start),
+            TimestampScale::ID if is_number => {
+                self.tick_ns = TimestampScale::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+            }
+            element::Duration::ID if is_number => {
+                self.stated_duration_ticks =
+                    element::Duration::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+            }
+            Timestamp::ID if is_number => {
+                self.cluster_ticks = Timestamp::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+            }
+            SimpleBlock::ID | Block::ID => {
+                let time = self.read_block_time().map_err(wrap_error)?;
+                self.order.record_samples(self.recorded_end..end, |_| time);
+                (self.recorded_end, self.last_time) = (end, self.last_time.max(time));
+            }
+            Void::ID => self.recorded_end = end,
+            // Only the segment's children have IDs of 4 bytes. A player reads the cues and tags when it opens the file.
+            id if self.first_block_ticks.is_none() || id.as_encoded() >= 1 << 24 => {
+                self.order.record_header(start..end, Duration::ZERO);
+                self.recorded_end = end;
+            }
+            _ => {}
+        }
+        let position = self.reader.stream_position()?;
+        self.reader.seek_relative(end as i64 - position as i64)?;
+        Ok(end)
+    }
+
+    /// A block starts with its track number and its time relative to the cluster.
+    fn read_block_time(&mut self) -> mkv_element::Result<Duration> {
+        let mut relative_ticks = [0; 2];
+        VInt64::read_from(&mut self.reader)?;
+        self.reader.read_exact(&mut relative_ticks)?;
+        let ticks = self.cluster_ticks.saturating_add_signed(i16::from_be_bytes(relative_ticks).into());
+        let elapsed_ticks = ticks.saturating_sub(*self.first_block_ticks.get_or_insert(ticks));
+        Ok(Duration::from_nanos(elapsed_ticks.saturating_mul(self.tick_ns)))
+    }
+}

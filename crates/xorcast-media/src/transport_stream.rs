@@ -1,0 +1,97 @@
+//! Reads the timestamps of an MPEG transport stream, which has neither an index nor a stated duration.
+
+use std::collections::BTreeMap;
+use std::io::{BufReader, Read, Seek};
+use std::time::Duration;
+
+use mpeg2ts_reader::packet::Packet;
+use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
+use xorcast_proto::{Geometry, Playback};
+
+use crate::{MAX_DURATION, ReadOrder};
+
+/// ffmpeg reads this many bytes from the end to find the duration, before it plays.
+const DURATION_PROBE_BYTES: u64 = 250_000;
+/// ISO 13818-1 lets a multiplexer send one stream this much earlier than another.
+const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
+/// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
+const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// The packets of one elementary stream that have a decode time.
+#[derive(Default)]
+struct Timeline {
+    is_video: bool,
+    last_timestamp: u64,
+    /// The last step that was no discontinuity.
+    step_ticks: u64,
+    /// Each packet's offset, and its ticks since the first one.
+    points: Vec<(u64, u64)>,
+}
+
+impl Timeline {
+    fn add_timestamp(&mut self, offset: u64, timestamp: u64) {
+        let step_ticks = timestamp.wrapping_sub(self.last_timestamp) & Timestamp::MAX.value();
+        if step_ticks <= MAX_STEP_TICKS && !self.points.is_empty() {
+            self.step_ticks = step_ticks;
+        }
+        self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
+        self.last_timestamp = timestamp;
+    }
+}
+
+/// Returns `None` for a file without two timestamps.
+pub(crate) fn read_playback(
+    file: &mut (impl Read + Seek),
+    size_bytes: u64,
+    geometry: Geometry,
+) -> std::io::Result<Option<Playback>> {
+    let timelines = read_timelines(file, size_bytes)?.into_values();
+    let timeline = timelines.max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or_default();
+    let convert_ticks = |ticks: u64| Duration::from_secs(ticks) / Timestamp::TIMEBASE as u32;
+    let duration = convert_ticks(timeline.points.last().map_or(0, |(_, ticks)| ticks + timeline.step_ticks));
+    if duration.is_zero() || duration > MAX_DURATION {
+        return Ok(None);
+    }
+    let (mut order, mut start) = (ReadOrder::new(size_bytes), 0);
+    let ends = timeline.points.iter().skip(1).map(|&(offset, _)| offset).chain([size_bytes]);
+    for (&(_, ticks), end) in timeline.points.iter().zip(ends) {
+        order.record_samples(start..end, |_| convert_ticks(ticks).saturating_sub(MAX_STREAM_SKEW));
+        start = end;
+    }
+    order.record_header(size_bytes.saturating_sub(DURATION_PROBE_BYTES)..size_bytes, Duration::ZERO);
+    Ok(Some(order.build_playback(geometry, duration).0))
+}
+
+/// The keys are packet IDs. Bytes between packets, such as the 4 that M2TS files have, are skipped.
+fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<BTreeMap<u16, Timeline>> {
+    file.rewind()?;
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
+    let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), 0, [0; Packet::SIZE]);
+    while offset + Packet::SIZE as u64 <= size_bytes {
+        reader.read_exact(&mut bytes[..1])?;
+        if !Packet::is_sync_byte(bytes[0]) {
+            offset += 1;
+            continue;
+        }
+        reader.read_exact(&mut bytes[1..])?;
+        let packet = Packet::new(&bytes);
+        if let Some(payload) = packet.payload_unit_start_indicator().then(|| packet.payload()).flatten()
+            && let Some(timestamp) = read_decode_time(payload)
+        {
+            let timeline = timelines.entry(packet.pid().into()).or_default();
+            timeline.is_video = matches!(payload[3], 0xe0..=0xef);
+            timeline.add_timestamp(offset, timestamp.value());
+        }
+        offset += Packet::SIZE as u64;
+    }
+    Ok(timelines)
+}
+
+fn read_decode_time(payload: &[u8]) -> Option<Timestamp> {
+    let PesContents::Parsed(contents) = PesHeader::from_bytes(payload)?.contents() else { return None };
+    match contents?.pts_dts().ok()? {
+        PtsDts::PtsOnly(timestamp) | PtsDts::Both { dts: timestamp, .. } => timestamp.ok(),
+        PtsDts::None | PtsDts::Invalid => None,
+    }
+}
