@@ -17,8 +17,13 @@ const BASE_OFFSET_POSITION: u64 = 8;
 
 /// What an index needs to know of a `moof` box.
 pub(super) struct Fragment {
+    /// The start of the dispensable boxes that precede it.
+    pub(super) prefix_start: u64,
     pub(super) offset: u64,
-    pub(super) first_sample_offset: u64,
+    /// The end of its media data, before any dispensable boxes.
+    pub(super) end: u64,
+    /// The smallest range that holds its samples.
+    pub(super) samples: Range<u64>,
     /// By track ID.
     pub(super) spans: BTreeMap<u32, Span>,
     /// The position in the file and the value of each `base_data_offset` field.
@@ -42,8 +47,14 @@ pub(super) fn read_fragment(
     defaults: &BTreeMap<u32, Trex>,
     recorder: &mut SampleRecorder,
 ) -> Result<Fragment, Mp4Error> {
-    let mut fragment =
-        Fragment { offset: head.start, first_sample_offset: u64::MAX, spans: BTreeMap::new(), base_offsets: vec![] };
+    let mut fragment = Fragment {
+        prefix_start: head.start,
+        offset: head.start,
+        end: head.end,
+        samples: Range { start: u64::MAX, end: 0 },
+        spans: BTreeMap::new(),
+        base_offsets: Vec::new(),
+    };
     let mut offset = head.start;
     for traf in moof.list_containers(b"traf") {
         let traf = traf?;
@@ -66,7 +77,7 @@ pub(super) fn read_fragment(
         for trun in traf.list_boxes::<Trun>() {
             let Trun { data_offset, samples } = trun?;
             offset = data_offset.map_or(offset, |data_offset| base_offset.wrapping_add_signed(data_offset.into()));
-            fragment.first_sample_offset = fragment.first_sample_offset.min(offset);
+            fragment.samples.start = fragment.samples.start.min(offset);
             let (count, entries) = match samples {
                 TrunSamples::Inherited { count, first_flags } => {
                     (count, vec![TrunEntry { flags: first_flags, ..TrunEntry::default() }])
@@ -83,6 +94,7 @@ pub(super) fn read_fragment(
                     composition_offset: entry.cts.unwrap_or(0),
                 };
                 offset = track.append_samples(run, recorder)?;
+                fragment.samples.end = fragment.samples.end.max(offset);
                 if entry.flags.unwrap_or(default_flags) & NON_SYNC_FLAG == 0 {
                     span.sync_ticks.get_or_insert(span.ticks.end);
                 }

@@ -22,14 +22,8 @@ pub struct Edit {
 }
 
 /// Returns the edits in file order, or `None` if a `sidx` box cannot describe the file. They change no sample.
-/// `stale_index_offsets` are those of the `sidx` and `mfra` boxes, which become `free` boxes.
-pub(super) fn plan_index(
-    tracks: &BTreeMap<u32, Track>,
-    fragments: &[Fragment],
-    stale_index_offsets: &[u64],
-    size_bytes: u64,
-) -> Option<Vec<Edit>> {
-    let position = fragments.first()?.offset;
+pub(super) fn plan_index(tracks: &BTreeMap<u32, Track>, fragments: &[Fragment], size_bytes: u64) -> Option<Vec<Edit>> {
+    let position = fragments.first()?.prefix_start;
     let main_id = tracks.values().find(|track| track.handler == *b"vide").or(tracks.values().next())?.id;
     // Without `tfdt` boxes, ffmpeg takes the decode times from the index, so every fragment must be a target.
     let has_stated_times =
@@ -38,7 +32,9 @@ pub(super) fn plan_index(
     let is_indexable = (has_stated_times || main_spans.all(|span| span.sync_ticks == Some(span.ticks.start)))
         && fragments.len() <= u16::MAX.into()
         && tracks.values().all(|track| track.table_samples_end <= position)
-        && fragments.iter().all(|fragment| fragment.first_sample_offset > position);
+        && fragments
+            .iter()
+            .all(|fragment| fragment.samples.start > fragment.offset && fragment.samples.end <= fragment.end);
     if !is_indexable {
         return None;
     }
@@ -51,9 +47,10 @@ pub(super) fn plan_index(
         let Some(times) = list_reference_times(fragments, track.id, has_stated_times.then_some(main_id)) else {
             continue;
         };
-        let end = size_bytes + if index_bytes.is_empty() { trailer.len() as u64 } else { 0 };
+        let trailer_bytes = if index_bytes.is_empty() { trailer.len() as u64 } else { 0 };
         let build_reference = |(index, fragment): (usize, &Fragment)| {
-            let referenced_bytes = fragments.get(index + 1).map_or(end, |next| next.offset) - fragment.offset;
+            let referenced_bytes =
+                fragment.end - fragment.offset + if index + 1 == fragments.len() { trailer_bytes } else { 0 };
             Some(SegmentReference {
                 reference_type: false,
                 referenced_size: i32::try_from(referenced_bytes).ok()? as u32,
@@ -71,19 +68,18 @@ pub(super) fn plan_index(
             .ok()?;
         index_bytes.splice(..0, bytes);
     }
-    let shift = index_bytes.len() as u64;
-    let overwrite_bytes =
-        |offset, bytes: &[u8]| Edit { range: offset..offset + bytes.len() as u64, bytes: bytes.into() };
-    let mut edits = vec![
-        Edit { range: position..position, bytes: index_bytes },
-        Edit { range: size_bytes..size_bytes, bytes: trailer.into() },
-    ];
-    edits.extend(stale_index_offsets.iter().map(|offset| overwrite_bytes(offset + 4, b"free")));
-    for &(field_offset, base_offset) in fragments.iter().flat_map(|fragment| &fragment.base_offsets) {
-        // The samples follow the index, so every absolute position moves.
-        edits.push(overwrite_bytes(field_offset, &base_offset.checked_add(shift)?.to_be_bytes()));
+    // ffmpeg reads a fragment twice after a seek unless it directly follows the previous one, so the boxes between go.
+    let mut new_offset = position + index_bytes.len() as u64;
+    let (mut edits, mut end) = (vec![Edit { range: position..position, bytes: index_bytes }], position);
+    for fragment in fragments {
+        edits.extend((end < fragment.offset).then(|| Edit { range: end..fragment.offset, bytes: Vec::new() }));
+        for &(field_offset, base_offset) in &fragment.base_offsets {
+            let base_offset = base_offset.checked_add(new_offset)?.checked_sub(fragment.offset)?;
+            edits.push(Edit { range: field_offset..field_offset + 8, bytes: base_offset.to_be_bytes().into() });
+        }
+        (end, new_offset) = (fragment.end, new_offset + fragment.end - fragment.offset);
     }
-    edits.sort_by_key(|edit| edit.range.start);
+    edits.push(Edit { range: end..size_bytes, bytes: trailer.into() });
     Some(edits)
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use boxes::{Container, decode_box};
 pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
+use fragment::{Fragment, read_fragment};
 pub use fragment_index::Edit;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
@@ -29,6 +30,9 @@ const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
 /// Boxes that only fill space. Players seek past them.
 const PADDING_KINDS: [FourCC; 3] = [FourCC::new(b"free"), FourCC::new(b"skip"), FourCC::new(b"wide")];
+/// Boxes that only describe how fragments are stored or were produced. A new index replaces them.
+const SEGMENT_KINDS: [FourCC; 5] =
+    [Sidx::KIND, Mfra::KIND, FourCC::new(b"ssix"), FourCC::new(b"styp"), FourCC::new(b"prft")];
 
 #[derive(Clone, Copy)]
 struct TopLevelBox {
@@ -81,7 +85,7 @@ pub(crate) fn read_movie(
     let mut movie: Option<Movie> = None;
     // A player that opens the file reads every box but the media data. Only an index of all fragments stops it early.
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
-    let (mut fragments, mut index_offsets, mut moov_bytes) = (Vec::new(), Vec::new(), 0);
+    let (mut fragments, mut essential_end, mut moov_bytes) = (Vec::<Fragment>::new(), 0, 0);
     while position < size_bytes {
         let allows_trailer = movie.as_ref().is_some_and(|movie| !movie.is_fragmented());
         let current = read_header(file, position, size_bytes, allows_trailer)?;
@@ -95,13 +99,8 @@ pub(crate) fn read_movie(
                 let body = read_body(file, current)?;
                 recorder.earliest_time = Duration::MAX;
                 let moof = Container::parse(kind, &body)?;
-                fragments.push(fragment::read_fragment(
-                    &moof,
-                    start..body_start,
-                    tracks,
-                    fragment_defaults,
-                    &mut recorder,
-                )?);
+                let fragment = read_fragment(&moof, start..body_start, tracks, fragment_defaults, &mut recorder)?;
+                fragments.push(Fragment { prefix_start: essential_end, ..fragment });
                 box_time = if recorder.earliest_time == Duration::MAX { box_time } else { recorder.earliest_time };
             }
             (Sidx::KIND, Some(_)) => {
@@ -117,7 +116,10 @@ pub(crate) fn read_movie(
             }
             _ => {}
         }
-        index_offsets.extend([Sidx::KIND, Mfra::KIND].contains(&kind).then_some(start));
+        if !PADDING_KINDS.contains(&kind) && !SEGMENT_KINDS.contains(&kind) {
+            essential_end = end;
+            fragments.last_mut().into_iter().for_each(|fragment| fragment.end = end);
+        }
         let is_skipped = kind == Mdat::KIND || PADDING_KINDS.contains(&kind);
         let time = if indexed_range.contains(&start) { box_time } else { Duration::ZERO };
         recorder.order.record_header(start..if is_skipped { body_start } else { end }, time);
@@ -144,7 +146,7 @@ pub(crate) fn read_movie(
             let first_bytes = u64::from(playback.segments[0].source_piece_count - 1) * geometry.piece_bytes();
             let is_first_segment_large = first_bytes > SMALL_SEGMENT_BYTES.max(early_bytes);
             let is_indexed = fragments.first().is_none_or(|first| indexed_range.contains(&first.offset));
-            let plan_index = || fragment_index::plan_index(&movie.tracks, &fragments, &index_offsets, size_bytes);
+            let plan_index = || fragment_index::plan_index(&movie.tracks, &fragments, size_bytes);
             Ok(Media {
                 index_edits: (!is_indexed).then(plan_index).flatten(),
                 media_type,

@@ -177,17 +177,27 @@ fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
         std::fs::write(directory.join("indexed.mp4"), &bytes).unwrap();
         let media = probe_bytes(&bytes).unwrap();
         assert_eq!((media.index_edits, media.has_slow_start), (None, false), "{options}");
-        for seek in ["", "-ss 3.9 -t 1", "-ss 13.3 -t 1"] {
+        for seek in ["-ss 0", "-ss 3.9 -t 1", "-ss 13.3 -t 1"] {
             let [plain, indexed] = ["plain", "indexed"].map(|name| {
-                let options = format!("-threads 1 {seek} -i {name}.mp4 -vsync passthrough -c:a copy -f framecrc -");
+                let options = format!("{seek} -i {name}.mp4 -c copy -f framecrc -");
                 let frames = run_program("ffmpeg", directory, &options);
-                // How many audio packets precede the target differs.
-                frames.lines().filter(|line| !line.contains(" -")).map(str::to_owned).collect::<Vec<_>>()
+                // How many audio packets precede the target differs, and so can the duration of a fragment's last one.
+                let remove_duration = |line: &str| {
+                    Vec::from_iter(line.split(',').enumerate().filter(|(index, _)| *index != 3).map(|(_, field)| field))
+                        .concat()
+                };
+                frames
+                    .lines()
+                    .filter(|line| !(line.starts_with("1,") && line.contains(" -")))
+                    .map(remove_duration)
+                    .collect::<Vec<_>>()
             });
             assert!(plain.len() > 60 && plain == indexed, "{options} {seek}");
         }
         let manifest = build_manifest(&bytes);
-        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 10, "{options}");
+        // The fragments of the ismv file last 4 s.
+        let max_bytes = manifest.size_bytes / if options == "-f ismv" { 5 } else { 10 };
+        assert!(manifest.get_segment_range(0).end < max_bytes, "{options}");
         assert_ffmpeg_starts(directory, "indexed.mp4", bytes, &manifest);
     }
 }

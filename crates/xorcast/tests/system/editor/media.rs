@@ -157,7 +157,7 @@ async fn fragmented_file_gets_an_index_unless_it_is_stored_without_one() -> Resu
     }
     let [new, old] = <[Clip; 2]>::try_from(editor.list_entries().await?).unwrap();
     assert_eq!((new.version, old.version, old.size_bytes), (1, 1, content.len() as u64));
-    assert!(new.size_bytes > old.size_bytes);
+    assert_ne!(new.clip_hash, old.clip_hash);
     let phone = editor.start_phone(0).await?;
     let url = format!("{}/clips/new", phone.get_gateway_url());
     assert_eq!(editor.hash_frames(&url).await?, editor.hash_frames("new.mp4").await?);
