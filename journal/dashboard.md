@@ -39,3 +39,18 @@ fire in the demo. The rule now requires six orders of which the first is 2 s old
 | Chart text on a phone | 12 units in a chart 520 wide: 7 px on a screen of 360 px | 14 units in a chart 400 wide: 11 px |
 | Token | In the URL, which browsers and logs keep; a cookie, which needs a login form | HTTP Basic on the one read-only path |
 | Certificate | Asking users to trust the cluster's authority; plain HTTP on replicas | `xorcast dashboard`, a loopback proxy that also fails over |
+
+## Updating the page in place
+
+The script replaced the whole page every 2 s, and then restored the focus, the scroll positions and the open rows. Each
+further kind of state needed its own rule: a selection was lost, and the rule that protected a click paused the updates,
+so a held button showed "The server does not answer". The script now patches the nodes that differ, and moves the others
+past the one in use. No library was taken, because the page has no external assets and needs its own rule for open rows.
+
+| For an open row | Result |
+| --- | --- |
+| Scroll the table to follow the row | Rejected on paper: impossible when the row moves to the first or last position |
+| Freeze the table's order | Rejected on paper: a row that was left open would hide a new worst cell |
+| The row keeps its index, and the others are sorted around it | Chosen |
+
+Sticky alerts with their remedies would cover a phone's screen, so only a bar of three summaries follows the reader.

@@ -11,6 +11,7 @@ use crate::{Alert, Severity};
 const SCRIPT: &str = include_str!("refresh.js");
 /// For a browser without scripts.
 const RELOAD_INTERVAL_S: u32 = 2;
+const MAX_BAR_ALERT_COUNT: usize = 3;
 const NO_SERVER_REMEDY: &str = "The server does not answer. Check that `xorcast dashboard` or the replica is running.";
 const NO_DATA_REMEDY: &str = "Start the replicas, or run `xorcast status`. The page keeps trying.";
 
@@ -55,7 +56,7 @@ pub(crate) fn render_document(
             body {
                 @if is_live {
                     p #stale.alert.critical role="alert" hidden {
-                        strong { "These figures are out of date. Last update: " span #stale-time {} }
+                        strong { "These figures are out of date. Last update: " span #stale-time { "–" } }
                         span #stale-cause { (render_remedy(NO_SERVER_REMEDY)) }
                     }
                 }
@@ -69,6 +70,7 @@ pub(crate) fn render_document(
                         @for alert in &alerts { (render_alert(alert)) }
                         @if is_live && alerts.is_empty() { p.alert.good { "No alerts" } }
                     }
+                    @if is_live { (render_alert_bar(&alerts)) }
                     (content)
                 }
                 @if is_live { script type="module" { (PreEscaped(SCRIPT)) } }
@@ -79,8 +81,27 @@ pub(crate) fn render_document(
 }
 
 fn render_alert(Alert { severity, summary, remedy }: &Alert) -> Markup {
-    let class = if *severity == Severity::Critical { "critical" } else { "warning" };
-    html! { p.alert.(class) { strong { (summary) } (render_remedy(remedy)) } }
+    // A summary can have a changing count, so the remedy identifies the alert across updates.
+    let id = format!("alert-{}", hex::encode(&Sha256::digest(remedy)[..8]));
+    html! { p.alert.(get_class(*severity)) id=(id) { strong { (summary) } (render_remedy(remedy)) } }
+}
+
+/// Stays at the top of the window while the alerts themselves have scrolled out of it.
+fn render_alert_bar(alerts: &[&Alert]) -> Markup {
+    html! {
+        div #alert-bar {
+            @for alert in alerts.iter().take(MAX_BAR_ALERT_COUNT) {
+                a.(get_class(alert.severity)) href="#alerts" { strong { (alert.summary) } }
+            }
+            @if alerts.len() > MAX_BAR_ALERT_COUNT {
+                a href="#alerts" { "and " (alerts.len() - MAX_BAR_ALERT_COUNT) " more" }
+            }
+        }
+    }
+}
+
+fn get_class(severity: Severity) -> &'static str {
+    if severity == Severity::Critical { "critical" } else { "warning" }
 }
 
 /// Sets the text between backticks as code.

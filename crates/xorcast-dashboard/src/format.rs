@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use xorcast_proto::RequestCounts;
+
 /// Groups the digits by three: `12,345`.
 pub fn format_count(count: u64) -> String {
     match count {
@@ -10,14 +12,23 @@ pub fn format_count(count: u64) -> String {
     }
 }
 
-/// Formats `part / total` as a percentage, or as a dash if `total` is 0.
+/// Formats `part / total` as a percentage, or as a dash if `total` is 0. Only none is 0%, and only all is 100%.
 pub fn format_share(part: u64, total: u64) -> String {
-    if total == 0 { "–".to_owned() } else { format!("{:.1}%", 100.0 * part as f64 / total as f64) }
+    let percentage = 100.0 * part as f64 / total as f64;
+    match total {
+        0 => "–".to_owned(),
+        _ if part == 0 || part >= total => format!("{percentage:.1}%"),
+        _ => format!("{:.1}%", percentage.clamp(0.1, 99.9)),
+    }
 }
 
-/// Formats a limit of a histogram's bucket, or a dash for `None`.
-pub(crate) fn format_duration(duration: Option<Duration>) -> String {
-    duration.map_or("–".to_owned(), |duration| format!("{} s", duration.as_secs_f64() as f32))
+/// Formats the p50 and the p99 startup time: `exact_s` if it is known, and otherwise the limits of the histogram's buckets.
+pub(crate) fn format_startups(counts: &RequestCounts, exact_s: Option<[f64; 2]>) -> [String; 2] {
+    let format_limit = |limit: Duration| format!("{} s", limit.as_secs_f64() as f32);
+    match exact_s {
+        Some(times_s) => times_s.map(|time_s| format!("{time_s:.2} s")),
+        None => [0.5, 0.99].map(|quantile| counts.startups.get_quantile(quantile).map_or("–".to_owned(), format_limit)),
+    }
 }
 
 /// Formats an axis value without floating-point noise.

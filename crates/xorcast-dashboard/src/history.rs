@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use xorcast_proto::SourceBytes;
+use xorcast_proto::{RefusalReason, SourceBytes};
 
 use crate::{Interval, PhoneCounts, RequestCounts};
 
-const MAX_INTERVAL_COUNT: usize = 150;
+/// The series covers this long.
+const SPAN_S: f64 = 150.0;
+/// Samples are due each second, so a longer interval lacks some.
+const MAX_INTERVAL_S: f64 = 2.5;
 
 #[derive(Default)]
 pub struct History {
@@ -29,9 +32,17 @@ impl History {
         let origin_bytes_per_second = self.measure_origin_rate(time_s, origin_bytes);
         if let Some((start_s, previous)) = &self.last_sample {
             let (duration_s, counts) = (time_s - start_s, subtract_counts(&totals, previous));
-            self.intervals.push_back(Interval { end_s: time_s, duration_s, counts, origin_bytes_per_second, phones });
+            let is_gap = duration_s > MAX_INTERVAL_S;
+            self.intervals.push_back(Interval {
+                end_s: time_s,
+                duration_s,
+                is_gap,
+                counts,
+                origin_bytes_per_second,
+                phones,
+            });
         }
-        self.intervals.drain(..self.intervals.len().saturating_sub(MAX_INTERVAL_COUNT));
+        self.intervals.drain(..self.intervals.partition_point(|interval| interval.end_s <= time_s - SPAN_S));
         self.last_sample = Some((time_s, totals));
     }
 
@@ -44,7 +55,8 @@ impl History {
     fn measure_origin_rate(&mut self, time_s: f64, origin_bytes: &[Option<u64>]) -> Option<f64> {
         let rates = origin_bytes.iter().enumerate().filter_map(|(index, &byte_count)| {
             let (previous_time_s, previous_count) = self.origin_samples.insert(index, (time_s, byte_count?))?;
-            Some(byte_count?.checked_sub(previous_count)? as f64 / (time_s - previous_time_s))
+            let duration_s = Some(time_s - previous_time_s).filter(|&duration_s| duration_s <= MAX_INTERVAL_S)?;
+            Some(byte_count?.checked_sub(previous_count)? as f64 / duration_s)
         });
         rates.reduce(|sum, rate| sum + rate)
     }
@@ -54,9 +66,13 @@ impl History {
 fn subtract_counts(totals: &RequestCounts, previous: &RequestCounts) -> RequestCounts {
     let subtract_bytes =
         |select: fn(SourceBytes) -> u64| select(totals.source_bytes).saturating_sub(select(previous.source_bytes));
+    let subtract_refusals = |(reason, count): (&RefusalReason, &u64)| {
+        (*reason, count.saturating_sub(previous.refusal_counts.get(reason).copied().unwrap_or(0)))
+    };
     RequestCounts {
         accepted_count: totals.accepted_count.saturating_sub(previous.accepted_count),
         refused_count: totals.refused_count.saturating_sub(previous.refused_count),
+        refusal_counts: totals.refusal_counts.iter().map(subtract_refusals).collect(),
         source_bytes: SourceBytes {
             cache: subtract_bytes(|bytes| bytes.cache),
             origin: subtract_bytes(|bytes| bytes.origin),

@@ -12,7 +12,7 @@ const MAX_MARKER_COUNT: usize = 16;
 #[derive(Clone, Debug, Default)]
 pub struct Series {
     pub name: String,
-    /// By ascending x. No y is negative. Points that are not finite are left out.
+    /// By ascending x. No y is negative. A y that is not finite is a gap.
     pub points: Vec<(f64, f64)>,
     /// A CSS color; by default, the next of the palette.
     pub color: Option<&'static str>,
@@ -39,11 +39,11 @@ impl LineChart {
         self.render().into_string()
     }
 
-    /// Returns each series' finite points, raised by the series below it if the chart is stacked.
+    /// Returns each series' points, raised by the series below it if the chart is stacked.
     fn list_lines(&self) -> Vec<Vec<(f64, f64)>> {
         let mut lines: Vec<Vec<(f64, f64)>> = Vec::new();
         for series in &self.series {
-            let mut line: Vec<_> = series.points.iter().copied().filter(|(x, y)| (x + y).is_finite()).collect();
+            let mut line: Vec<_> = series.points.iter().copied().filter(|(x, _)| x.is_finite()).collect();
             if let Some(base) = lines.last().filter(|_| self.is_stacked) {
                 line.iter_mut().zip(base).for_each(|(point, base_point)| point.1 += base_point.1);
             }
@@ -61,7 +61,10 @@ impl LineChart {
             [first, .., last] | [first @ last] => Axis::linear(first, last),
             [] => Axis::linear(0.0, 1.0),
         };
-        let max_y = y_values.into_iter().fold(self.threshold.as_ref().map_or(0.0, |(y, _)| *y), f64::max);
+        let max_y = y_values
+            .into_iter()
+            .filter(|y| y.is_finite())
+            .fold(self.threshold.as_ref().map_or(0.0, |(y, _)| *y), f64::max);
         Plot {
             title: &self.title,
             x_axis,
@@ -78,23 +81,28 @@ impl Render for LineChart {
         let plot = self.create_plot(&lines);
         let map_point = |&(x, y): &(f64, f64)| (plot.map_x(x), plot.map_y(y));
         let get_color = |index: usize| self.series[index].color.unwrap_or(DEFAULT_COLORS[index % DEFAULT_COLORS.len()]);
-        let format_area = |index: usize| {
-            let zero_line: Vec<_> = lines[0].iter().map(|&(x, _)| (x, 0.0)).collect();
-            let base = index.checked_sub(1).map_or(&zero_line, |below| &lines[below]);
-            format_points(lines[index].iter().chain(base.iter().rev()).map(map_point))
+        let format_area = |index: usize, run: &[(usize, (f64, f64))]| {
+            let get_base = |&(position, (x, _)): &(usize, (f64, f64))| {
+                index.checked_sub(1).map_or((x, 0.0), |below| lines[below][position])
+            };
+            let outline = run.iter().map(|(_, point)| *point).chain(run.iter().rev().map(get_base));
+            format_points(outline.map(|point| map_point(&point)))
         };
         plot.render_frame(&html! {
             (render_legend(self.series.iter().enumerate().map(|(index, series)| (&*series.name, get_color(index)))))
             @for (index, line) in lines.iter().enumerate().rev() {
-                @if self.is_stacked {
-                    polygon points=(format_area(index)) fill=(get_color(index)) fill-opacity="0.85" {}
-                } @else {
-                    polyline points=(format_points(line.iter().map(map_point))) fill="none" stroke=(get_color(index))
-                        stroke-width="2" stroke-linejoin="round" {}
-                    @for point in line.iter().filter(|_| line.len() <= MAX_MARKER_COUNT) {
-                        @let (x, y) = map_point(point);
-                        circle cx=(x) cy=(y) r="3" fill=(get_color(index)) {
-                            title { (self.series[index].name) ": " (format_value(point.1)) }
+                @let points: Vec<_> = line.iter().copied().enumerate().collect();
+                @for run in points.split(|(_, (_, y))| !y.is_finite()).filter(|run| !run.is_empty()) {
+                    @if self.is_stacked {
+                        polygon points=(format_area(index, run)) fill=(get_color(index)) fill-opacity="0.85" {}
+                    } @else {
+                        polyline points=(format_points(run.iter().map(|(_, point)| map_point(point)))) fill="none"
+                            stroke=(get_color(index)) stroke-width="2" stroke-linejoin="round" {}
+                        @for (_, point) in run.iter().filter(|_| line.len() <= MAX_MARKER_COUNT) {
+                            @let (x, y) = map_point(point);
+                            circle cx=(x) cy=(y) r="3" fill=(get_color(index)) {
+                                title { (self.series[index].name) ": " (format_value(point.1)) }
+                            }
                         }
                     }
                 }

@@ -5,10 +5,10 @@ use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
 use crate::document::render_document;
-use crate::format::{format_count, format_duration, format_share, format_value};
+use crate::format::{format_count, format_share, format_startups, format_value};
 use crate::histogram::render_wait_histogram;
 use crate::plot::{AMBER, BLUE, GRAY, GREEN, RED, VIOLET};
-use crate::tables::{render_cell_table, render_clip_table, render_rows};
+use crate::tables::{render_cell_table, render_refused_clips, render_requested_clips, render_rows};
 use crate::{Figure, Interval, LineChart, RequestCounts, Series, VenueView};
 
 const MEGABITS_PER_BYTE: f64 = 8e-6;
@@ -31,8 +31,7 @@ impl VenueView {
         let (bowl_title, wait_title) = ("Served share by cell", "Time to the whole clip");
         let [sources, origin, decisions, sharers] = self.create_time_charts();
         let charts = [
-            (bowl_title, render_bowl(bowl_title, &self.cells)),
-            (&origin.title, origin.render()),
+            (origin.title.as_str(), origin.render()),
             (&decisions.title, decisions.render()),
             (&sources.title, sources.render()),
             (wait_title, render_wait_histogram(wait_title, &totals.waits, self.deadline_s)),
@@ -41,16 +40,18 @@ impl VenueView {
         let tables = self.tables.iter().map(|(title, rows)| (*title, render_rows(rows)));
         let content = html! {
             @if let Some(readiness) = &self.readiness {
-                (render_figures(&readiness.figures))
+                (render_figures("readiness-figures", &readiness.figures))
                 section {
                     h2 { "Forecast requests that each cell can serve without the origin, worst first" }
                     div #readiness.scroll { (render_rows(&readiness.cells)) }
                 }
             }
-            (render_figures(&self.list_figures(&totals)))
+            (render_figures("figures", &self.list_figures(&totals)))
             div.lists {
                 section { h2 { "Cells, worst first" } (render_cell_table(&self.cells)) }
-                section { h2 { "Clips, worst first" } (render_clip_table(&self.clips)) }
+                section { h2 { (bowl_title) } (render_bowl(bowl_title, &self.cells)) }
+                section { h2 { "Most requested clips" } (render_requested_clips(&self.clips)) }
+                section { h2 { "Most refused or late clips" } (render_refused_clips(&self.clips)) }
             }
             div.panels {
                 @for (title, panel) in charts.into_iter().chain(tables) {
@@ -65,16 +66,15 @@ impl VenueView {
         let settled_count = totals.count_settled();
         let byte_count =
             SOURCES.map(|(.., select)| select(totals.source_bytes)).into_iter().fold(0, u64::saturating_add);
-        let describe_startup = |name, quantile| {
-            Figure::new(name, format_duration(totals.startups.get_quantile(quantile)), "until playback can begin")
-        };
+        let [median_startup, tail_startup] = format_startups(totals, self.exact_startups_s);
+        let describe_startup = |name, value| Figure::new(name, value, "until playback can begin");
         let accepted_note = format!("of {} accepted", format_count(totals.accepted_count));
         let origin_note = format!("of bytes; origin {}", format_share(totals.source_bytes.origin, byte_count));
         [
             Figure::with_share("Played", totals.count_played(), settled_count, "requests"),
             Figure::with_share("Served", totals.served_count, settled_count, "in the original"),
-            describe_startup("Startup p50", 0.5),
-            describe_startup("Startup p99", 0.99),
+            describe_startup("Startup p50", median_startup),
+            describe_startup("Startup p99", tail_startup),
             Figure {
                 is_failed: totals.late_count > 0,
                 ..Figure::new("Late", format_count(totals.late_count), accepted_note)
@@ -99,7 +99,9 @@ impl VenueView {
         let create_series = |name: &str, color, get_value: &dyn Fn(&Interval) -> f64| Series {
             name: name.to_owned(),
             color: Some(color),
-            points: self.intervals.iter().map(|interval| (interval.end_s, get_value(interval))).collect(),
+            points: (self.intervals.iter())
+                .map(|interval| (interval.end_s, if interval.is_gap { f64::NAN } else { get_value(interval) }))
+                .collect(),
         };
         let create_rate = |name, color, get_amount: &dyn Fn(&RequestCounts) -> f64| {
             create_series(name, color, &|interval| self.average_rate(interval.end_s, get_amount))
@@ -137,15 +139,15 @@ impl VenueView {
 
     /// Averages over five seconds around `time_s`, because a small venue has only a few events each second.
     fn average_rate(&self, time_s: f64, get_amount: &dyn Fn(&RequestCounts) -> f64) -> f64 {
-        let window = self.intervals.iter().filter(|interval| (interval.end_s - time_s).abs() < 2.5);
+        let window = self.intervals.iter().filter(|interval| !interval.is_gap && (interval.end_s - time_s).abs() < 2.5);
         let amount: f64 = window.clone().map(|interval| get_amount(&interval.counts)).sum();
         amount / window.map(|interval| interval.duration_s).sum::<f64>()
     }
 }
 
-fn render_figures(figures: &[Figure]) -> Markup {
+fn render_figures(id: &str, figures: &[Figure]) -> Markup {
     html! {
-        dl {
+        dl id=(id) {
             @for Figure { name, value, note, is_failed } in figures {
                 div.failed[*is_failed] { dt { (name) } dd { (value) small { (note) } } }
             }

@@ -1,11 +1,11 @@
-//! The tables of cells and of clips, worst first, and the two-column tables.
+//! The tables of cells and of clips, and the two-column tables.
 
 use std::cmp::Reverse;
 
 use maud::{Markup, Render, html};
 
-use crate::format::{format_count, format_duration, format_share};
-use crate::{CellView, ClipView, Health, Indicator, RequestCounts, Row};
+use crate::format::{format_count, format_share, format_startups};
+use crate::{CellView, ClipView, ExactStartups, Health, Indicator, RequestCounts, Row};
 
 const MAX_CLIP_ROW_COUNT: usize = 50;
 
@@ -14,6 +14,7 @@ struct Entry<'a> {
     id: String,
     name: String,
     counts: &'a RequestCounts,
+    exact_startups_s: ExactStartups,
     fault: Option<&'a str>,
     details: Vec<Row>,
 }
@@ -32,6 +33,7 @@ pub(crate) fn render_cell_table(cells: &[CellView]) -> Markup {
             id: format!("cell-{number}"),
             name: format!("Cell {number}"),
             counts: &cell.counts,
+            exact_startups_s: cell.exact_startups_s,
             fault: cell.fault,
             details: [&[sharing], &cell.details[..]].concat(),
         }
@@ -39,24 +41,38 @@ pub(crate) fn render_cell_table(cells: &[CellView]) -> Markup {
     render_entries("cells", "Cell", entries)
 }
 
-/// Clips differ widely in their request counts, so they are ordered by counts instead of shares.
-pub(crate) fn render_clip_table(clips: &[ClipView]) -> Markup {
+pub(crate) fn render_requested_clips(clips: &[ClipView]) -> Markup {
     let mut clips: Vec<_> = clips.iter().collect();
-    clips.sort_by_key(|ClipView { counts, .. }| {
-        Reverse((counts.late_count, counts.refused_count, counts.low_count, counts.accepted_count))
-    });
+    clips.sort_by_key(|clip| Reverse(count_requests(&clip.counts)));
+    render_clips("requested-clips", &clips, "No clip has been requested.")
+}
+
+/// Clips differ widely in their request counts, so they are ordered by counts instead of shares.
+pub(crate) fn render_refused_clips(clips: &[ClipView]) -> Markup {
+    let count_failures = |clip: &ClipView| clip.counts.refused_count + clip.counts.late_count;
+    let mut clips: Vec<_> = clips.iter().filter(|clip| count_failures(clip) > 0).collect();
+    clips.sort_by_key(|clip| Reverse(count_failures(clip)));
+    render_clips("refused-clips", &clips, "No request has been refused or late.")
+}
+
+fn count_requests(counts: &RequestCounts) -> u64 {
+    counts.accepted_count + counts.refused_count
+}
+
+fn render_clips(id: &str, clips: &[&ClipView], empty_text: &str) -> Markup {
     let entries = clips.iter().take(MAX_CLIP_ROW_COUNT).map(|clip| Entry {
-        id: format!("clip-{}", hex::encode(&clip.clip_id)),
+        id: format!("{id}-{}", hex::encode(&clip.clip_id)),
         name: clip.clip_id.clone(),
         counts: &clip.counts,
+        exact_startups_s: clip.exact_startups_s,
         fault: None,
         details: clip.details.clone(),
     });
     html! {
-        (render_entries("clips", "Clip", entries))
-        @if clips.is_empty() { small { "No clip has been requested." } }
+        (render_entries(id, "Clip", entries))
+        @if clips.is_empty() { small { (empty_text) } }
         @if clips.len() > MAX_CLIP_ROW_COUNT {
-            small { "The worst " (MAX_CLIP_ROW_COUNT) " of " (format_count(clips.len() as u64)) " requested clips." }
+            small { "The first " (MAX_CLIP_ROW_COUNT) " of " (format_count(clips.len() as u64)) " clips." }
         }
     }
 }
@@ -67,8 +83,8 @@ fn render_entries<'a>(id: &str, kind: &str, entries: impl Iterator<Item = Entry<
             table.entries {
                 thead {
                     tr {
-                        th { (kind) } th { "Played" } th.wide { "Served" } th { "Late" } th { "Refused" }
-                        th.wide { "Startup p99" }
+                        th { (kind) } th { "Requests" } th { "Played" } th.wide { "Served" } th.wide { "Late" }
+                        th { "Refused" } th.wide { "Startup p99" }
                     }
                 }
                 @for entry in entries { (entry) }
@@ -89,30 +105,34 @@ impl Render for Entry<'_> {
         ];
         let refusals =
             counts.refusal_counts.iter().map(|(reason, &count)| describe_count(&format!("Refused: {reason}"), count));
-        let [median, tail] = [0.5, 0.99].map(|quantile| format_duration(counts.startups.get_quantile(quantile)));
+        let [median, tail] = format_startups(counts, self.exact_startups_s);
         let startup = Row::with_text("Startup p50, p99", format!("{median}, {tail}"));
         let details: Vec<_> = outcomes.into_iter().chain(refusals).chain([startup]).collect();
         html! {
-            tbody {
+            tbody id={ (self.id) "-row" } {
                 tr {
                     th scope="row" {
                         details id=(self.id) {
-                            summary id={ (self.id) "-summary" } {
+                            summary {
                                 bdi { (self.name) }
                                 @if let Some(fault) = self.fault { " " b.failed { (fault) } }
                             }
                         }
                     }
-                    td { (format_share(counts.count_played(), counts.count_settled())) }
+                    td { (format_count(count_requests(counts))) }
+                    td {
+                        (format_share(counts.count_played(), counts.count_settled()))
+                        @if counts.late_count > 0 { small.narrow.failed { (format_count(counts.late_count)) " late" } }
+                    }
                     td.wide { (format_share(counts.served_count, counts.count_settled())) }
-                    td.failed[counts.late_count > 0] { (format_count(counts.late_count)) }
+                    td.wide.failed[counts.late_count > 0] { (format_count(counts.late_count)) }
                     td {
                         (format_count(counts.refused_count))
                         @if let Some(reason) = main_reason { small { (reason.as_str().replace('_', " ")) } }
                     }
                     td.wide { (tail) }
                 }
-                tr.details { td colspan="6" { (render_rows(details.iter().chain(&self.details))) } }
+                tr.details { td colspan="7" { (render_rows(details.iter().chain(&self.details))) } }
             }
         }
     }

@@ -31,9 +31,13 @@ pub struct PhoneCounts {
     pub sharer_count: u64,
 }
 
+/// The p50 and the p99 startup time in seconds, where each request is known. They override the counts' histogram.
+pub type ExactStartups = Option<[f64; 2]>;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct CellView {
     pub counts: RequestCounts,
+    pub exact_startups_s: ExactStartups,
     pub phones: PhoneCounts,
     /// A current fault, in a few words. It sorts the cell first.
     pub fault: Option<&'static str>,
@@ -53,6 +57,7 @@ pub fn sum_phones(cells: &[CellView]) -> PhoneCounts {
 pub struct ClipView {
     pub clip_id: String,
     pub counts: RequestCounts,
+    pub exact_startups_s: ExactStartups,
     /// Further rows for the clip's details.
     pub details: Vec<Row>,
 }
@@ -62,6 +67,8 @@ pub struct ClipView {
 pub struct Interval {
     pub end_s: f64,
     pub duration_s: f64,
+    /// Samples are missing, so the charts show nothing for this interval.
+    pub is_gap: bool,
     /// Only the decisions and the bytes are drawn.
     pub counts: RequestCounts,
     /// Egress under the cap; `None` if it is unknown.
@@ -138,6 +145,7 @@ pub struct VenueView {
     pub readiness: Option<ReadinessView>,
     pub deadline_s: f64,
     pub origin_cap_mbit_s: f64,
+    pub exact_startups_s: ExactStartups,
     /// Indexed by cell.
     pub cells: Vec<CellView>,
     /// The clips that have a request.

@@ -42,7 +42,7 @@ fn page_escapes_text_and_draws_every_cell() {
 }
 
 #[test]
-fn cells_and_clips_are_listed_worst_first() {
+fn cells_are_listed_worst_first_and_clips_by_requests_and_by_failures() {
     let counts = [[9, 0, 0, 0], [0, 0, 0, 0], [5, 4, 0, 0], [90, 0, 10, 0], [1, 0, 2, 0], [99, 0, 0, 1], [9, 0, 0, 0]]
         .map(|[served_count, low_count, refused_count, late_count]| RequestCounts {
             accepted_count: served_count + low_count + late_count,
@@ -54,12 +54,12 @@ fn cells_and_clips_are_listed_worst_first() {
         });
     let mut view = VenueView::default();
     for (index, counts) in counts.into_iter().enumerate() {
-        view.clips.push(ClipView { clip_id: format!("Clip {index}"), counts: counts.clone(), details: Vec::new() });
+        view.clips.push(ClipView { clip_id: format!("Clip {index}"), counts: counts.clone(), ..ClipView::default() });
         view.cells.push(CellView { counts, fault: (index == 6).then_some("no radio"), ..CellView::default() });
     }
     let page = view.render_page();
     let list_order = |prefix| page.split(prefix).skip(1).map(|row: &str| &row[..1]).collect::<String>();
-    assert_eq!([list_order("<bdi>Cell "), list_order("<bdi>Clip ")], ["6543201", "5342061"]);
+    assert_eq!([list_order("<bdi>Cell "), list_order("<bdi>Clip ")], ["6543201", "3502641345"]);
 }
 
 #[test]
@@ -73,4 +73,27 @@ fn rates_survive_missed_samples_and_counter_resets() {
     let get_rates = |interval: &Interval| (interval.counts.accepted_count, interval.origin_bytes_per_second);
     let rates: Vec<_> = history.list_intervals().iter().map(get_rates).collect();
     assert_eq!(rates, [(5, Some(5.0)), (0, None), (30, Some(15.0)), (0, None), (1, Some(1.0))]);
+}
+
+#[test]
+fn charts_draw_nothing_while_an_origin_is_down_or_samples_are_missing() {
+    let mut history = History::default();
+    for second in (0..20_u32).chain(30..40) {
+        let origin_bytes = (!(5..10).contains(&second)).then_some(u64::from(second) * 1000);
+        history.add_sample(second.into(), RequestCounts::default(), PhoneCounts::default(), &[origin_bytes]);
+    }
+    let page = VenueView { intervals: history.list_intervals(), ..VenueView::default() }.render_page();
+    let count_points = |title: &str, element: &str| -> Vec<usize> {
+        let chart = page.split_once(&format!("aria-label=\"{title}\"")).unwrap().1.split_once("</svg>").unwrap().0;
+        let runs = chart.split(element).skip(1);
+        runs.map(|run| run.split('"').nth(1).unwrap().split(' ').count()).collect()
+    };
+    // Seconds 1 to 4, 11 to 19 and 31 to 39 have a rate. An area has two points for each.
+    assert_eq!(count_points("Origin load", "<polygon"), [8, 18, 18]);
+    assert_eq!(count_points("Sharers", "<polyline"), [19, 9, 19, 9]);
+}
+
+#[test]
+fn share_is_rounded_to_neither_none_nor_all() {
+    assert_eq!([0, 1, 99_999, 100_000].map(|part| format_share(part, 100_000)), ["0.0%", "0.1%", "99.9%", "100.0%"]);
 }

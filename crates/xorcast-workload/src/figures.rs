@@ -142,6 +142,6 @@ fn list_delays(
     delays
 }
 
-fn get_quantile(sorted_values: &[f64], quantile: f64) -> f64 {
+pub(crate) fn get_quantile(sorted_values: &[f64], quantile: f64) -> f64 {
     sorted_values.get((quantile * sorted_values.len().saturating_sub(1) as f64) as usize).copied().unwrap_or(0.0)
 }

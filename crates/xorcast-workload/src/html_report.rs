@@ -9,6 +9,7 @@ use xorcast_dashboard::{
 use xorcast_proto::{Completion, RequestStage};
 
 use crate::check::{RequestSummary, summarize_requests};
+use crate::figures::get_quantile;
 use crate::process_state::ProcessState;
 use crate::{
     EventKind, Figures, OriginRecord, Outcome, Report, Verdict, Workload, WorkloadError, read_records, visit_records,
@@ -35,6 +36,7 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
         readiness: None,
         deadline_s: workload.scenario.deadline_s,
         origin_cap_mbit_s: workload.scenario.origin_mbit_s,
+        exact_startups_s: None,
         cells: vec![CellView::default(); workload.scenario.cell_count as usize],
         clips: workload.clips.iter().map(|clip| ClipView { clip_id: clip.id.clone(), ..ClipView::default() }).collect(),
         intervals: create_intervals(&summaries),
@@ -45,6 +47,7 @@ pub(crate) fn write_html_report(workload: &Workload, report: &Report, directory:
         ],
     };
     summaries.iter().for_each(|summary| add_request(&mut view, summary));
+    add_startups(&mut view, &summaries);
     view.clips.retain(|clip| clip.counts != RequestCounts::default());
     add_phone_counts(&mut view, workload);
     visit_records(directory, |record: OriginRecord| {
@@ -106,6 +109,25 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
     }
 }
 
+/// Gives the page the exact quantiles, which report.json has too.
+fn add_startups(view: &mut VenueView, summaries: &[RequestSummary]) {
+    let counted = summaries.iter().filter(|summary| !summary.is_abandoned);
+    let mut startups: Vec<_> = counted.filter_map(|summary| Some((summary.startup_s?, summary))).collect();
+    startups.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let (mut all, mut by_cell, mut by_clip) =
+        (Vec::new(), vec![Vec::new(); view.cells.len()], vec![Vec::new(); view.clips.len()]);
+    for (startup_s, summary) in startups {
+        all.push(startup_s);
+        by_cell[summary.cell.0 as usize].push(startup_s);
+        by_clip[summary.clip].push(startup_s);
+    }
+    let get_quantiles =
+        |times_s: Vec<f64>| (!times_s.is_empty()).then(|| [0.5, 0.99].map(|quantile| get_quantile(&times_s, quantile)));
+    view.exact_startups_s = get_quantiles(all);
+    view.cells.iter_mut().zip(by_cell).for_each(|(cell, times_s)| cell.exact_startups_s = get_quantiles(times_s));
+    view.clips.iter_mut().zip(by_clip).for_each(|(clip, times_s)| clip.exact_startups_s = get_quantiles(times_s));
+}
+
 /// Replays the phones' events. The cells keep the counts of the last interval.
 fn add_phone_counts(view: &mut VenueView, workload: &Workload) {
     let mut phones = workload.phones.clone();
@@ -160,7 +182,6 @@ fn describe_verdict(verdict: &Verdict) -> Row {
 
 fn describe_figures(figures: &Figures) -> Vec<Row> {
     let shares = [
-        ("Played, in either rendition", figures.played_share),
         ("Started within 1 s", figures.started_share),
         ("Served by bytes", figures.served_byte_share),
         ("Served in the worst cell", figures.worst_cell_served_share),
@@ -168,8 +189,6 @@ fn describe_figures(figures: &Figures) -> Vec<Row> {
         ("Served mostly by XOR", figures.coded_share),
     ];
     let durations = [
-        ("Median startup time", figures.startup_p50_s),
-        ("99th percentile startup time", figures.startup_p99_s),
         ("Longest startup time", figures.startup_max_s),
         ("Median wait", figures.latency_p50_s),
         ("99th percentile wait", figures.latency_p99_s),

@@ -25,7 +25,8 @@ pub fn list_origin_problems(state: &VenueState) -> Vec<Problem> {
     let (origins, lost_clips, mut problems) = (state.list_origin_statuses(), state.list_lost_clips(), Vec::new());
     let mut add_problem = |summary: String, remedy: &str| problems.push(Problem { summary, remedy: remedy.to_owned() });
     if !origins.is_empty() && !origins.iter().any(|origin| origin.is_alive) {
-        add_problem("No origin is running, so requests that need one are refused".to_owned(), "Start an origin");
+        let summary = "No origin is running, so requests that need one are refused";
+        add_problem(summary.to_owned(), "Start an origin: `xorcast origin --index 0`");
     }
     if !lost_clips.is_empty() {
         let names = Vec::from_iter(lost_clips.iter().take(MAX_NAMED_CLIPS).map(|clip_id| format!("{clip_id:?}")));
@@ -38,15 +39,21 @@ pub fn list_origin_problems(state: &VenueState) -> Vec<Problem> {
                 "No running origin has an intact copy of {}{others}; requests that need one are refused",
                 names.join(", ")
             ),
-            "Start an origin that has the files, or publish them again",
+            "Start an origin that has the files, or publish them again: `xorcast clip publish FILE --id ID`",
         );
     }
     for (index, origin) in origins.iter().enumerate() {
         if !origin.is_alive {
-            add_problem(format!("Origin {index} is down"), "Start it, or restore its connection to the replicas");
+            let remedy =
+                format!("Start it with `xorcast origin --index {index}`, or restore its connection to the replicas");
+            add_problem(format!("Origin {index} is down"), &remedy);
         } else if origin.missing_clip_count > 0 {
             let summary = format!("Origin {index} lacks {} of the clips", origin.missing_clip_count);
-            add_problem(summary, "Keep the other origins running while it copies them. If this lasts, read its log");
+            let remedy = format!(
+                "Keep the other origins running while it copies them. If this lasts, read the log of \
+                 `xorcast origin --index {index}`"
+            );
+            add_problem(summary, &remedy);
         }
     }
     problems

@@ -52,17 +52,31 @@ async fn open_dashboard() -> Result<(LocalCluster, PhoneProcess, Child, Browser)
 async fn tables_show_the_worst_first_and_their_details_survive_updates() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let (cluster, mut phone, _proxy, browser) = open_dashboard().await?;
-    browser.wait_for_texts(&["No alerts", "Cells ready", "0 of 3", "1 of 1 enrolled", "Cell 0", "Played"]).await?;
+    browser
+        .wait_for_texts(&[
+            "No cell is ready",
+            "xorcast readiness",
+            "Cells ready",
+            "0 of 3",
+            "1 of 1 enrolled",
+            "Cell 0",
+            "Played",
+        ])
+        .await?;
 
     cluster.operator.start_match().await?;
     phone.request_clip("goal").await?;
     cluster.operator.api.set_phase(Phase::Closed).await?;
     phone.request_clip(MARKUP_ID).await?;
     let figures = ["Played", "50.0%", "1 of 2 requests", "Startup p50", " s", "Origin load", "of the 200 Mbit/s cap"];
+    let cells = ["Cells, worst first", "Cell 0", "closed", "Cell 1"];
     let tables =
-        ["Cells, worst first", "Cell 0", "closed", "Cell 1", "Clips, worst first", MARKUP_ID, "closed", "goal"];
+        [&cells[..], &["Most requested", MARKUP_ID, "closed", "goal", "Most refused", MARKUP_ID, "closed"]].concat();
+    let alert = ["Refused in this match: 50.0%", "the match is closed", "xorcast phase live"];
     browser
-        .wait_for_texts(&[&figures[..], &tables, &["20 s deadline", "leader ·", "serves under the cap"]].concat())
+        .wait_for_texts(
+            &[&alert[..], &figures, &tables, &["20 s deadline", "leader ·", "serves under the cap"]].concat(),
+        )
         .await?;
     let text = browser.read_text().await?;
     assert!(!text.contains("Cells ready") && !text.contains("Refused: "), "{text}");
@@ -74,7 +88,7 @@ async fn tables_show_the_worst_first_and_their_details_survive_updates() -> Resu
     browser.wait_for_texts(&[&["1 of 3 requests"], &details[..]].concat()).await?;
     assert_eq!(browser.evaluate_expression("document.activeElement.innerText").await?, "Cell 0");
 
-    browser.tap_element("#clips summary").await?;
+    browser.tap_element("#requested-clips summary").await?;
     let details = [&details[..], &["goal", "Expected share", MARKUP_ID]].concat();
     browser.wait_for_texts(&details).await?;
     let url = browser.evaluate_expression("location.href").await?;
@@ -102,7 +116,7 @@ async fn failures_raise_alerts_with_remedies_and_totals_survive_them() -> Result
     }
     browser.wait_for_texts(&["No phone has a radio link in cell 0", "xorcast radio", totals, "no radio"]).await?;
     browser.wait_for_texts(&["Replica 0 is down", "xorcast coordinator --index 0", totals]).await?;
-    browser.wait_for_texts(&["Origin 0 is down", "Start it", totals]).await?;
+    browser.wait_for_texts(&["Origin 0 is down", "xorcast origin --index 0", totals]).await?;
     browser.check_console().await?;
 
     cluster.kill_node(NodeId::Coordinator(1)).await;

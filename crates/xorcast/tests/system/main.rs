@@ -2,6 +2,7 @@
 
 mod browser;
 mod dashboard;
+mod dashboard_page;
 mod demand;
 mod editor;
 mod faults;

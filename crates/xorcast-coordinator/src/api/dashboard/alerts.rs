@@ -1,4 +1,4 @@
-//! What is wrong with the venue, each with its remedy.
+//! What is wrong with the servers and the radios, each with its remedy.
 
 use std::collections::BTreeSet;
 
@@ -83,7 +83,10 @@ fn list_origin_alerts(status: &Status, observations: &Observations) -> impl Iter
         observations.origins[index].is_none() && status.origins.get(index).is_none_or(|origin| origin.is_alive)
     };
     (0..observations.origins.len()).filter(is_unreported).map(|index| {
-        let remedy = format!("Check that it runs, and that replica {} reaches its `http_address`.", status.replica);
+        let remedy = format!(
+            "Check that it runs (`xorcast origin --index {index}`), and that replica {} reaches its `http_address`.",
+            status.replica
+        );
         Alert::new(Warning, format!("Origin {index} does not answer, so its load is missing from this page"), remedy)
     })
 }
@@ -149,7 +152,7 @@ fn list_cell_alerts(status: &Status, observations: &Observations, cells: &[CellV
 }
 
 /// Returns `None` for no cell.
-fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String> {
+pub(super) fn format_cells(cells: impl Iterator<Item = usize>) -> Option<String> {
     let numbers: Vec<_> = cells.map(|cell| cell.to_string()).collect();
     match numbers.len() {
         0 => None,

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod sampler;
+mod service_alerts;
 mod view;
 
 use axum::Json;
@@ -16,6 +17,7 @@ use xorcast_dashboard::{VenueView, format_count, get_content_security_policy};
 use self::alerts::list_alerts;
 use self::sampler::collect_own_statistics;
 pub use self::sampler::sample_cluster;
+use self::service_alerts::{find_readiness_alert, find_refusal_alert};
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
@@ -58,8 +60,7 @@ pub async fn get_page(State(context): ContextState) -> Response {
     let progress = monitor.placement.get_result(async { Some(query.await.ok()?.0) }).await;
     let readiness = if status.phase == Phase::Placement {
         let query = get_cell_readiness(State(context.clone()));
-        let readiness = monitor.readiness.get_result(async { Some(query.await.ok()?.0) }).await;
-        Some(describe_readiness(&status, progress.as_deref(), readiness.as_deref()))
+        Some(monitor.readiness.get_result(async { Some(query.await.ok()?.0) }).await)
     } else {
         None
     };
@@ -69,6 +70,10 @@ pub async fn get_page(State(context): ContextState) -> Response {
     };
     let observations = monitor.observations.lock();
     let cells = describe_cells(cell_totals, &status, &observations);
+    let intervals = observations.history.list_intervals();
+    let mut alerts = list_alerts(&status, &observations, &cells);
+    alerts.extend(find_refusal_alert(&cells, &intervals));
+    alerts.extend(find_readiness_alert(&status, readiness.as_ref().and_then(Option::as_deref)));
     let view = VenueView {
         title: "Live dashboard".to_owned(),
         badges: vec![
@@ -77,13 +82,14 @@ pub async fn get_page(State(context): ContextState) -> Response {
             format!("served by replica {}", status.replica),
         ],
         is_live: true,
-        alerts: list_alerts(&status, &observations, &cells),
-        readiness,
+        alerts,
+        readiness: readiness.map(|readiness| describe_readiness(&status, progress.as_deref(), readiness.as_deref())),
         deadline_s: parameters.deadline_s,
         origin_cap_mbit_s: parameters.origin_mbit_s,
+        exact_startups_s: None,
         cells,
         clips,
-        intervals: observations.history.list_intervals(),
+        intervals,
         tables: vec![
             ("Placement", progress.map(|progress| describe_placement(&progress, &status)).unwrap_or_default()),
             ("Replicas", describe_replicas(&observations)),

@@ -12,6 +12,10 @@ use crate::monitor::{Observations, ReplicaStatistics};
 /// A cell is ready if its sharers can rebuild the clips of this share of the forecast requests.
 const READY_REQUEST_SHARE: f64 = 0.9;
 
+pub fn is_cell_ready(cell: &CellReadiness) -> bool {
+    cell.at_forecast_refusals.rebuildable_request_share >= READY_REQUEST_SHARE
+}
+
 pub fn describe_cells(totals: Vec<RequestCounts>, status: &Status, observations: &Observations) -> Vec<CellView> {
     let describe_cell = |(cell, counts)| {
         let planner = observations.get_planner(cell);
@@ -24,6 +28,7 @@ pub fn describe_cells(totals: Vec<RequestCounts>, status: &Status, observations:
         });
         CellView {
             counts,
+            exact_startups_s: None,
             phones: planner.map(|planner| planner.phones).unwrap_or_default(),
             fault: find_cell_fault(status, planner).map(CellFault::get_label),
             details: details.unwrap_or_default(),
@@ -36,7 +41,7 @@ pub fn describe_clips(state: &VenueState) -> Vec<ClipView> {
     let describe_clip = |(clip_id, counts): (&String, &RequestCounts)| {
         let share = format!("{:.2}%", 100.0 * state.estimate_demand_share(clip_id));
         let details = vec![Row::with_text("Expected share of the next requests", share)];
-        ClipView { clip_id: clip_id.clone(), counts: counts.clone(), details }
+        ClipView { clip_id: clip_id.clone(), counts: counts.clone(), exact_startups_s: None, details }
     };
     state.get_clip_totals().iter().map(describe_clip).collect()
 }
@@ -50,7 +55,7 @@ pub fn describe_readiness(
     let get_share = |cell: &CellReadiness| cell.at_forecast_refusals.rebuildable_request_share;
     let mut cells: Vec<_> = readiness.iter().flat_map(|readiness| &readiness.cells).collect();
     cells.sort_by(|first, second| get_share(first).total_cmp(&get_share(second)));
-    let ready_count = cells.iter().filter(|cell| get_share(cell) >= READY_REQUEST_SHARE).count();
+    let ready_count = cells.iter().filter(|cell| is_cell_ready(cell)).count();
     let (ready_value, ready_note) = match readiness {
         Some(_) => (
             format!("{ready_count} of {}", cells.len()),
@@ -78,7 +83,7 @@ pub fn describe_readiness(
             100.0 * cell.at_tolerated_refusals.rebuildable_request_share,
             format_count(cell.enrolled_phone_count as u64)
         );
-        let health = if get_share(cell) >= READY_REQUEST_SHARE { Health::Good } else { Health::Degraded };
+        let health = if is_cell_ready(cell) { Health::Good } else { Health::Degraded };
         Row::new(format!("Cell {}", cell.cell), value, Indicator::Health(health))
     };
     ReadinessView { figures, cells: cells.iter().map(describe_cell).collect() }
