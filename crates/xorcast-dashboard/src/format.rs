@@ -12,14 +12,14 @@ pub fn format_count(count: u64) -> String {
     }
 }
 
-/// Formats `part / total` as a percentage, or as a dash if `total` is 0. Only none is 0%, and only all is 100%.
+/// Formats `part / total` as a percentage, or as a dash if `total` is 0.
 pub fn format_share(part: u64, total: u64) -> String {
-    let percentage = 100.0 * part as f64 / total as f64;
-    match total {
-        0 => "–".to_owned(),
-        _ if part == 0 || part >= total => format!("{percentage:.1}%"),
-        _ => format!("{:.1}%", percentage.clamp(0.1, 99.9)),
-    }
+    if total == 0 { "–".to_owned() } else { format!("{:.1}%", 100.0 * part as f64 / total as f64) }
+}
+
+/// Keeps two decimal places.
+pub fn format_rate(mbit_s: f64) -> String {
+    format!("{} Mbit/s", format_value((mbit_s * 100.0).round() / 100.0))
 }
 
 /// Formats the p50 and the p99 startup time: `exact_s` if it is known, and otherwise the limits of the histogram's buckets.

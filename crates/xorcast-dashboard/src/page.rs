@@ -5,7 +5,7 @@ use xorcast_proto::SourceBytes;
 
 use crate::bowl::render_bowl;
 use crate::document::render_document;
-use crate::format::{format_count, format_share, format_startups, format_value};
+use crate::format::{format_count, format_rate, format_share, format_startups};
 use crate::histogram::render_wait_histogram;
 use crate::plot::{AMBER, BLUE, GRAY, GREEN, RED, VIOLET};
 use crate::tables::{render_cell_table, render_refused_clips, render_requested_clips, render_rows};
@@ -92,7 +92,7 @@ impl VenueView {
         let share = rates.iter().sum::<f64>() / rates.len() as f64 * MEGABITS_PER_BYTE / self.origin_cap_mbit_s;
         let value = if share.is_finite() { format!("{:.0}%", 100.0 * share) } else { "–".to_owned() };
         let name = if self.is_live { "Origin load" } else { "Mean origin load" };
-        Figure::new(name, value, format!("of the {} Mbit/s cap", format_value(self.origin_cap_mbit_s)))
+        Figure::new(name, value, format!("of the {} cap", format_rate(self.origin_cap_mbit_s)))
     }
 
     fn create_time_charts(&self) -> [LineChart; 4] {
@@ -119,8 +119,7 @@ impl VenueView {
         });
         let get_egress = |interval: &Interval| interval.origin_bytes_per_second.unwrap_or(f64::NAN) * MEGABITS_PER_BYTE;
         let mut origin = create_chart("Origin load", "Mbit/s", true, vec![create_series("egress", AMBER, &get_egress)]);
-        origin.threshold =
-            Some((self.origin_cap_mbit_s, format!("cap: {} Mbit/s", format_value(self.origin_cap_mbit_s))));
+        origin.threshold = Some((self.origin_cap_mbit_s, format!("cap: {}", format_rate(self.origin_cap_mbit_s))));
         let decisions = vec![
             create_rate("accepted", GREEN, &|counts| counts.accepted_count as f64),
             create_rate("refused", RED, &|counts| counts.refused_count as f64),

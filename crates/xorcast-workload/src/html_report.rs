@@ -4,7 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use xorcast_dashboard::{
-    Alert, CellView, ClipView, Health, Indicator, Interval, RequestCounts, Row, Severity, VenueView, sum_phones,
+    Alert, CellView, ClipView, Health, Indicator, Interval, RequestCounts, Row, Severity, VenueView, format_rate,
+    sum_phones,
 };
 use xorcast_proto::{Completion, RequestStage};
 
@@ -94,9 +95,10 @@ fn add_request(view: &mut VenueView, summary: &RequestSummary) {
             source_bytes: record.get_source_bytes(),
         })
     });
-    // The records do not have the reason of a refusal.
+    let refused_count = u64::from(is_refused && !summary.is_abandoned);
+    let reasons = record.refusal_reason.filter(|_| refused_count > 0).map(|reason| (reason, 1));
     let mut decision =
-        RequestCounts { refused_count: (is_refused && !summary.is_abandoned).into(), ..RequestCounts::default() };
+        RequestCounts { refused_count, refusal_counts: reasons.into_iter().collect(), ..Default::default() };
     acceptance.into_iter().for_each(|stage| decision.record_stage(stage));
     let mut result = RequestCounts::default();
     lateness.into_iter().chain(completion).for_each(|stage| result.record_stage(stage));
@@ -213,8 +215,8 @@ fn describe_workload(workload: &Workload) -> Vec<Row> {
         ("Cells", scenario.cell_count.to_string()),
         ("Clips", format_length(workload.clips.len())),
         ("Requests", format_length(workload.list_requests().count())),
-        ("Bus of each cell", format!("{:.1} Mbit/s, {:.1}% loss", scenario.bus_mbit_s, 100.0 * scenario.bus_loss)),
-        ("Origin cap", format!("{:.1} Mbit/s", scenario.origin_mbit_s)),
+        ("Bus of each cell", format!("{}, {:.1}% loss", format_rate(scenario.bus_mbit_s), 100.0 * scenario.bus_loss)),
+        ("Origin cap", format_rate(scenario.origin_mbit_s)),
         ("Seed", scenario.seed.to_string()),
     ];
     let overrides = workload.overrides.iter().map(|text| ("Override", text.clone()));

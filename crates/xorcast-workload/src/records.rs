@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use xorcast_csv::CsvReader;
-use xorcast_proto::{CellId, PhoneId, Rendition, SourceBytes};
+use xorcast_proto::{CellId, PhoneId, RefusalReason, Rendition, SourceBytes};
 
 use crate::check::get_window_index;
 use crate::phone_labels::deserialize_phone_id;
 use crate::{PhoneLabels, WorkloadError};
 
-/// The only column that a result file may omit.
-const OPTIONAL_COLUMN: &str = "rendition";
+/// The columns that a result file may omit.
+const OPTIONAL_COLUMNS: [&str; 2] = ["rendition", "refusal_reason"];
 
 /// A row of one result file.
 pub trait Record: DeserializeOwned {
@@ -84,6 +84,9 @@ define_records! {
         plain_bytes: Option<u64>,
         #[serde(default, deserialize_with = "deserialize_rendition")]
         rendition: Rendition,
+        /// `None` unless the phone has refused the request.
+        #[serde(default)]
+        refusal_reason: Option<RefusalReason>,
     }
 
     /// A longer verified prefix of a clip that the client could read. The file is optional, in any order.
@@ -299,7 +302,8 @@ pub fn write_records<T: Record>(directory: &Path, labels: &PhoneLabels, records:
 }
 
 fn open_reader<T: Record>(directory: &Path) -> Result<CsvReader<File>, WorkloadError> {
-    let required_columns: Vec<_> = T::COLUMNS.iter().copied().filter(|&column| column != OPTIONAL_COLUMN).collect();
+    let required_columns: Vec<_> =
+        T::COLUMNS.iter().copied().filter(|column| !OPTIONAL_COLUMNS.contains(column)).collect();
     Ok(CsvReader::open(&directory.join(T::FILE_NAME), &required_columns)?)
 }
 

@@ -60,7 +60,10 @@ fn build_valid_records() -> Records {
         ],
         requests: vec![
             completed,
-            build_request(3, "save", Outcome::Refused, 3.5),
+            RequestRecord {
+                refusal_reason: Some(xorcast_proto::RefusalReason::Closed),
+                ..build_request(3, "save", Outcome::Refused, 3.5)
+            },
             build_request(2, "save", Outcome::Cancelled, 5.0),
         ],
         playback: Vec::new(),
@@ -117,6 +120,14 @@ fn check_records(records: &Records) -> Report {
         write_report(&Workload::load(path, &records.overrides, 1).unwrap(), Scheme::Coded, path, 7.into()).unwrap();
     assert_eq!(check_results(path, path, &[]).unwrap(), report);
     let page = std::fs::read_to_string(path.join("report.html")).unwrap();
+    if report.figures.played_count > 0 {
+        assert!(page.contains(&format!("Startup p50</dt><dd>{:.2} s<", report.figures.startup_p50_s)), "{page}");
+    }
+    if report.figures.refused_count > 0
+        && records.requests.iter().any(|record| record.outcome == Outcome::Refused && record.refusal_reason.is_some())
+    {
+        assert!(page.split_once("Most refused").unwrap().1.contains("Refused: the match is closed"));
+    }
     let (page_top, _) = page.split_once("<section").unwrap();
     for verdict in &report.verdicts {
         let has_alert = |label| page_top.contains(&format!("{label}: {}", verdict.promise.get_description()));

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use xorcast_net::get_timestamp;
 use xorcast_phone::console::{ClientEvent, Command, Event, RequestTag};
-use xorcast_proto::{ContentId, Holding, Rendition, Timestamp};
+use xorcast_proto::{ContentId, Holding, RefusalReason, Rendition, Timestamp};
 use xorcast_workload::{
     EventKind, FillSetting, Outcome, PlacementAckRecord, ReplayRecord, RequestRecord, SeekLog, Workload,
 };
@@ -95,11 +95,11 @@ impl Observations {
     }
 
     /// A refusal after an acceptance is a dropped request.
-    fn refuse_request(&mut self, tag: RequestTag, time_s: f64) {
+    fn refuse_request(&mut self, tag: RequestTag, reason: Option<RefusalReason>, time_s: f64) {
         if let Some(record) = self.close_request(tag, Outcome::Unfinished, time_s)
             && record.decided_at_s.is_none()
         {
-            (record.outcome, record.decided_at_s) = (Outcome::Refused, Some(time_s));
+            (record.outcome, record.decided_at_s, record.refusal_reason) = (Outcome::Refused, Some(time_s), reason);
         }
     }
 }
@@ -206,7 +206,7 @@ impl PhoneReplay {
                         allows_low_rendition: true,
                         is_streaming: true,
                     }),
-                    None => self.observations.lock().refuse_request(tag, time_s),
+                    None => self.observations.lock().refuse_request(tag, None, time_s),
                 }
             }
             EventKind::Cancel { clip, .. } => {
@@ -420,11 +420,11 @@ impl PhoneReplay {
                 entry.and_modify(|record| (record.decided_at_s, record.rendition) = (Some(time_s), rendition));
             }
             Event::ConsentChanged { is_sharing } => observations.confirm_consent(is_sharing, time_s),
-            Event::Refused { tag, .. } => observations.refuse_request(tag, time_s),
+            Event::Refused { tag, reason, .. } => observations.refuse_request(tag, Some(reason), time_s),
             Event::Cancelled { tag } => drop(observations.close_request(tag, Outcome::Cancelled, time_s)),
             Event::Failed { tag, message } => {
                 tracing::warn!(%phone_id, "a request failed: {message}");
-                observations.refuse_request(tag, time_s);
+                observations.refuse_request(tag, None, time_s);
             }
             Event::Error { message } => {
                 tracing::debug!(%phone_id, "{message}");

@@ -141,6 +141,7 @@ impl Client {
             }
             RequestEvent::Refused { reason, .. } if record.decided_at_s.is_none() => {
                 *runtime.counters.refusal_counts.entry(format!("{reason:?}")).or_default() += 1;
+                record.refusal_reason = Some(reason);
                 Outcome::Refused
             }
             RequestEvent::Completed(completed) => {
