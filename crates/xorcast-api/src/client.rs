@@ -11,13 +11,17 @@ use std::time::{Duration, Instant};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xorcast_net::{ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
+use xorcast_net::{ClusterConfig, ConfigError, Rejection, ServerRole, Token, build_https_client, is_other_authority};
 use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
 
 use crate::catalog::*;
+use crate::tokens::*;
 use crate::types::*;
 
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Covers the open requests of crashed phones, which end at most 20 s after their deadline.
+pub const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const WAIT_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Timeout of a request that a replica answers from memory. It detects a paused replica.
 /// A new connection needs three round trips, so the timeout doubles each time that it expires.
@@ -34,12 +38,18 @@ pub enum ApiError {
     /// A write may or may not have taken effect. `causes` has one element per replica that was tried.
     #[error("no coordinator replica answered: {}", causes.join("; "))]
     Unavailable { causes: Vec<String> },
+    /// The change is not safe yet.
+    #[error("nothing has changed, because the cluster is still {message}")]
+    Waiting { message: String },
 }
 
 impl From<reqwest::Error> for ApiError {
     fn from(error: reqwest::Error) -> Self {
         let sources = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-        let root_cause = sources.last().map(ToString::to_string).unwrap_or_default();
+        let root_cause = match is_other_authority(&error) {
+            true => Rejection::OutdatedConfig.to_string(),
+            false => sources.last().map(ToString::to_string).unwrap_or_default(),
+        };
         let authority = error.url().map_or("response", |url| url.authority());
         Self::Unavailable { causes: vec![format!("{authority}: {root_cause}")] }
     }
@@ -53,6 +63,8 @@ pub struct ApiClient {
     preferred_index: Arc<AtomicUsize>,
     probe_timeout_s: Arc<AtomicU64>,
     retry_timeout: Duration,
+    wait_timeout: Duration,
+    report_wait: Arc<dyn Fn(&str) + Send + Sync>,
 }
 
 impl ApiClient {
@@ -65,6 +77,8 @@ impl ApiClient {
             preferred_index: Arc::default(),
             probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            wait_timeout: DEFAULT_WAIT_TIMEOUT,
+            report_wait: Arc::new(|_| ()),
         }
     }
 
@@ -77,6 +91,11 @@ impl ApiClient {
     /// Sets for how long a request is repeated (default: 15 s). Every replica is tried at least once.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }
+    }
+
+    /// Sets for how long a change is repeated while it is not safe (default: 120 s). `report_wait` gets each reason.
+    pub fn with_wait_timeout(self, wait_timeout: Duration, report_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
+        Self { wait_timeout, report_wait: Arc::new(report_wait), ..self }
     }
 
     /// Returns the status of the first ready replica that answers.
@@ -199,8 +218,14 @@ impl ApiClient {
         self.send_json(Method::POST, "/v1/tokens", request).await
     }
 
-    pub async fn revoke_token(&self, token_id: u64) -> Result<(), ApiError> {
-        self.send_with_failover(Method::DELETE, &format!("/v1/tokens/{token_id}"), |request| request).await.map(drop)
+    /// Lists the valid tokens that the API has issued, except those of phones.
+    pub async fn list_tokens(&self) -> Result<Vec<StaffToken>, ApiError> {
+        self.get_json("/v1/tokens").await
+    }
+
+    pub async fn revoke_token(&self, token_id: u64) -> Result<Revocation, ApiError> {
+        let path = format!("/v1/tokens/{token_id}");
+        Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
     }
 
     /// Returns the text of the committed cluster configuration.
@@ -208,13 +233,22 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)
     }
 
-    /// Commits a cluster configuration whose `revision` follows the committed one.
-    pub async fn set_config(&self, text: String) -> Result<(), ApiError> {
-        self.send_with_failover(Method::PUT, "/v1/config", |request| request.body(text.clone())).await.map(drop)
+    /// Commits a cluster configuration whose `revision` follows the committed one. Returns the revision that it gets,
+    /// which is higher after a restore.
+    pub async fn set_config(&self, text: String) -> Result<u64, ApiError> {
+        Ok(self
+            .send_with_failover(Method::PUT, "/v1/config", |request| request.body(text.clone()))
+            .await?
+            .json()
+            .await?)
     }
 
-    pub async fn list_manifests(&self) -> Result<Vec<(ContentId, Signed<Manifest>)>, ApiError> {
-        self.get_json("/v1/manifests").await
+    /// Returns the next page of the stored manifests, in ascending order from `first_content`. It is empty at the end.
+    pub async fn list_manifests(
+        &self,
+        first_content: ContentId,
+    ) -> Result<Vec<(ContentId, Signed<Manifest>)>, ApiError> {
+        self.get_json(&format!("/v1/manifests?first_content={}", first_content.0)).await
     }
 
     /// Replaces the signatures of stored manifests with those of the origins' current key.
@@ -253,6 +287,24 @@ impl ApiClient {
     async fn send_with_failover(
         &self,
         method: Method,
+        path: &str,
+        add_body: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response, ApiError> {
+        let start_time = Instant::now();
+        loop {
+            match self.send_to_any_replica(&method, path, &add_body).await {
+                Err(ApiError::Waiting { message }) if start_time.elapsed() < self.wait_timeout => {
+                    (self.report_wait)(&message);
+                    tokio::time::sleep(WAIT_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_to_any_replica(
+        &self,
+        method: &Method,
         path: &str,
         add_body: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ApiError> {
@@ -313,8 +365,10 @@ async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {
         return Ok(response);
     }
     let authority = response.url().authority().to_owned();
+    let is_waiting = response.headers().contains_key(reqwest::header::RETRY_AFTER);
     let message = response.json().await.map_or_else(|_| status.to_string(), |body: ErrorBody| body.error);
     Err(match status {
+        StatusCode::SERVICE_UNAVAILABLE if is_waiting => ApiError::Waiting { message },
         StatusCode::SERVICE_UNAVAILABLE => ApiError::Unavailable { causes: vec![format!("{authority}: {message}")] },
         _ => ApiError::Rejected { status: status.as_u16(), message },
     })

@@ -8,14 +8,16 @@ mod dashboard_proxy;
 mod demand;
 mod origins;
 mod readiness;
+mod tokens;
 mod types;
 
 pub use catalog::*;
 #[cfg(feature = "client")]
-pub use client::{ApiClient, ApiError};
+pub use client::{ApiClient, ApiError, DEFAULT_WAIT_TIMEOUT};
 #[cfg(feature = "client")]
 pub use dashboard_proxy::{DASHBOARD_PATH, DashboardProxy};
 pub use demand::*;
 pub use origins::*;
 pub use readiness::*;
+pub use tokens::*;
 pub use types::*;

@@ -9,6 +9,9 @@ use xorcast_proto::{ContentId, Hash};
 /// An origin that can serve sends each replica an [`OriginReport`] at this interval.
 pub const ORIGIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The path at which an origin lists the ID of every revoked token that it has ever learned of.
+pub const REVOKED_TOKENS_PATH: &str = "/v1/revoked-tokens";
+
 /// A file that every origin must hold.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OriginClip {

@@ -135,38 +135,3 @@ pub struct SeatImport {
     /// Indexed by cell.
     pub seat_counts: Vec<usize>,
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-#[cfg_attr(feature = "client", derive(clap::ValueEnum))]
-pub enum TokenScope {
-    /// Operates the cluster, and may do all that an editor may.
-    Operator,
-    /// Changes the catalog, and may do all that a viewer may.
-    Editor,
-    /// Reads the status, the metrics and the dashboard.
-    Viewer,
-    /// Authenticates an origin at the coordinator.
-    Origin,
-    /// Acts as one phone, without access to the HTTP API.
-    Phone,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TokenRequest {
-    pub scope: TokenScope,
-    pub lifetime_s: u64,
-    /// Required with the scope `phone`, and not allowed with any other.
-    pub phone_id: Option<PhoneId>,
-    /// A seat of the seat map. The response then has its cell.
-    pub seat: Option<String>,
-}
-
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IssuedToken {
-    pub token: String,
-    pub token_id: u64,
-    pub expires_at_unix_s: u64,
-    pub ticket_cell: Option<CellId>,
-}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{Booking, CellLoad};
-use xorcast_api::{ClipUpdate, Forecast, Phase, Publication};
+use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
     CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
@@ -32,8 +32,16 @@ pub enum Command {
     SetForecast(Vec<Forecast>),
     /// Replaces the seat-to-cell map.
     ImportSeats(Vec<(String, CellId)>),
+    /// Revokes a token and the staff tokens that descend from it, but none of `kept_token_ids` or their descendants.
+    /// The response is `Revoked`.
     RevokeToken {
         token_id: u64,
+        kept_token_ids: Vec<u64>,
+    },
+    /// Records a new staff token, with the public key that verifies it, unless its issuer has been revoked.
+    RecordToken {
+        token: StaffToken,
+        signer: [u8; 32],
     },
     SetAllocation(Box<AllocationUpdate>),
     Enrol {
@@ -61,9 +69,22 @@ pub enum Command {
     ExpireRequests {
         deadline_before: Timestamp,
     },
-    /// After a restore from a backup, skips the allocation revisions and content IDs that phones may have seen since.
-    SkipIdentifiers {
-        now: Timestamp,
+    /// Stops admission after a restore from a backup, and skips the identifiers that phones may have seen since.
+    Restore {
+        restored_at: Timestamp,
+        /// The revocations that origins remember.
+        revoked_token_ids: Vec<u64>,
+    },
+    ConfirmRestore,
+    /// Applies `command` only if no request is open.
+    WhileIdle {
+        command: Box<Command>,
+        /// No request is then admitted until `ResumeAdmission`.
+        pauses_admission: bool,
+    },
+    /// Has no effect unless `revision`, which every running server has, is that of the committed configuration.
+    ResumeAdmission {
+        revision: u64,
     },
     /// Updates a cell's load in the origin ledger between its admissions.
     RecordLoad(CellLoad),
@@ -146,6 +167,7 @@ pub enum Response {
     Refused(RefusalReason),
     /// The command changed nothing.
     Rejected(CommandError),
+    Revoked(Revocation),
 }
 
 /// One rendition of a version.
@@ -181,4 +203,8 @@ pub enum CommandError {
     WriteConflict(String),
     #[error("the cluster's configuration is at revision {revision}, on which this change is not based")]
     StaleConfig { revision: u64 },
+    #[error("{0} requests are open")]
+    OpenRequests(usize),
+    #[error("the issuer's token has been revoked")]
+    RevokedIssuer,
 }

@@ -6,7 +6,9 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
-use xorcast_net::{Claims, ClusterConfig, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenError};
+use xorcast_net::{
+    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenError,
+};
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
@@ -54,6 +56,7 @@ pub struct CellHandle {
 pub struct Context {
     /// The configuration with which the replica started. Take addresses from `latest_config`.
     pub config: ClusterConfig,
+    pub started_at: Timestamp,
     pub latest_config: watch::Sender<Arc<ClusterConfig>>,
     pub replica_survey: watch::Sender<Survey>,
     pub origin_survey: Mutex<Survey>,
@@ -105,6 +108,16 @@ impl Context {
         (committed.revision > revision).then(|| ClusterConfig::parse(&committed.text)).transpose()
     }
 
+    pub fn get_committed_config(&self) -> Result<Arc<ClusterConfig>, ConfigError> {
+        Ok(self.find_later_committed_config()?.map_or_else(|| self.get_latest_config(), Arc::new))
+    }
+
+    /// Returns the latest periodic samples.
+    pub fn get_survey(&self) -> ClusterSurvey {
+        let replicas = self.replica_survey.borrow().clone();
+        ClusterSurvey { replicas, origins: self.origin_survey.lock().clone() }
+    }
+
     /// A replica follows the addresses of other servers without a restart.
     pub fn needs_restart(&self, latest: &ClusterConfig) -> bool {
         self.config.describe_differences(latest, "").is_some()
@@ -118,7 +131,12 @@ impl Context {
 
     pub fn build_node_report(&self) -> NodeReport {
         let is_clock_confirmed = *self.clock_state.borrow() == ClockState::Confirmed;
-        NodeReport { is_clock_confirmed, ..NodeReport::new(self.get_config_revision(), &self.get_latest_config()) }
+        let is_caught_up = self.replica_view.borrow().is_ready;
+        let is_ready = is_caught_up && self.is_available() && self.has_majority();
+        // Until the replica has caught up, its state can be that of an earlier rollout.
+        let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
+        let report = NodeReport::new(self.get_config_revision(), &self.get_latest_config(), self.started_at);
+        NodeReport { is_clock_confirmed, is_ready, is_admission_paused, ..report }
     }
 
     pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {

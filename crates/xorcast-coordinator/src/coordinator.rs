@@ -137,6 +137,7 @@ impl Coordinator {
             replica_survey: watch::Sender::default(),
             origin_survey: Mutex::default(),
             clock_state: watch::Sender::default(),
+            started_at: get_timestamp(),
             peers,
             config,
             latest_config,
@@ -144,7 +145,7 @@ impl Coordinator {
         });
 
         let mut tasks = JoinSet::new();
-        let supervisor = api_runtime.handle.spawn(supervise_replica(context.clone(), data_directory.clone()));
+        let supervisor = api_runtime.handle.spawn(supervise_replica(context.clone(), data_directory));
         let (heartbeat_sender, heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEATS);
         let raft_context = context.clone();
         tasks.spawn_on(
@@ -154,10 +155,7 @@ impl Coordinator {
         let peer_server =
             serve_peers(context.clone(), peer_listener, peer_acceptor, raft_runtime.handle.clone(), heartbeat_sender);
         tasks.spawn_on(peer_server.map(Ok), &replica_runtime.handle);
-        tasks.spawn_on(
-            drive_replica(context.clone(), data_directory, replica_inputs, heartbeats),
-            &replica_runtime.handle,
-        );
+        tasks.spawn_on(drive_replica(context.clone(), replica_inputs, heartbeats), &replica_runtime.handle);
         let phone_server =
             serve_phones(context.clone(), phone_listener, phone_acceptor, handshake_runtime.handle.clone());
         tasks.spawn_on(phone_server.map(Ok), &phone_runtime.handle);

@@ -11,6 +11,7 @@
 //! | `phone` | reads and writes of the phone connections |
 //! | `api` | the HTTP API |
 
+mod admission_pause;
 mod api;
 mod catalog_feed;
 mod cell_driver;

@@ -47,6 +47,7 @@ pub async fn serve_phones(
     handshake_runtime: Handle,
 ) -> Infallible {
     context.wait_until_ready().await;
+    context.venue.wait_for_restore_confirmation().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
     tokio::spawn(record_poll_times(context.clone()));
     tokio::spawn(push_configs(context.clone()));

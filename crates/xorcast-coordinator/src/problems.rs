@@ -1,7 +1,7 @@
 //! The faults of servers that only an operator can repair, each with its remedy.
 
 use xorcast_api::{Problem, ServerVersion};
-use xorcast_net::{NodeReport, SampleError, Survey};
+use xorcast_net::{ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey};
 
 use crate::context::{ClockState, Context};
 
@@ -18,10 +18,17 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     };
     let mut problems: Vec<_> = context.raft.list_awaited_replicas().into_iter().map(describe_wait).collect();
 
-    let (replicas, origins) = (context.replica_survey.borrow().clone(), context.origin_survey.lock().clone());
-    problems.extend(replicas.list_disagreements(&context.get_latest_config()).into_iter().map(|difference| Problem {
-        summary: format!("Replica {own_index} refuses a replica with another configuration: {difference}"),
-        remedy: "Give every server the same cluster.toml, and restart those that had another".to_owned(),
+    let (survey, config) = (context.get_survey(), context.get_latest_config());
+    if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
+        problems.push(describe_unconfirmed_restore());
+    }
+    problems.extend(list_config_problems(&survey, &config));
+    let ClusterSurvey { replicas, origins } = survey;
+    problems.extend(replicas.list_disagreements(&config, ServerRole::Coordinator).into_iter().map(|difference| {
+        Problem {
+            summary: format!("Replica {own_index} refuses a replica with another configuration: {difference}"),
+            remedy: "Give every server the same cluster.toml, and restart those that had another".to_owned(),
+        }
     }));
     problems
         .extend(list_incompatible_servers("replica", &replicas).chain(list_incompatible_servers("origin", &origins)));
@@ -32,6 +39,46 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             problems.extend(list_wrong_clocks("replica", &replicas).chain(list_wrong_clocks("origin", &origins)))
         }
     }
+    problems
+}
+
+pub fn describe_unconfirmed_restore() -> Problem {
+    Problem {
+        summary: "The cluster has been restored from a backup, and serves nobody until an operator confirms".to_owned(),
+        remedy:
+            "Run `xorcast token recover > recovery.token`. With `--token-file recovery.token`, repeat the takedowns, \
+                 replacements and revocations made since the backup, and then confirm with `xorcast phase PHASE`"
+                .to_owned(),
+    }
+}
+
+/// Names the servers that run another configuration than `config`, unless a rollout is about to change that.
+fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig) -> Vec<Problem> {
+    let (revision, mut problems) = (config.revision, Vec::new());
+    if let Some((server, Some(dependency))) = survey.find_next_restart(config)
+        && dependency.is_stall()
+    {
+        let remedy = match dependency {
+            Dependency::Start(other) | Dependency::Readiness(other) => format!("Repair {other}, or close the match"),
+            _ => "Wait, or close the match".to_owned(),
+        };
+        let summary = format!("Configuration {revision} is not in effect: {server} is waiting for {dependency}");
+        problems.push(Problem { summary, remedy: format!("{remedy} with `xorcast phase closed`") });
+    }
+    let newest_revision = survey.replicas.list_samples().map(|(_, sample)| sample.config.revision).max();
+    let later_origins = survey
+        .origins
+        .list_samples()
+        .filter(|(_, sample)| Some(sample.config.revision) > newest_revision.max(Some(revision)));
+    let differences = later_origins
+        .map(|(index, sample)| {
+            format!("origin {index} has revision {}, and the cluster {revision}", sample.config.revision)
+        })
+        .chain(survey.origins.list_disagreements(config, ServerRole::Origin));
+    problems.extend(differences.map(|difference| Problem {
+        summary: format!("An origin has another configuration: {difference}"),
+        remedy: "Commit the right settings with `xorcast config set`".to_owned(),
+    }));
     problems
 }
 

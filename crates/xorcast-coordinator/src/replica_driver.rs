@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,15 +21,14 @@ const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn drive_replica(
     context: Arc<Context>,
-    data_directory: PathBuf,
     mut inputs: MailboxReceiver<ReplicaInput>,
     mut heartbeats: mpsc::Receiver<Heartbeat>,
 ) -> io::Result<Infallible> {
-    finish_restore(&data_directory, &context.proposer).await?;
     if context.proposer.commit_barrier().await.is_none() {
         // Raft has failed, and its task reports the cause.
         std::future::pending::<()>().await;
     }
+    finish_restore(&context).await?;
     check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
     let mut clock_states = context.clock_state.subscribe();
     drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(|state| *state != ClockState::Unknown)).await);

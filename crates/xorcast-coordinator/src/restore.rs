@@ -1,33 +1,45 @@
 //! Restores the replicated state from a backup.
 //!
-//! Phones remember allocation revisions and content IDs from after the backup. A marker file makes the restored replica
-//! commit a command that skips those identifiers before it serves. In a cluster with newer state, that is harmless.
+//! The backup lacks the revocations, takedowns and identifiers that came after it. So each replica commits
+//! [`Command::Restore`] before it serves, and the cluster then serves nobody until an operator confirms.
 
-use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
+use futures_util::future::join_all;
+use xorcast_api::REVOKED_TOKENS_PATH;
 use xorcast_control::{Command, VenueState};
-use xorcast_net::{ClusterConfig, get_timestamp};
+use xorcast_net::{Address, Claims, ClusterConfig, ClusterSampler, Scope, ServerRole, Token, build_https_client};
+use xorcast_proto::Timestamp;
 
-use crate::raft::{self, ClusterIdentity, Proposer};
+use crate::context::Context;
+use crate::raft::{self, ClusterIdentity};
 use crate::venue::SharedVenue;
 
-const MARKER_FILE: &str = "restored";
+const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
+/// A running server with a later revision of `config` supplies that.
 pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
-    let check_state = |venue: &SharedVenue| check_backup(&venue.read_state(), config).map_err(io::Error::other);
-    raft::restore_backup(
-        backup.into(),
-        data_directory,
-        ClusterIdentity::new(config),
-        SharedVenue::default(),
-        check_state,
-    )
-    .await?;
-    File::create(data_directory.join(MARKER_FILE))?;
-    File::open(data_directory)?.sync_all()
+    let mut latest_config = None;
+    let check_state = async |venue: &SharedVenue| {
+        check_backup(&venue.read_state(), config).map_err(io::Error::other)?;
+        let survey = ClusterSampler::new(config).map_err(io::Error::other)?.fetch_survey().await;
+        let later_configs = [survey.replicas, survey.origins].map(|servers| servers.find_later_config(config));
+        latest_config = later_configs.into_iter().flatten().max_by_key(|config| config.revision);
+        let Some(latest) = &latest_config else { return Ok(()) };
+        check_backup(&venue.read_state(), latest).map_err(|cause| {
+            io::Error::other(format!(
+                "running servers have revision {} of the configuration, and {cause}",
+                latest.revision
+            ))
+        })
+    };
+    let identity = ClusterIdentity::new(config);
+    raft::restore_backup(backup.into(), data_directory, identity, SharedVenue::default(), check_state).await?;
+    latest_config.map_or(Ok(()), |latest| latest.save_latest(data_directory)).map_err(io::Error::other)
 }
 
 fn check_backup(state: &VenueState, config: &ClusterConfig) -> Result<(), String> {
@@ -63,14 +75,27 @@ pub fn check_manifests(state: &VenueState, config: &ClusterConfig) -> Result<(),
     check_geometry(state, config)
 }
 
-/// Does nothing unless `data_directory` has just been restored.
-pub async fn finish_restore(data_directory: &Path, proposer: &Proposer<SharedVenue>) -> io::Result<()> {
-    let marker_path = data_directory.join(MARKER_FILE);
-    if marker_path.try_exists()? {
-        while proposer.commit_command(&Command::SkipIdentifiers { now: get_timestamp() }).await.is_none() {
-            tokio::task::yield_now().await;
-        }
-        fs::remove_file(marker_path)?;
+/// Does nothing unless the cluster's state has just come from a backup. The replica must have caught up.
+pub async fn finish_restore(context: &Context) -> io::Result<()> {
+    let Some(restored_at) = context.raft.restore_marker.get_restore_time() else { return Ok(()) };
+    let command = create_restore_command(context, restored_at).await;
+    while context.proposer.commit_command(&command).await.is_none() {
+        tokio::task::yield_now().await;
     }
-    Ok(())
+    tracing::warn!("the state has been restored from a backup");
+    context.raft.restore_marker.set_marker(None)
+}
+
+/// The command has the revocations that the running origins remember.
+pub async fn create_restore_command(context: &Context, restored_at: Timestamp) -> Command {
+    let config = context.get_latest_config();
+    let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
+    let client = build_https_client(&config, ServerRole::Origin, Some(&token));
+    let fetch_token_ids = async |address: &Address| {
+        let request = client.as_ref().ok()?.get(address.format_url(REVOKED_TOKENS_PATH)).timeout(ORIGIN_TIMEOUT);
+        let result = async { request.send().await?.error_for_status()?.json::<Vec<u64>>().await }.await;
+        result.inspect_err(|error| tracing::warn!(%address, %error, "cannot read an origin's revocations")).ok()
+    };
+    let id_lists = join_all(config.list_http_addresses(ServerRole::Origin).into_iter().map(fetch_token_ids)).await;
+    Command::Restore { restored_at, revoked_token_ids: id_lists.into_iter().flatten().flatten().collect() }
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use xorcast_control::{Command, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerRole, Surveyor, measure_system_clock_offset,
-    wait_for_restart_turn,
+    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerId, ServerRole, Surveyor,
+    measure_system_clock_offset, wait_for_restart_turn,
 };
 
+use crate::admission_pause::control_admission;
 use crate::context::{ClockState, Context};
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
@@ -26,6 +27,7 @@ pub enum Stop {
 pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -> Result<Stop, ConfigError> {
     tokio::select! {
         Err(error) = survey_servers(&context) => Err(error),
+        Err(error) = control_admission(&context) => Err(error),
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = wait_for_config_restart(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
@@ -65,6 +67,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
         }
         let current = context.get_latest_config();
         let surveyed_config = surveys.borrow().find_later_config(&current);
+        let surveyed_config = surveyed_config.or_else(|| find_lost_config(context, &current));
         let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
             propose_missing_config(context, &current);
             continue;
@@ -89,6 +92,12 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
     }
 }
 
+/// From a restore until the next change, an origin can have a revision that the replicas have lost.
+fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+    let min_revision = context.venue.read_state().get_min_config_revision();
+    context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)
+}
+
 /// After a restore, the replicated state can lack the configuration that the nodes have.
 fn propose_missing_config(context: &Context, config: &ClusterConfig) {
     let is_missing = context.venue.read_state().get_config().revision < config.revision;
@@ -99,12 +108,17 @@ fn propose_missing_config(context: &Context, config: &ClusterConfig) {
 }
 
 async fn wait_for_config_restart(context: &Context) -> Result<(), ConfigError> {
-    drop(context.latest_config.subscribe().wait_for(|latest| context.needs_restart(latest)).await);
-    if context.replica_view.borrow().is_ready {
-        wait_for_restart_turn(&context.get_latest_config(), ServerRole::Coordinator, context.peers.own_index.0.into())
-            .await?;
+    let server = ServerId { role: ServerRole::Coordinator, index: context.peers.own_index.0.into() };
+    let mut configs = context.latest_config.subscribe();
+    loop {
+        let target = configs.borrow_and_update().clone();
+        tokio::select! {
+            result = wait_for_restart_turn(server, &context.config, &target), if context.needs_restart(&target) => {
+                return result;
+            }
+            _ = configs.changed() => {}
+        }
     }
-    Ok(())
 }
 
 /// Publishes whether this replica's clock is right. Returns the step of the system clock once a majority confirms it.

@@ -21,8 +21,17 @@ pub struct SharedVenue {
 
 impl SharedVenue {
     /// A guard delays commits, so a reader that needs more than a few milliseconds works on a clone.
+    /// A thread that takes a second guard deadlocks with a waiting commit.
     pub fn read_state(&self) -> RwLockReadGuard<'_, VenueState> {
         self.state.read()
+    }
+
+    /// Returns at once unless a restore awaits its confirmation.
+    pub async fn wait_for_restore_confirmation(&self) {
+        let mut writes = self.write_revision.subscribe();
+        while self.read_state().get_unconfirmed_restore_time().is_some() {
+            _ = writes.changed().await;
+        }
     }
 
     fn replace_state(&self, new_state: VenueState) {

@@ -7,7 +7,7 @@ use toml::Value;
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_proto::wire::encode_message;
 
-use crate::{ClusterConfig, ConfigError, InvalidSetting, check_setting};
+use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, check_setting};
 
 /// File name of a node's copy within its data directory.
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
@@ -30,6 +30,35 @@ impl ClusterConfig {
         };
         let differences: Vec<_> = own_settings.iter().filter_map(describe_setting).collect();
         (!differences.is_empty()).then(|| differences.join("; "))
+    }
+
+    /// Describes each change to `next`, such as "`venue.bus_mbit_s` from 1600.0 to 1200.0".
+    pub fn list_changes(&self, next: &Self) -> Vec<String> {
+        let list_settings = |config: &Self| {
+            let mut settings = config.list_shared_settings();
+            settings.insert("replicas_per_phone".to_owned(), format!("{:?}", config.replicas_per_phone));
+            settings.insert("emulate_control_rtt".to_owned(), config.emulate_control_rtt.to_string());
+            settings.insert("radios".to_owned(), format!("a list of {}", config.radios.len()));
+            for role in [ServerRole::Coordinator, ServerRole::Origin, ServerRole::Radio] {
+                let address_lists = (0..).map(|index| config.list_addresses(role, index));
+                for (index, addresses) in address_lists.take_while(|addresses| !addresses.is_empty()).enumerate() {
+                    let addresses = Vec::from_iter(addresses.iter().map(ToString::to_string));
+                    settings.insert(ServerId { role, index }.to_string(), addresses.join(" "));
+                }
+            }
+            for (index, radio) in config.radios.iter().enumerate() {
+                settings.insert(format!("radios.{index}.cells"), format!("{:?}", radio.cells));
+            }
+            settings
+        };
+        let settings = list_settings(self);
+        let describe_change = |(key, value): (String, String)| match settings.get(&key) {
+            Some(previous) if *previous == value => None,
+            _ if key == "trust.ca_certificate" => Some(format!("`{key}`")),
+            Some(previous) => Some(format!("`{key}` from {previous} to {value}")),
+            None => Some(format!("`{key}` to {value}")),
+        };
+        list_settings(next).into_iter().filter_map(describe_change).collect()
     }
 
     pub(crate) fn list_shared_settings(&self) -> BTreeMap<String, String> {

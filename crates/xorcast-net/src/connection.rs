@@ -14,7 +14,8 @@ use xorcast_proto::wire::PROTOCOL_VERSION;
 use crate::delay::delay_stream;
 use crate::{
     Address, Claims, ClusterConfig, ConfigError, MessageReader, MessageWriter, ReceiveError, ServerRole, TlsIdentity,
-    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, read_message, split_stream, write_message,
+    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, is_other_authority, read_message,
+    split_stream, write_message,
 };
 
 /// Both ends abandon a connection whose handshake takes longer.
@@ -28,13 +29,19 @@ struct Hello {
     token: Option<Token>,
 }
 
-/// Why a server refused a handshake.
+/// Why a handshake cannot succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Rejection {
     #[error("the client has protocol version {client_version} and the server has {server_version}")]
     ProtocolVersion { client_version: u16, server_version: u16 },
     #[error(transparent)]
     Token(#[from] TokenError),
+    /// The client finds this itself, so no server sends it.
+    #[error(
+        "the configuration is outdated or of another cluster, and does not trust the server's certificate; \
+         get the current cluster.toml and a new token"
+    )]
+    OutdatedConfig,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,8 +52,8 @@ pub enum ConnectError {
     Receive(#[from] ReceiveError),
     #[error("the handshake took longer than {HANDSHAKE_TIMEOUT:?}")]
     Timeout,
-    /// A retry with the same token and program version fails again.
-    #[error("the server refused the connection: {0}")]
+    /// A retry with the same configuration, token and program version fails again.
+    #[error("the handshake was refused: {0}")]
     Rejected(Rejection),
 }
 
@@ -105,7 +112,9 @@ impl Connector {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let mut stream = self.tls.connect(self.role.get_server_name(), stream).await?;
+        let mut stream = self.tls.connect(self.role.get_server_name(), stream).await.map_err(|error| {
+            if is_other_authority(&error) { ConnectError::Rejected(Rejection::OutdatedConfig) } else { error.into() }
+        })?;
         write_message(&mut stream, &Hello { protocol_version: PROTOCOL_VERSION, token: self.token.clone() }).await?;
         let verdict: Result<(), Rejection> = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
         verdict.map(|()| stream).map_err(ConnectError::Rejected)

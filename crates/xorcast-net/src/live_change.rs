@@ -1,11 +1,81 @@
-//! The changes of the cluster configuration that are safe while requests can be open.
+//! Decides when the cluster can commit a change of its configuration. `rollout` then decides when each server applies it.
 
-use crate::{ClusterConfig, RadioConfig};
+use crate::{ClusterConfig, ClusterSurvey, Dependency, RadioConfig, ServerId};
+
+/// What a change requires before its commit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChangeCondition {
+    /// Servers with the old and with the new configuration can serve side by side.
+    None,
+    /// No request may be open, and none may be accepted until every server has the change.
+    NoOpenRequest,
+    /// The condition is likely to become true by itself.
+    Wait(Dependency),
+    /// The operator must act first. The text names the cause and the remedy.
+    Refusal(String),
+}
+
+impl ClusterSurvey {
+    /// The survey must be that of `current`, and `next` must have passed [`ClusterConfig::validate_successor`].
+    pub fn find_change_condition(
+        &self,
+        current: &ClusterConfig,
+        next: &ClusterConfig,
+        is_live: bool,
+    ) -> ChangeCondition {
+        let is_moved =
+            |ServerId { role, index }| current.list_addresses(role, index) != next.list_addresses(role, index);
+        // A moved server exits. One that is down can always move, because that stops nothing.
+        let exiting_servers: Vec<_> =
+            self.list_running_servers().map(|(server, _)| server).filter(|&server| is_moved(server)).collect();
+        let mut unsafe_changes = current.list_unsafe_changes(next);
+        let mut dependency = None;
+        if exiting_servers.len() > 1 {
+            return ChangeCondition::Refusal("cannot move several running servers at once; move one at a time".into());
+        } else if let [server] = exiting_servers[..] {
+            match self.find_missing_replacement(server) {
+                Some(Dependency::NoOpenRequest) => {
+                    unsafe_changes.push(format!("move {server}, which no other replaces,"))
+                }
+                Some(Dependency::Start(missing)) => {
+                    return ChangeCondition::Refusal(format!(
+                        "cannot move {server} while {missing} is down; start or move {missing} first"
+                    ));
+                }
+                // A server that lags by two moves could lack the addresses of a majority.
+                other => dependency = other.or_else(|| self.find_outdated_server(current).map(Dependency::Restart)),
+            }
+        } else if is_live && current.describe_differences(next, "").is_some() {
+            for (server, _) in self.list_running_servers() {
+                match self.find_missing_replacement(server) {
+                    Some(Dependency::Start(missing)) => {
+                        return ChangeCondition::Refusal(format!(
+                            "cannot restart {server} for this change in the phase live while {missing} is down; \
+                             start {missing}, or set the phase to closed"
+                        ));
+                    }
+                    Some(Dependency::NoOpenRequest) | None => {}
+                    other => dependency = other,
+                }
+            }
+        }
+        match dependency {
+            _ if is_live && !unsafe_changes.is_empty() => ChangeCondition::Refusal(format!(
+                "cannot {} in the phase live, because accepted requests could miss their deadline; \
+                 set the phase to closed, and repeat the change",
+                unsafe_changes.join(" or ")
+            )),
+            Some(dependency) => ChangeCondition::Wait(dependency),
+            None if unsafe_changes.is_empty() => ChangeCondition::None,
+            None => ChangeCondition::NoOpenRequest,
+        }
+    }
+}
 
 impl ClusterConfig {
     /// Describes each change to `next` that can take capacity from accepted requests, such as "lower `venue.bus_mbit_s`".
-    /// A setting that has no rule here must not change. `next` must have passed [`Self::validate_successor`].
-    pub fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
+    /// A setting that has no rule here must not change. Moves of replicas and origins depend on which servers run.
+    pub(crate) fn list_unsafe_changes(&self, next: &Self) -> Vec<String> {
         // The pattern is exhaustive, so a new field does not compile without a rule.
         let Self {
             revision: _,
@@ -13,7 +83,7 @@ impl ClusterConfig {
             emulate_control_rtt,
             replicas_per_phone,
             venue,
-            coordinators,
+            coordinators: _,
             origins,
             radios,
         } = self;
@@ -32,9 +102,6 @@ impl ClusterConfig {
             .filter_map(|(key, _)| Some(format!("{} `{key}`", find_unsafe_verb(&key)?)))
             .collect();
 
-        // A moved server exits. The fault envelope covers that for one server that others can replace.
-        let moved_replica_count = count_differences(coordinators, &next.coordinators);
-        let moved_origin_count = count_differences(origins, &next.origins);
         let keeps_cells = |(radio, next_radio): (&RadioConfig, &RadioConfig)| {
             (&next_radio.address, next_radio.cells.start) == (&radio.address, radio.cells.start)
                 && next_radio.cells.end >= radio.cells.end
@@ -44,9 +111,6 @@ impl ClusterConfig {
             (next.emulate_control_rtt != *emulate_control_rtt, "change `emulate_control_rtt`"),
             (next.replicas_per_phone != *replicas_per_phone, "change `replicas_per_phone`"),
             (next.origins.len() != origins.len(), "add an origin"),
-            (moved_replica_count + moved_origin_count > 1, "move more than one server"),
-            (moved_replica_count > 0 && coordinators.len() < 3, "move one of fewer than 3 replicas"),
-            (moved_origin_count > 0 && origins.len() < 2, "move the only origin"),
             (!keeps_radios, "change `radios`"),
         ];
         changes.extend(rules.into_iter().filter(|&(is_unsafe, _)| is_unsafe).map(|(_, change)| change.to_owned()));
@@ -54,26 +118,19 @@ impl ClusterConfig {
     }
 }
 
-fn count_differences<T: PartialEq>(servers: &[T], next_servers: &[T]) -> usize {
-    servers.iter().zip(next_servers).filter(|(server, next_server)| server != next_server).count()
-}
-
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::{Scheme, VenueParameters};
+    use xorcast_proto::Scheme;
 
-    use crate::{ClusterConfig, ClusterSetup, Topology};
+    use super::*;
+    use crate::rollout::tests::{ORIGINS, REPLICAS, create_survey, generate_config};
 
     type Edit = fn(&mut ClusterConfig);
 
     const MOVE_REPLICA: Edit = |config| config.coordinators[0].api_address = config.radios[0].address.clone();
     const MOVE_ORIGIN: Edit = |config| config.origins[0].http_address = config.radios[0].address.clone();
-
-    fn generate_config(replica_count: usize, origin_count: usize) -> ClusterConfig {
-        let venue = VenueParameters { bus_turnaround_us: 100.0, ..VenueParameters::reference(1) };
-        let topology = Topology::allocate_loopback(replica_count, origin_count, venue.cell_count).unwrap();
-        ClusterSetup::generate(venue, topology).unwrap().config
-    }
+    const RAISE_CAP: Edit = |config| config.venue.origin_mbit_s *= 2.0;
+    const LOWER_CAP: Edit = |config| config.venue.origin_mbit_s /= 2.0;
 
     fn describe_unsafe_changes(config: &ClusterConfig, edits: &[Edit]) -> String {
         let mut next = config.clone();
@@ -93,8 +150,6 @@ mod tests {
             |config| (config.venue.forecast_request_share, config.venue.forecast_burst_s) = (1.0, 10.0),
             |config| (config.venue.cell_count, config.radios[0].cells.end) = (41, 41),
             |config| config.trust = generate_config(1, 1).trust,
-            MOVE_REPLICA,
-            MOVE_ORIGIN,
         ];
         for edit in edits {
             assert_eq!(describe_unsafe_changes(&config, &[edit]), "");
@@ -124,9 +179,49 @@ mod tests {
         for (edit, expected) in cases {
             assert_eq!(describe_unsafe_changes(&config, &[edit]), expected);
         }
-        assert_eq!(describe_unsafe_changes(&config, &[MOVE_REPLICA, MOVE_ORIGIN]), "move more than one server");
-        let config = generate_config(2, 1);
-        assert_eq!(describe_unsafe_changes(&config, &[MOVE_REPLICA]), "move one of fewer than 3 replicas");
-        assert_eq!(describe_unsafe_changes(&config, &[MOVE_ORIGIN]), "move the only origin");
+    }
+
+    /// `states` are those of [`create_survey`]; the current revision is 1.
+    fn find_condition(states: &str, edits: &[Edit], is_live: bool) -> ChangeCondition {
+        let (current, survey) = create_survey(states);
+        let mut next = current.clone();
+        edits.iter().for_each(|edit| edit(&mut next));
+        survey.find_change_condition(&current, &next, is_live)
+    }
+
+    #[test]
+    fn condition_depends_on_the_phase_and_on_the_other_servers() {
+        use ChangeCondition::{NoOpenRequest, Wait};
+        let cases: [(&str, &[Edit], bool, ChangeCondition); _] = [
+            ("NN NNN", &[MOVE_REPLICA], true, ChangeCondition::None),
+            ("NN NNN", &[MOVE_ORIGIN], true, ChangeCondition::None),
+            ("N-N NNN", &[MOVE_ORIGIN], true, ChangeCondition::None),
+            ("- -NN", &[MOVE_REPLICA, MOVE_ORIGIN], true, ChangeCondition::None),
+            ("N N", &[RAISE_CAP], true, ChangeCondition::None),
+            ("N- NN-", &[RAISE_CAP], false, ChangeCondition::None),
+            ("NN NNN", &[LOWER_CAP], false, NoOpenRequest),
+            ("N NNN", &[MOVE_ORIGIN], false, NoOpenRequest),
+            ("Nn NNN", &[MOVE_ORIGIN], false, Wait(Dependency::Readiness(ORIGINS[1]))),
+            ("Nn NNN", &[RAISE_CAP], true, Wait(Dependency::Readiness(ORIGINS[1]))),
+            ("NN NnN", &[MOVE_REPLICA], false, Wait(Dependency::Readiness(REPLICAS[1]))),
+            ("NO NNN", &[MOVE_REPLICA], true, Wait(Dependency::Restart(ORIGINS[1]))),
+        ];
+        for (states, edits, is_live, expected) in cases {
+            assert_eq!(find_condition(states, edits, is_live), expected, "{states}");
+        }
+        let refusals: [(&str, &[Edit], bool, &str); _] = [
+            ("NN NN-", &[MOVE_REPLICA], false, "cannot move replica 0 while replica 2 is down"),
+            ("N- NNN", &[MOVE_ORIGIN], false, "cannot move origin 0 while origin 1 is down"),
+            ("NN NNN", &[MOVE_REPLICA, MOVE_ORIGIN], false, "one at a time"),
+            ("NN NN-", &[RAISE_CAP], true, "while replica 2 is down"),
+            ("-N NNN", &[RAISE_CAP], true, "while origin 0 is down"),
+            ("NN NNN", &[LOWER_CAP], true, "cannot lower `venue.origin_mbit_s` in the phase live"),
+            ("N NNN", &[MOVE_ORIGIN], true, "cannot move origin 0, which no other replaces"),
+            ("NN NN", &[MOVE_REPLICA], true, "cannot move replica 0, which no other replaces"),
+        ];
+        for (states, edits, is_live, expected) in refusals {
+            let condition = find_condition(states, edits, is_live);
+            assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains(expected)), "{condition:?}");
+        }
     }
 }

@@ -1,8 +1,9 @@
 //! What each server reports about itself, and what its peers conclude from that about configurations and clocks.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use reqwest::Client;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,11 +23,25 @@ pub const MAX_CLOCK_OFFSET_S: f64 = 0.1;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A server that has not answered for this long is down, and is not just applying a configuration.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
-const READINESS_TIMEOUT: Duration = Duration::from_secs(60);
-/// Phones get this long to reconnect to one server before the next restarts.
-const RECONNECTION_DELAY: Duration = Duration::from_secs(2);
+/// A [`ClusterSampler`] counts a slower server as down.
+const ON_DEMAND_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServerId {
+    pub role: ServerRole,
+    pub index: usize,
+}
+
+impl std::fmt::Display for ServerId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let role = match self.role {
+            ServerRole::Coordinator => "replica",
+            ServerRole::Origin => "origin",
+            ServerRole::Radio => "radio",
+        };
+        write!(formatter, "{role} {}", self.index)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -41,10 +56,18 @@ pub struct NodeReport {
     pub system_clock_offset_s: f64,
     /// The server is a replica whose clock agreed with the others at the last comparison.
     pub is_clock_confirmed: bool,
+    /// The server's `/readyz` succeeds.
+    pub is_ready: bool,
+    /// The last start of the server, also within its process.
+    pub started_at: Timestamp,
+    /// The server is a replica, and the cluster accepts no request.
+    pub is_admission_paused: bool,
+    /// The token with which an origin authenticates.
+    pub token_id: Option<u64>,
 }
 
 impl NodeReport {
-    pub fn new(config_revision: u64, latest_config: &ClusterConfig) -> Self {
+    pub fn new(config_revision: u64, latest_config: &ClusterConfig, started_at: Timestamp) -> Self {
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             config_revision,
@@ -52,6 +75,10 @@ impl NodeReport {
             timestamp: get_timestamp(),
             system_clock_offset_s: measure_system_clock_offset(),
             is_clock_confirmed: false,
+            is_ready: false,
+            started_at,
+            is_admission_paused: false,
+            token_id: None,
         }
     }
 }
@@ -110,17 +137,19 @@ impl Survey {
         configs.filter(|other| config.is_superseded_by(other)).max_by_key(|other| other.revision).cloned()
     }
 
-    /// Describes each replica that has other settings under the revision of `config`.
-    pub fn list_disagreements(&self, config: &ClusterConfig) -> Vec<String> {
+    /// Describes each server that has other settings under the revision of `config`. `role` is that of the survey.
+    pub fn list_disagreements(&self, config: &ClusterConfig, role: ServerRole) -> Vec<String> {
         let samples = self.list_samples().filter(|(_, sample)| sample.config.revision == config.revision);
         samples
-            .filter_map(|(index, sample)| config.describe_differences(&sample.config, &format!("replica {index}")))
+            .filter_map(|(index, sample)| {
+                config.describe_differences(&sample.config, &ServerId { role, index }.to_string())
+            })
             .collect()
     }
 
     /// Fails if a majority of the replicas disagree with `config`.
     pub fn check_agreement(&self, config: &ClusterConfig) -> Result<(), ConfigError> {
-        let mut disagreements = self.list_disagreements(config);
+        let mut disagreements = self.list_disagreements(config, ServerRole::Coordinator);
         match disagreements.len() > self.0.len() / 2 {
             true => Err(ConfigError::Disagreement(disagreements.swap_remove(0))),
             false => Ok(()),
@@ -175,42 +204,58 @@ impl Surveyor {
     }
 }
 
-/// Waits until the server is ready and has at least `config_revision`. Returns `false` if it is down or stays unready.
-pub async fn wait_for_server(client: &Client, address: &Address, config_revision: u64) -> bool {
-    let (start_time, mut answer_time) = (Instant::now(), Instant::now());
-    while answer_time.elapsed() < RESTART_TIMEOUT && start_time.elapsed() < READINESS_TIMEOUT {
-        if let Ok(sample) = NodeSample::fetch(client, address).await {
-            answer_time = Instant::now();
-            let readiness = client.get(address.format_url("/readyz")).timeout(REQUEST_TIMEOUT).send();
-            if sample.report.config_revision >= config_revision
-                && readiness.await.is_ok_and(|response| response.status().is_success())
-            {
-                return true;
-            }
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
-    false
+/// The latest samples of all replicas and origins.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterSurvey {
+    pub replicas: Survey,
+    pub origins: Survey,
 }
 
-/// Waits until server `own_index` of `role` can restart with `config`: the servers of a role do so in index order.
-pub async fn wait_for_restart_turn(
-    config: &ClusterConfig,
-    role: ServerRole,
-    own_index: usize,
-) -> Result<(), ConfigError> {
-    let client = build_https_client(config, role, None)?;
-    for (index, address) in config.list_http_addresses(role).into_iter().enumerate() {
-        if index > own_index {
-            wait_for_server(&client, address, 0).await;
-        } else if index < own_index
-            && wait_for_server(&client, address, config.revision).await
-            && index + 1 == own_index
-        {
-            sleep(RECONNECTION_DELAY).await;
-        }
+impl ClusterSurvey {
+    /// Lists the servers in the order in which they restart: the origins, which provide capacity, and then the
+    /// replicas, which spend it. The report is `None` if the server is down.
+    pub fn list_servers(&self) -> impl Iterator<Item = (ServerId, Option<&NodeReport>)> + Clone {
+        [(ServerRole::Origin, &self.origins), (ServerRole::Coordinator, &self.replicas)].into_iter().flat_map(
+            |(role, survey)| {
+                let reports = survey.0.iter().map(|sample| sample.as_ref().ok().map(|sample| &sample.report));
+                reports.enumerate().map(move |(index, report)| (ServerId { role, index }, report))
+            },
+        )
     }
-    Ok(())
+
+    pub fn list_running_servers(&self) -> impl Iterator<Item = (ServerId, &NodeReport)> + Clone {
+        self.list_servers().filter_map(|(server, report)| Some((server, report?)))
+    }
+
+    pub fn get_report(&self, server: ServerId) -> Option<&NodeReport> {
+        self.list_running_servers().find(|&(other, _)| other == server).map(|(_, report)| report)
+    }
+}
+
+/// Samples all replicas and origins on demand, for a decision that must not rest on old samples.
+pub struct ClusterSampler {
+    targets: [(Client, Vec<Address>); 2],
+}
+
+impl ClusterSampler {
+    pub fn new(config: &ClusterConfig) -> Result<Self, ConfigError> {
+        let create_target = |role| -> Result<_, ConfigError> {
+            let addresses = config.list_http_addresses(role).into_iter().cloned().collect();
+            Ok((build_https_client(config, role, None)?, addresses))
+        };
+        Ok(Self { targets: [create_target(ServerRole::Coordinator)?, create_target(ServerRole::Origin)?] })
+    }
+
+    pub async fn fetch_survey(&self) -> ClusterSurvey {
+        let [replicas, origins] = self.targets.each_ref().map(|(client, addresses)| {
+            join_all(addresses.iter().map(move |address| async move {
+                let sample = tokio::time::timeout(ON_DEMAND_TIMEOUT, NodeSample::fetch(client, address)).await;
+                sample.unwrap_or(Err(SampleError::Unreachable))
+            }))
+        });
+        let (replicas, origins) = tokio::join!(replicas, origins);
+        ClusterSurvey { replicas: Survey(replicas), origins: Survey(origins) }
+    }
 }
 
 #[cfg(test)]
@@ -225,7 +270,7 @@ mod tests {
         let topology = Topology::allocate_loopback(3, 1, 40).unwrap();
         let config = Arc::new(ClusterSetup::generate(VenueParameters::reference(50), topology).unwrap().config);
         let create_sample = |(clock_offset_s, is_clock_confirmed)| {
-            let report = NodeReport { is_clock_confirmed, ..NodeReport::new(0, &config) };
+            let report = NodeReport { is_clock_confirmed, ..NodeReport::new(0, &config, Timestamp(0)) };
             NodeSample { report, config: config.clone(), clock_offset_s, clock_error_s: 0.01 }
         };
         Survey(clocks.map(|clock| clock.map(create_sample).ok_or(SampleError::Unreachable)).into())

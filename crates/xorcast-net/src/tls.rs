@@ -91,6 +91,17 @@ pub fn build_client_tls(
     Ok(config)
 }
 
+/// Returns whether `error`, or one of its causes, reports a certificate from an xorcast authority that is not trusted.
+/// All of those have one name, so their signature fails; a captive portal's certificate has an unknown issuer instead.
+pub fn is_other_authority(error: &(dyn std::error::Error + 'static)) -> bool {
+    if let Some(rustls::Error::InvalidCertificate(cause)) = error.downcast_ref() {
+        return *cause == rustls::CertificateError::BadSignature;
+    }
+    // The `source` of an `io::Error` skips the error that it wraps.
+    let wrapped = error.downcast_ref::<std::io::Error>().and_then(|error| Some(error.get_ref()? as _));
+    wrapped.or_else(|| error.source()).is_some_and(is_other_authority)
+}
+
 /// Returns a server configuration. With `client_trust`, clients must present a coordinator's certificate,
 /// which is the only one that permits client authentication.
 pub fn build_server_tls(

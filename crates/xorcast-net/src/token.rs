@@ -18,6 +18,9 @@ use crate::{ConfigError, get_timestamp};
 /// Identifies the token format.
 const TOKEN_PREFIX: &str = "xc1.";
 
+/// The lifetime of every token with [`Scope::Recovery`], from which its time of issue follows.
+pub const RECOVERY_TOKEN_LIFETIME: Duration = Duration::from_hours(1);
+
 /// What a token's holder may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -32,6 +35,10 @@ pub enum Scope {
     Phone(PhoneId),
     /// Reads the status, the metrics and the dashboard, as operators and editors also may.
     Viewer,
+    /// Issues phone tokens, and nothing else.
+    PhoneIssuer,
+    /// An operator who holds the coordinators' key. The API does not issue it.
+    Recovery,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +62,16 @@ impl Claims {
 
     /// Checks that the scope includes `required`.
     pub fn require_scope(&self, required: Scope) -> Result<(), TokenError> {
-        let is_included = self.scope == required
-            || matches!((self.scope, required), (Scope::Operator | Scope::Editor, Scope::Editor | Scope::Viewer));
+        let is_included = match (self.scope, required) {
+            (Scope::Operator | Scope::Recovery, Scope::Operator | Scope::PhoneIssuer) => true,
+            (Scope::Operator | Scope::Recovery | Scope::Editor, Scope::Editor | Scope::Viewer) => true,
+            (scope, _) => scope == required,
+        };
         if is_included { Ok(()) } else { Err(TokenError::WrongScope) }
+    }
+
+    pub fn is_recovery_since(&self, time: Timestamp) -> bool {
+        self.scope == Scope::Recovery && self.expires_at >= time + RECOVERY_TOKEN_LIFETIME
     }
 
     pub fn require_phone(&self) -> Result<PhoneId, TokenError> {

@@ -80,9 +80,12 @@ async fn server_of_another_role_or_cluster_is_rejected() {
     let setup = start_echo_server();
     let mut other_setup = generate_setup();
     other_setup.config.coordinators = setup.config.coordinators.clone();
-    for (client_setup, role) in [(&setup, ServerRole::Origin), (&other_setup, ServerRole::Coordinator)] {
+    for (client_setup, role, expected) in [
+        (&setup, ServerRole::Origin, "invalid peer certificate"),
+        (&other_setup, ServerRole::Coordinator, "the configuration is outdated or of another cluster"),
+    ] {
         let error = connect_phone(client_setup, role, setup.issue_token(Scope::Phone(PHONE))).await.err().unwrap();
-        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+        assert!(error.to_string().contains(expected), "{error}");
     }
 }
 

@@ -2,27 +2,32 @@
 //!
 //! Fills are free only while a majority of replicas has recently answered and the newest answer says `placement`.
 //! An origin that is cut off, alone or with a stale replica, therefore falls back to grants and the cap.
-//! Revocations stay in force until a newer policy arrives.
+//! A revocation is final. The origin stores it, so that the replicas get it back after a restore from a backup.
 
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, HeaderValue, header};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_api::{ApiClient, OriginPolicy, Phase};
-use xorcast_net::{Claims, ClusterConfig, TokenError, authenticate_request, get_timestamp};
+use xorcast_net::{Claims, ClusterConfig, TokenError, authenticate_request, get_timestamp, replace_file};
 
-use crate::lock_mutex;
+use crate::{lock_mutex, run_blocking};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica's answer counts toward the majority for this long after the request.
 const POLICY_LIFETIME: Duration = Duration::from_secs(3);
 /// At this size the cache of verified tokens is emptied.
 const MAX_CACHED_TOKENS: usize = 1 << 17;
+/// One token ID per line, within the data directory.
+const REVOCATIONS_FILE: &str = "revoked-tokens";
 
 pub struct AccessControl {
     config: Arc<ClusterConfig>,
     policy: Mutex<PolicyState>,
+    /// The lock orders the writes of the file.
+    revocations_path: Mutex<PathBuf>,
     /// A signature check costs as much as the rest of a small fill request.
     verified_tokens: Mutex<FxHashMap<Box<[u8]>, Claims>>,
 }
@@ -44,8 +49,25 @@ impl PolicyState {
 }
 
 impl AccessControl {
-    pub fn new(config: Arc<ClusterConfig>) -> Self {
-        Self { config, policy: Mutex::default(), verified_tokens: Mutex::default() }
+    pub fn new(config: Arc<ClusterConfig>, data_directory: &Path) -> Self {
+        // The replicas have the revocations too, so a missing or damaged file loses nothing.
+        let path = data_directory.join(REVOCATIONS_FILE);
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        let revoked_token_ids = text.lines().filter_map(|line| line.parse().ok()).collect();
+        let policy = Mutex::new(PolicyState { revoked_token_ids, ..PolicyState::default() });
+        Self { config, policy, revocations_path: Mutex::new(path), verified_tokens: Mutex::default() }
+    }
+
+    pub fn list_revoked_token_ids(&self) -> Vec<u64> {
+        lock_mutex(&self.policy).revoked_token_ids.iter().copied().collect()
+    }
+
+    fn save_revocations(&self) {
+        let path = lock_mutex(&self.revocations_path);
+        let text: String = self.list_revoked_token_ids().iter().map(|token_id| format!("{token_id}\n")).collect();
+        if let Err(error) = replace_file(&path, &text, 0o644) {
+            tracing::error!(%error, "cannot store the revocations");
+        }
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -85,14 +107,20 @@ impl AccessControl {
         loop {
             let requested_at = Instant::now();
             match api.get_origin_policy().await {
-                Ok(policy) => self.record_answer(replica_index, requested_at, policy),
+                Ok(policy) => {
+                    if self.record_answer(replica_index, requested_at, policy) {
+                        let access = self.clone();
+                        run_blocking(move || access.save_revocations()).await;
+                    }
+                }
                 Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    fn record_answer(&self, replica_index: usize, requested_at: Instant, answer: OriginPolicy) {
+    /// Returns whether `answer` has a new revocation.
+    fn record_answer(&self, replica_index: usize, requested_at: Instant, answer: OriginPolicy) -> bool {
         let (mut policy, log_index) = (lock_mutex(&self.policy), answer.applied_log_index);
         policy.answers.insert(replica_index, (requested_at, log_index));
         // The newest index among a majority decreases only when the cluster is restored from a backup.
@@ -104,7 +132,9 @@ impl AccessControl {
             }
             policy.log_index = log_index;
             policy.phase = Some(answer.phase);
-            policy.revoked_token_ids = answer.revoked_token_ids.into_iter().collect();
         }
+        let revoked_count = policy.revoked_token_ids.len();
+        policy.revoked_token_ids.extend(answer.revoked_token_ids);
+        policy.revoked_token_ids.len() > revoked_count
     }
 }

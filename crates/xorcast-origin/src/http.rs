@@ -8,8 +8,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tokio::sync::oneshot;
-use xorcast_api::Phase;
-use xorcast_net::Scope;
+use xorcast_api::{Phase, REVOKED_TOKENS_PATH};
+use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, get_timestamp};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
 
@@ -20,12 +20,20 @@ use crate::{fill, upload};
 
 const MAX_JSON_BYTES: usize = 1024;
 
-pub fn build_router(context: Arc<Context>) -> Router {
+/// `token_id` names the origin's own token.
+pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
+    let started_at = get_timestamp();
+    let get_node_report = async move |state: State<Arc<Context>>| {
+        let report = NodeReport::new(state.config.revision, &state.config, started_at);
+        Json(NodeReport { is_ready: get_readiness(state).await.is_ok(), token_id, ..report })
+    };
     Router::new()
         .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(LEASE_PATH, post(answer_lease_request))
+        .route(NODE_REPORT_PATH, get(get_node_report))
+        .route(REVOKED_TOKENS_PATH, get(list_revoked_tokens))
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
@@ -48,6 +56,14 @@ async fn get_readiness(State(context): State<Arc<Context>>) -> Result<Json<Phase
     let phase = context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)?;
     context.surveyor.check_completeness().map_err(|cause| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, cause))?;
     Ok(Json(phase))
+}
+
+async fn list_revoked_tokens(
+    State(context): State<Arc<Context>>,
+    headers: HeaderMap,
+) -> Result<Json<Vec<u64>>, HttpError> {
+    context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
+    Ok(Json(context.access.list_revoked_token_ids()))
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<Response, HttpError> {

@@ -8,8 +8,8 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_net::{
-    Acceptor, ClusterConfig, ConfigError, HttpsListener, NODE_REPORT_PATH, NodeReport, OriginSecrets, ServerRole,
-    build_https_client, create_https_client_builder, serve_http,
+    Acceptor, ClusterConfig, ConfigError, HttpsListener, OriginSecrets, ServerRole, build_https_client,
+    create_https_client_builder, serve_http,
 };
 use xorcast_origin_core::{OriginConfig, Voter};
 use xorcast_proto::ReplicaIndex;
@@ -95,7 +95,7 @@ impl OriginServer {
         let peers = (0..origin_count).zip(&config.origins).filter(|&(index, _)| usize::from(index) != origin_index);
         let peer_addresses = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
         let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
-        let access = Arc::new(AccessControl::new(config.clone()));
+        let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
@@ -147,9 +147,7 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let config = context.config.clone();
-        let get_report = async move || axum::Json(NodeReport::new(config.revision, &config));
-        let router = http::build_router(context).route(NODE_REPORT_PATH, axum::routing::get(get_report));
+        let router = http::build_router(context, secrets.token.read_unverified_claims().ok().map(|claims| claims.id));
         http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
         Ok(Self { tasks, http_task, http_shutdown })
     }

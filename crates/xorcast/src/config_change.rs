@@ -1,15 +1,24 @@
 //! Commits a change of the cluster configuration, and waits until the servers run it.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use xorcast_api::ApiClient;
-use xorcast_net::{CA_FILE, ClusterConfig, ServerRole, build_https_client, replace_file, wait_for_server};
+use xorcast_net::{
+    CA_FILE, ClusterConfig, ClusterSampler, ClusterSurvey, Dependency, ROLLOUT_POLL_INTERVAL, ServerId, ServerRole,
+    replace_file,
+};
 
 use crate::api_command::ApiArguments;
+use crate::wait_arguments::{WaitArguments, create_wait_reporter};
+
+/// A server that has not answered for this long is down, and is not just restarting.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ConfigChange<'a> {
     api: &'a ApiArguments,
+    timeout: Duration,
     pub client: ApiClient,
     /// The content of the operator's file.
     pub local: ClusterConfig,
@@ -17,17 +26,17 @@ pub struct ConfigChange<'a> {
 }
 
 impl<'a> ConfigChange<'a> {
-    pub async fn begin(api: &'a ApiArguments) -> anyhow::Result<Self> {
+    pub async fn begin(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow::Result<Self> {
         let (local, token) = api.load_credentials()?;
-        let client = ApiClient::for_cluster(&local, &token)?;
+        let client = wait.configure_client(ApiClient::for_cluster(&local, &token)?);
         let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
-        Ok(Self { api, client, local, committed })
+        Ok(Self { api, timeout: wait.get_timeout(), client, local, committed })
     }
 
     /// Fails if the operator's file has edits, which a commit would overwrite.
     pub fn check_unedited(&self) -> anyhow::Result<()> {
         let differences = self.local.describe_differences(&self.committed, "the cluster");
-        match differences.filter(|_| self.local.revision == self.committed.revision) {
+        match differences.filter(|_| self.local.revision >= self.committed.revision) {
             Some(differences) => anyhow::bail!(
                 "{} has edits: {differences}; commit them with `xorcast config apply`, or discard them with `xorcast config pull`",
                 self.api.config.display()
@@ -40,29 +49,72 @@ impl<'a> ConfigChange<'a> {
     /// Returns the committed configuration and the text for the operator.
     pub async fn commit(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
         config.revision = self.committed.revision;
+        let sampler = ClusterSampler::new(&config)?;
+        let first_survey = sampler.fetch_survey().await;
         if config != self.committed {
             config.revision += 1;
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
-            self.client.set_config(config.to_toml()).await?;
+            config.revision = self.client.set_config(config.to_toml()).await?;
         }
         save_public_files(&config, &self.api.config)?;
+        let is_new =
+            |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);
+        // After a move, the other servers can be waiting for the one that the operator has yet to start.
+        let is_move = first_survey.list_servers().any(|(server, _)| is_new(server))
+            && self.committed.describe_differences(&config, "").is_none();
+        let survey = match is_move {
+            true => first_survey,
+            false => self.wait_for_rollout(&sampler, &config, &first_survey).await?,
+        };
         let mut lines = vec![format!("The configuration is at revision {}.", config.revision)];
-        for (role, name) in [(ServerRole::Coordinator, "replica"), (ServerRole::Origin, "origin")] {
-            let client = build_https_client(&config, role, None)?;
-            for (index, address) in config.list_http_addresses(role).into_iter().enumerate() {
-                if config.list_addresses(role, index) != self.committed.list_addresses(role, index) {
-                    lines.push(format!(
-                        "Start {name} {index} on {} with the new {}.",
-                        address.host,
-                        self.api.config.display()
-                    ));
-                } else if !wait_for_server(&client, address, config.revision).await {
-                    lines.push(format!("Warning: {name} {index} is down or not ready; it follows when it can."));
-                }
+        let radios = (0..config.radios.len()).map(|index| ServerId { role: ServerRole::Radio, index });
+        for server in survey.list_servers().map(|(server, _)| server).chain(radios) {
+            if is_new(server) {
+                let host = &config.list_addresses(server.role, server.index)[0].host;
+                lines.push(format!("Start {server} on {host} with the new {}.", self.api.config.display()));
+            } else if server.role != ServerRole::Radio && survey.get_report(server).is_none() {
+                lines.push(format!("Warning: {server} is down; it follows when it starts."));
             }
         }
         Ok((config, lines.join("\n")))
+    }
+
+    /// Waits until every running server has `config`, and those that were ready in `first_survey` are ready again.
+    async fn wait_for_rollout(
+        &self,
+        sampler: &ClusterSampler,
+        config: &ClusterConfig,
+        first_survey: &ClusterSurvey,
+    ) -> anyhow::Result<ClusterSurvey> {
+        let (start_time, report_wait) = (Instant::now(), create_wait_reporter());
+        let ready_servers = first_survey.list_running_servers().filter(|(_, report)| report.is_ready);
+        let mut answer_times: Vec<_> = ready_servers.map(|(server, _)| (server, start_time)).collect();
+        loop {
+            let survey = sampler.fetch_survey().await;
+            let mut unready_server = None;
+            for (server, answer_time) in &mut answer_times {
+                let report = survey.get_report(*server);
+                *answer_time = report.map_or(*answer_time, |_| Instant::now());
+                if report.map_or(answer_time.elapsed() < RESTART_TIMEOUT, |report| !report.is_ready) {
+                    unready_server = Some(*server);
+                }
+            }
+            let message = match (survey.find_next_restart(config), unready_server) {
+                (Some((server, Some(dependency))), _) => format!("{server} is waiting for {dependency}"),
+                (Some((server, None)), _) => format!("waiting for {}", Dependency::Restart(server)),
+                (None, Some(server)) => format!("waiting for {}", Dependency::Readiness(server)),
+                (None, None) if survey.is_admission_paused() => "waiting for admission to resume".to_owned(),
+                (None, None) => return Ok(survey),
+            };
+            anyhow::ensure!(
+                start_time.elapsed() < self.timeout,
+                "revision {} is committed, and takes effect when that is safe: {message}",
+                config.revision
+            );
+            report_wait(&message);
+            tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+        }
     }
 
     pub fn print_result(&self, config: &ClusterConfig, text: String) -> anyhow::Result<()> {

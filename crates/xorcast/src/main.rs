@@ -9,6 +9,7 @@ mod harness_command;
 mod logging;
 mod replay_command;
 mod server_command;
+mod wait_arguments;
 
 mod commands {
     pub mod backup;

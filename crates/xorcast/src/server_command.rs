@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use xorcast_net::{
-    ClusterConfig, ConfigError, ServerRole, Survey, Surveyor, step_clock, wait_for_restart_turn,
+    ClusterConfig, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock, wait_for_restart_turn,
     wait_for_shutdown_signal,
 };
 
@@ -20,6 +20,11 @@ pub struct Server<'a> {
     pub index: usize,
     /// Keeps the latest configuration across restarts of the process.
     pub data_directory: Option<&'a Path>,
+}
+
+enum Change {
+    Config(Arc<ClusterConfig>),
+    Clock { step_s: f64 },
 }
 
 enum Stop {
@@ -44,7 +49,13 @@ impl Server<'_> {
         let (serve, mut config) = (Arc::new(serve), Arc::new(config));
         block_on(async {
             let mut shutdown = std::pin::pin!(wait_for_shutdown_signal());
-            let mut clock_step_s = self.fetch_first_clock_step(&config).await?.unwrap_or(0.0);
+            let survey = self.fetch_first_survey(&config).await?;
+            let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
+            if let Some(next) = survey.find_later_config(&config) {
+                self.data_directory.map(std::fs::create_dir_all).transpose()?;
+                self.adopt_config(&config, &next)?;
+                config = next;
+            }
             loop {
                 if clock_step_s != 0.0 {
                     tracing::warn!(clock_step_s, "the clock differs from the replicas'; using their time");
@@ -78,19 +89,49 @@ impl Server<'_> {
         reference.excludes_clock_offset(0.0).then_some(reference.clock_offset_s)
     }
 
-    async fn fetch_first_clock_step(&self, config: &ClusterConfig) -> Result<Option<f64>, ConfigError> {
+    /// An origin takes the replicas' time and latest configuration before it serves.
+    async fn fetch_first_survey(&self, config: &ClusterConfig) -> Result<Survey, ConfigError> {
         if self.role != ServerRole::Origin {
-            return Ok(None);
+            return Ok(Survey::default());
         }
         let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
         let first_survey = surveyor.surveys.wait_for(|survey| survey.find_reference_clock().is_some());
         drop(tokio::time::timeout(FIRST_SURVEY_TIMEOUT, first_survey).await);
-        Ok(self.find_clock_step(&surveyor.surveys.borrow()))
+        Ok(surveyor.surveys.borrow().clone())
     }
 
-    async fn follow_cluster(&self, config: &Arc<ClusterConfig>) -> Result<Stop, ConfigError> {
+    /// Stores `next`, and fails if it has moved this server.
+    fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
+        tracing::info!(revision = next.revision, "the cluster configuration has changed");
+        if let Some(Err(error)) = self.data_directory.map(|directory| next.save_latest(directory)) {
+            tracing::error!(%error, "cannot store the configuration");
+        }
+        config.check_server_addresses(next, self.role, self.index)
+    }
+
+    async fn follow_cluster(&self, running: &Arc<ClusterConfig>) -> Result<Stop, ConfigError> {
+        let (server, mut target) = (ServerId { role: self.role, index: self.index }, running.clone());
+        loop {
+            let change = tokio::select! {
+                result = wait_for_restart_turn(server, running, &target), if target.revision > running.revision => {
+                    return result.map(|()| Stop::Restart { config: target.clone(), clock_step_s: 0.0 });
+                }
+                change = self.wait_for_change(&target) => change?,
+            };
+            match change {
+                Change::Clock { step_s } => return Ok(Stop::Restart { config: target, clock_step_s: step_s }),
+                Change::Config(next) => target = next,
+            }
+            if let Err(reason) = self.adopt_config(running, &target) {
+                tracing::info!("{reason}");
+                return Ok(Stop::Exit);
+            }
+        }
+    }
+
+    async fn wait_for_change(&self, config: &ClusterConfig) -> Result<Change, ConfigError> {
         let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
-        let next = loop {
+        loop {
             _ = surveyor.surveys.changed().await;
             let survey = surveyor.surveys.borrow();
             // A simulated radio may differ on purpose, as a real one does from its forecast.
@@ -98,21 +139,10 @@ impl Server<'_> {
                 survey.check_agreement(config)?;
             }
             if let Some(next) = survey.find_later_config(config).filter(|next| self.is_affected(config, next)) {
-                break next;
-            } else if let Some(clock_step_s) = self.find_clock_step(&survey) {
-                return Ok(Stop::Restart { config: config.clone(), clock_step_s });
+                return Ok(Change::Config(next));
+            } else if let Some(step_s) = self.find_clock_step(&survey) {
+                return Ok(Change::Clock { step_s });
             }
-        };
-        tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        if let Some(Err(error)) = self.data_directory.map(|directory| next.save_latest(directory)) {
-            tracing::error!(%error, "cannot store the configuration");
         }
-        if let Err(reason) = config.check_server_addresses(&next, self.role, self.index) {
-            tracing::info!("{reason}");
-            return Ok(Stop::Exit);
-        }
-        wait_for_restart_turn(&next, self.role, self.index)
-            .await
-            .map(|()| Stop::Restart { config: next, clock_step_s: 0.0 })
     }
 }

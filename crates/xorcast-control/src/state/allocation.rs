@@ -75,7 +75,9 @@ impl VenueState {
     /// A new allocation waits for the end of a burst. It would send every phone an assignment and evict pieces, while
     /// the origin has no capacity to fill their space.
     pub(crate) fn is_in_burst(&self) -> bool {
-        self.phase == Phase::Live && self.open_requests.len() * BURST_PHONES_PER_REQUEST > self.count_enrolled_phones()
+        // A closed match gets no further requests, so it can wait for the last one.
+        let phone_count = if self.phase == Phase::Closed { 0 } else { self.count_enrolled_phones() };
+        self.open_requests.len() * BURST_PHONES_PER_REQUEST > phone_count
     }
 
     /// Returns whether the allocation has a retired version whose requests have all ended.

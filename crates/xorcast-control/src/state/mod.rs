@@ -9,6 +9,7 @@ mod configuration;
 mod demand;
 mod legacy;
 mod listing;
+mod operations;
 mod origins;
 mod phones;
 mod queries;
@@ -23,6 +24,7 @@ use allocation::CommittedAllocation;
 use catalog::Catalog;
 pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
+use operations::Operations;
 use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
 use totals::RequestTotals;
@@ -65,6 +67,7 @@ pub struct VenueState {
     config: StoredConfig,
     totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
+    operations: Operations,
 }
 
 impl Default for VenueState {
@@ -86,6 +89,7 @@ impl Default for VenueState {
             config: StoredConfig::default(),
             totals: RequestTotals::default(),
             origin_health: Vec::new(),
+            operations: Operations::default(),
         }
     }
 }
@@ -124,7 +128,10 @@ impl VenueState {
             Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
-            Command::RevokeToken { token_id } => _ = self.revoked_token_ids.insert(token_id),
+            Command::RevokeToken { token_id, ref kept_token_ids } => {
+                return Ok(Response::Revoked(self.revoke_token_tree(token_id, kept_token_ids)));
+            }
+            Command::RecordToken { ref token, signer } => self.record_token(token, signer)?,
             Command::SetAllocation(ref update) => self.set_allocation(update)?,
             Command::Enrol { phone, ticket_cell, quota_bytes } => {
                 return Ok(Response::Enrolled(self.phones.enrol_phone(phone, ticket_cell, quota_bytes)));
@@ -141,10 +148,15 @@ impl VenueState {
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
-            Command::SkipIdentifiers { now } => {
-                // The leader commits fewer than one allocation a second.
-                self.allocation.revision = self.allocation.revision.max(now.0 / 1_000_000);
-                self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(2 * MAX_CLIP_COUNT as u32);
+            Command::Restore { restored_at, ref revoked_token_ids } => {
+                self.record_restore(restored_at, revoked_token_ids)
+            }
+            Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
+            Command::WhileIdle { ref command, pauses_admission } => {
+                return self.apply_while_idle(command, pauses_admission);
+            }
+            Command::ResumeAdmission { revision } => {
+                self.operations.is_paused_for_rollout &= revision != self.config.revision;
             }
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
@@ -171,8 +183,10 @@ impl VenueState {
         booking: Option<Booking>,
     ) -> Response {
         match self.get_current_version(clip_id) {
+            _ if self.operations.is_restore_unconfirmed => Response::Refused(RefusalReason::Unavailable),
             None => Response::Refused(RefusalReason::UnknownClip),
             Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
+            Some(_) if self.operations.is_paused_for_rollout => Response::Refused(RefusalReason::Unavailable),
             Some(current) => {
                 let low_content = self.get_low_rendition(current.content).map(|low| low.content);
                 let is_current = |&content: &ContentId| content == current.content || Some(content) == low_content;

@@ -71,13 +71,16 @@ fn list_commands() -> Vec<Command> {
         has_failed: true,
     };
     let booking = Booking { load, limits: [Some(1), None, Some(300), None, None] };
+    let scope = xorcast_api::TokenScope::Editor;
+    let token =
+        xorcast_api::StaffToken { token_id: 5, scope, issuer_token_id: 9, issued_at_unix_s: 1, expires_at_unix_s: 2 };
     vec![
         Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
         Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),
         Command::ImportSeats(vec![("A-1".into(), CellId(2))]),
         Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000 },
         Command::RecordPlacement { phone, sequence: 4, is_full: true, holdings },
-        Command::SetPhase(Phase::Live),
+        Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),
         Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },
         Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
@@ -85,8 +88,11 @@ fn list_commands() -> Vec<Command> {
         Command::TakeDown { clip_ids: vec!["b".into()] },
         Command::ApiWrite { base_revision: 0, command: Box::new(Command::SetPeering(false)) },
         Command::RecordRequests { replica: ReplicaIndex(1), now: deadline, reports: list_reports() },
-        Command::RevokeToken { token_id: 9 },
-        Command::SkipIdentifiers { now: deadline },
+        Command::RecordToken { token, signer: [6; 32] },
+        Command::RevokeToken { token_id: 9, kept_token_ids: vec![8] },
+        Command::Restore { restored_at: deadline, revoked_token_ids: vec![7] },
+        Command::ConfirmRestore,
+        Command::ResumeAdmission { revision: 0 },
         Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),
         Command::SetOriginHealth(vec![xorcast_control::OriginHealth {
             is_alive: true,

@@ -7,19 +7,25 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
-use xorcast_api::MAX_BODY_BYTES;
-use xorcast_net::{Scope, TokenError, authenticate_request};
+use xorcast_api::{MAX_BODY_BYTES, Problem};
+use xorcast_net::{Claims, Scope, TokenError, authenticate_request};
 
-use super::catalog::ChangedClips;
+use super::audit::run_audited_request;
 use super::error::HttpError;
 use super::wait_for_commit;
 use crate::context::Context;
+use crate::problems::describe_unconfirmed_restore;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Permission {
+    /// Like `View`, and also permitted while a restore awaits its confirmation.
+    Monitor,
     View,
     Edit,
+    IssuePhoneTokens,
     Operate,
+    /// Like `Operate`, for a read that the audit log records.
+    Export,
     ServeOrigin,
 }
 
@@ -35,7 +41,7 @@ pub enum Consistency {
 
 pub async fn check_access(
     State((context, permission, consistency)): State<(Arc<Context>, Permission, Consistency)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
     let claims = match authenticate_request(request.headers(), &context.config) {
@@ -45,16 +51,17 @@ pub async fn check_access(
     }?;
     context.check_revocation(&claims)?;
     match permission {
-        Permission::View if matches!(claims.scope, Scope::Phone(_)) => Err(TokenError::WrongScope),
-        Permission::View => Ok(()),
+        Permission::Monitor | Permission::View if claims.scope == Scope::Origin => Ok(()),
+        Permission::Monitor | Permission::View => claims.require_scope(Scope::Viewer),
         Permission::Edit => claims.require_scope(Scope::Editor),
-        Permission::Operate => claims.require_scope(Scope::Operator),
+        Permission::IssuePhoneTokens => claims.require_scope(Scope::PhoneIssuer),
+        Permission::Operate | Permission::Export => claims.require_scope(Scope::Operator),
         Permission::ServeOrigin => claims.require_scope(Scope::Origin),
     }?;
     let byte_count = request.body().size_hint().lower();
     if byte_count > MAX_BODY_BYTES as u64 {
         let message = format!("the request body has {byte_count} bytes; the limit is {MAX_BODY_BYTES}");
-        return Err(HttpError(StatusCode::PAYLOAD_TOO_LARGE, message));
+        return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
     }
     if consistency != Consistency::Any {
         require_ready(&context)?;
@@ -64,15 +71,28 @@ pub async fn check_access(
         // The barrier can have applied a revocation.
         context.check_revocation(&claims)?;
     }
-
-    let (method, uri) = (request.method().clone(), request.uri().clone());
-    let response = next.run(request).await;
-    if !method.is_safe() && permission != Permission::ServeOrigin {
-        let clip_ids = response.extensions().get().map(|ChangedClips(clip_ids)| tracing::field::debug(clip_ids));
-        let status = response.status().as_u16();
-        tracing::info!(%method, path = uri.path(), status, token_id = claims.id, clip_ids, "API write");
+    if permission != Permission::Monitor {
+        check_restore(&context, &claims)?;
     }
-    Ok(response)
+
+    request.extensions_mut().insert(claims);
+    let is_audited = match permission {
+        Permission::Export => true,
+        Permission::ServeOrigin => false,
+        _ => !request.method().is_safe(),
+    };
+    Ok(if is_audited { run_audited_request(claims, request, next).await } else { next.run(request).await })
+}
+
+/// Any token from before a restore can have been revoked since the backup. Origins keep serving accepted requests.
+fn check_restore(context: &Context, claims: &Claims) -> Result<(), HttpError> {
+    match context.venue.read_state().get_unconfirmed_restore_time() {
+        Some(restored_at) if claims.scope != Scope::Origin && !claims.is_recovery_since(restored_at) => {
+            let Problem { summary, remedy } = describe_unconfirmed_restore();
+            Err(HttpError::new(StatusCode::FORBIDDEN, format!("{summary}. {remedy}")))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub fn require_ready(context: &Context) -> Result<(), HttpError> {

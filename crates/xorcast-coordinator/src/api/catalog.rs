@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
-use axum::{Extension, Json};
 use xorcast_api::{Clip, ClipDetails, ClipUpdate, Forecast, Publication};
 use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_control::{Command, Response};
@@ -14,12 +14,6 @@ use super::error::HttpError;
 use super::{ContextState, JsonResult, query_state};
 use crate::context::Context;
 
-/// The clips that a committed write has named. The audit log reads it from the response.
-#[derive(Clone)]
-pub struct ChangedClips(pub Vec<String>);
-
-type WriteResult<T> = Result<(Extension<ChangedClips>, Json<T>), HttpError>;
-
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
     query_state(context, |_, state| state.list_clips()).await
 }
@@ -28,7 +22,7 @@ pub async fn publish_clips(
     State(context): ContextState,
     committer: Committer,
     Json(publications): Json<Vec<Publication>>,
-) -> WriteResult<Vec<Clip>> {
+) -> JsonResult<Vec<Clip>> {
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
     }
@@ -40,7 +34,7 @@ pub async fn update_clips(
     State(context): ContextState,
     committer: Committer,
     Json(updates): Json<Vec<ClipUpdate>>,
-) -> WriteResult<Vec<Clip>> {
+) -> JsonResult<Vec<Clip>> {
     for ClipUpdate { clip_id, manifest, details, .. } in &updates {
         check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
     }
@@ -48,15 +42,12 @@ pub async fn update_clips(
     commit_versions(context, committer, clip_ids, Command::UpdateClips(updates)).await
 }
 
-pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> WriteResult<()> {
-    committer.commit_command(Command::TakeDown { clip_ids: clip_ids.clone() }).await?;
-    Ok((Extension(ChangedClips(clip_ids)), Json(())))
+pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
+    committer.commit_command(Command::TakeDown { clip_ids }).await.map(|_| Json(()))
 }
 
-pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> WriteResult<()> {
-    let clip_ids = forecast.iter().map(|clip| clip.clip_id.clone()).collect();
-    committer.commit_command(Command::SetForecast(forecast)).await?;
-    Ok((Extension(ChangedClips(clip_ids)), Json(())))
+pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
+    committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 
 /// The response names the versions that `command` left, even if another editor has replaced them since.
@@ -65,15 +56,14 @@ async fn commit_versions(
     committer: Committer,
     clip_ids: Vec<String>,
     command: Command,
-) -> WriteResult<Vec<Clip>> {
+) -> JsonResult<Vec<Clip>> {
     let Response::Published(versions) = committer.commit_command(command).await? else {
         unreachable!("the response to Publish and UpdateClips is Published or Rejected");
     };
-    let changed_clips = ChangedClips(clip_ids.clone());
-    let clips = query_state(context, move |_, state| {
+    query_state(context, move |_, state| {
         clip_ids.iter().zip(&versions).map(|(clip_id, version)| state.describe_version(clip_id, version)).collect()
-    });
-    Ok((Extension(changed_clips), clips.await?))
+    })
+    .await
 }
 
 async fn check_manifests(
@@ -82,8 +72,10 @@ async fn check_manifests(
     original: Option<&Signed<Manifest>>,
     details: &ClipDetails,
 ) -> Result<(), HttpError> {
+    // A retired key no longer counts, although the replica may not have restarted yet.
+    let origin_key = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.trust.origin_key;
     let check_manifest = |signed: &Signed<Manifest>| {
-        let manifest = verify_manifest(&context.config.trust.origin_key, signed, &hash_encoding(&signed.payload));
+        let manifest = verify_manifest(&origin_key, signed, &hash_encoding(&signed.payload));
         match (manifest.map_err(|error| error.to_string())?.geometry, context.config.venue.geometry) {
             (actual, expected) if actual == expected => Ok(()),
             (actual, expected) => Err(format!("the manifest has {actual:?}; the venue has {expected:?}")),

@@ -14,6 +14,7 @@ use axum::middleware::Next;
 use xorcast_control::{Command, Response};
 use xorcast_net::HttpsEndpoint;
 
+use super::audit::{AuditEntry, describe_command};
 use super::error::HttpError;
 use super::{ContextState, wait_for_commit};
 use crate::context::Context;
@@ -43,6 +44,7 @@ pub async fn advance_base_revision(
 pub struct Committer {
     context: Arc<Context>,
     base_revision: u64,
+    pub audit_entry: AuditEntry,
 }
 
 impl FromRequestParts<Arc<Context>> for Committer {
@@ -50,13 +52,27 @@ impl FromRequestParts<Arc<Context>> for Committer {
 
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
         let ConnectInfo(BaseRevision(revision)) = parts.extensions.get().expect("serve_api adds the connection's info");
-        Ok(Self { context: context.clone(), base_revision: revision.load(Ordering::Relaxed) })
+        let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
+        Ok(Self { context: context.clone(), base_revision: revision.load(Ordering::Relaxed), audit_entry })
     }
 }
 
 impl Committer {
-    pub async fn commit_command(self, command: Command) -> Result<Response, HttpError> {
-        let command = Command::ApiWrite { base_revision: self.base_revision, command: Box::new(command) };
+    pub async fn commit_command(&self, command: Command) -> Result<Response, HttpError> {
+        self.commit_write(self.create_write(command)).await
+    }
+
+    /// Commits `command` only while no request is open, and otherwise makes the client wait.
+    pub async fn commit_while_idle(&self, command: Command, pauses_admission: bool) -> Result<Response, HttpError> {
+        self.commit_write(Command::WhileIdle { command: Box::new(self.create_write(command)), pauses_admission }).await
+    }
+
+    fn create_write(&self, command: Command) -> Command {
+        describe_command(&command).into_iter().for_each(|text| self.audit_entry.describe_request(text));
+        Command::ApiWrite { base_revision: self.base_revision, command: Box::new(command) }
+    }
+
+    async fn commit_write(&self, command: Command) -> Result<Response, HttpError> {
         match wait_for_commit(self.context.proposer.commit_command(&command)).await? {
             Response::Rejected(error) => Err(error.into()),
             response => Ok(response),

@@ -3,18 +3,24 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use serde::Deserialize;
 use xorcast_api::Phase;
-use xorcast_control::{Command, CommandError, StoredConfig, VenueState};
-use xorcast_net::{ClusterConfig, NodeReport, ServerRole, build_client_tls};
+use xorcast_control::{Command, CommandError, StoredConfig};
+use xorcast_net::{ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, ServerRole, build_client_tls};
 use xorcast_proto::{ContentId, Manifest, Signed};
 
 use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, query_state};
+use super::{ContextState, JsonResult, fetch_survey, query_state};
 use crate::context::Context;
 use crate::restore::check_manifests;
+
+/// A page of manifests ends at this many stripe hashes, which take about 8 MB in JSON and 2 MB in the log.
+const MAX_PAGE_HASH_COUNT: usize = 1 << 16;
+/// The other fields of a manifest take as many bytes as this many hashes.
+const MANIFEST_OVERHEAD_HASH_COUNT: usize = 8;
 
 pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
     Json(context.build_node_report())
@@ -25,62 +31,93 @@ pub async fn get_config(State(context): ContextState) -> Result<String, HttpErro
 }
 
 /// The new revision must follow the committed one, so that of two concurrent changes only one succeeds.
-pub async fn set_config(State(context): ContextState, committer: Committer, text: String) -> JsonResult<()> {
-    let (current, next) =
+/// Returns the revision that the change gets.
+pub async fn set_config(State(context): ContextState, committer: Committer, text: String) -> JsonResult<u64> {
+    let (current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
+    let (is_successor, phase, min_revision) = {
+        let state = context.venue.read_state();
+        (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
+    };
+    if next != *current {
+        next.revision = next.revision.max(min_revision);
+    }
     if next == *current {
-        return Ok(Json(()));
-    } else if next.revision != current.revision + 1 {
+        return Ok(Json(next.revision));
+    } else if !is_successor {
         return Err(CommandError::StaleConfig { revision: current.revision }.into());
     }
+    current.validate_successor(&next).map_err(HttpError::for_invalid_input)?;
+    let changes = current.list_changes(&next).join(", ");
+    committer.audit_entry.describe_request(format!("commit revision {}: {changes}", next.revision));
+
+    let survey = fetch_survey(&current).await?;
+    let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
+        ChangeCondition::None => false,
+        ChangeCondition::NoOpenRequest => true,
+        ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
+        ChangeCondition::Refusal(reason) => return Err(HttpError::new(StatusCode::CONFLICT, reason)),
+    };
+    if next.trust != current.trust {
+        needs_idle_cluster |= current.trust.is_rotating() && check_previous_acceptances(&context, &survey)?;
+        check_trust(context.clone(), next.clone()).await?;
+    }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
-    let needs_allocation = next.venue != current.venue;
-    query_state(context, move |context, state| check_change(context, state, &current, &next)).await?.0?;
-    committer.commit_command(Command::SetConfig { config, needs_allocation }).await.map(|_| Json(()))
+    let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
+    match needs_idle_cluster {
+        true => committer.commit_while_idle(command, true).await?,
+        false => committer.commit_command(command).await?,
+    };
+    Ok(Json(next.revision))
 }
 
 fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpError> {
-    let later_config = context.find_later_committed_config().map_err(HttpError::for_unavailable_service)?;
-    Ok(later_config.map_or_else(|| context.get_latest_config(), Arc::new))
+    context.get_committed_config().map_err(HttpError::for_unavailable_service)
 }
 
-fn check_change(
-    context: &Context,
-    state: &VenueState,
-    current: &ClusterConfig,
-    next: &ClusterConfig,
-) -> Result<(), HttpError> {
-    current.validate_successor(next).map_err(HttpError::for_invalid_input)?;
-    if next.trust != current.trust {
-        build_client_tls(&next.trust, ServerRole::Coordinator, None).map_err(HttpError::for_invalid_input)?;
-        context
-            .secrets
-            .check_keys(next)
-            .map_err(|error| HttpError::for_invalid_input(format!("a replica's {error}")))?;
-        check_manifests(state, next).map_err(HttpError::for_invalid_input)?;
-    }
-    // Servers change one at a time, and accepted requests were planned with the present values.
-    let unsafe_changes = current.list_unsafe_changes(next);
-    if unsafe_changes.is_empty() {
-        return Ok(());
-    }
-    match (state.get_phase(), state.count_open_requests()) {
-        (Phase::Placement | Phase::Closed, 0) => Ok(()),
-        (phase, request_count) => Err(HttpError(
-            StatusCode::CONFLICT,
-            format!(
-                "cannot {} in the phase {} with {request_count} open requests, because accepted requests could \
-                 miss their deadline; set the phase to closed, let them finish, and repeat the change",
-                unsafe_changes.join(" or "),
-                phase.as_str()
-            ),
-        )),
+/// A replica can have signed with the previous key until its last start, so the requests from before that must end
+/// first. Returns `true` if a replica is down, which leaves that time unknown.
+fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Result<bool, HttpError> {
+    let start_times = survey.replicas.0.iter().map(|sample| Some(sample.as_ref().ok()?.report.started_at));
+    let Some(start_times) = start_times.collect::<Option<Vec<_>>>() else { return Ok(true) };
+    let last_deadline = start_times.into_iter().max().unwrap_or_default() + context.config.venue.deadline();
+    match context.venue.read_state().count_requests_due_by(last_deadline) {
+        0 => Ok(false),
+        count => Err(HttpError::for_wait(format_args!(
+            "the requests that were accepted with the previous keys to finish ({count} now)"
+        ))),
     }
 }
 
-pub async fn list_manifests(State(context): ContextState) -> JsonResult<Vec<(ContentId, Signed<Manifest>)>> {
-    query_state(context, |_, state| state.list_manifests().map(|(content, signed)| (content, signed.clone())).collect())
-        .await
+async fn check_trust(context: Arc<Context>, next: ClusterConfig) -> Result<(), HttpError> {
+    build_client_tls(&next.trust, ServerRole::Coordinator, None).map_err(HttpError::for_invalid_input)?;
+    context.secrets.check_keys(&next).map_err(|error| HttpError::for_invalid_input(format!("a replica's {error}")))?;
+    query_state(context, move |_, state| check_manifests(state, &next)).await?.0.map_err(HttpError::for_invalid_input)
+}
+
+#[derive(Deserialize)]
+pub struct ManifestQuery {
+    /// Without it, the response has all manifests.
+    first_content: Option<ContentId>,
+}
+
+pub async fn list_manifests(
+    State(context): ContextState,
+    Query(ManifestQuery { first_content }): Query<ManifestQuery>,
+) -> JsonResult<Vec<(ContentId, Signed<Manifest>)>> {
+    query_state(context, move |_, state| {
+        let mut manifests: Vec<_> =
+            state.list_manifests().filter(|&(content, _)| Some(content) >= first_content).collect();
+        manifests.sort_unstable_by_key(|&(content, _)| content);
+        let mut hash_count = 0;
+        let page = manifests.into_iter().take_while(|(_, signed)| {
+            let is_in_page = first_content.is_none() || hash_count < MAX_PAGE_HASH_COUNT;
+            hash_count += MANIFEST_OVERHEAD_HASH_COUNT + signed.payload.stripe_hashes.len();
+            is_in_page
+        });
+        page.map(|(content, signed)| (content, signed.clone())).collect()
+    })
+    .await
 }
 
 pub async fn replace_signatures(

@@ -1,5 +1,7 @@
 //! Error responses. Each has a JSON body that names the cause.
 
+use std::fmt::Display;
+
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -9,33 +11,49 @@ use xorcast_net::TokenError;
 
 const MAX_MESSAGE_BYTES: usize = 4096;
 
-pub struct HttpError(pub StatusCode, pub String);
+pub struct HttpError {
+    status: StatusCode,
+    message: String,
+    /// The change is not safe yet. The response has a `Retry-After` header.
+    is_waiting: bool,
+}
 
 impl HttpError {
+    pub fn new(status: StatusCode, cause: impl ToString) -> Self {
+        Self { status, message: cause.to_string(), is_waiting: false }
+    }
+
     pub fn for_invalid_input(cause: impl ToString) -> Self {
-        Self(StatusCode::UNPROCESSABLE_ENTITY, cause.to_string())
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, cause)
     }
 
     /// The client repeats the request at another replica.
     pub fn for_unavailable_service(cause: impl ToString) -> Self {
-        Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+    }
+
+    /// The client repeats the request until `dependency` has happened.
+    pub fn for_wait(dependency: impl Display) -> Self {
+        Self { is_waiting: true, ..Self::for_unavailable_service(format_args!("waiting for {dependency}")) }
     }
 }
 
 impl From<TokenError> for HttpError {
     fn from(error: TokenError) -> Self {
-        Self(error.get_http_status(), error.to_string())
+        Self::new(error.get_http_status(), error)
     }
 }
 
 impl From<CommandError> for HttpError {
     fn from(error: CommandError) -> Self {
         match error {
-            CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => {
-                Self(StatusCode::NOT_FOUND, error.to_string())
-            }
-            CommandError::StaleConfig { .. } => Self(StatusCode::CONFLICT, error.to_string()),
+            CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => Self::new(StatusCode::NOT_FOUND, error),
+            CommandError::StaleConfig { .. } => Self::new(StatusCode::CONFLICT, error),
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
+            CommandError::OpenRequests(count) => Self::for_wait(format_args!(
+                "the open requests to finish ({count} now); the phase closed stops new ones"
+            )),
+            CommandError::RevokedIssuer => TokenError::Revoked.into(),
             _ => Self::for_invalid_input(error),
         }
     }
@@ -43,8 +61,9 @@ impl From<CommandError> for HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        let challenge = (self.0 == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.0, challenge, Json(ErrorBody { error: self.1 })).into_response()
+        let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        let retry_delay = self.is_waiting.then_some([(header::RETRY_AFTER, "1")]);
+        (self.status, challenge, retry_delay, Json(ErrorBody { error: self.message })).into_response()
     }
 }
 
@@ -57,5 +76,5 @@ pub async fn convert_to_json(response: Response) -> Response {
     }
     let bytes = axum::body::to_bytes(response.into_body(), MAX_MESSAGE_BYTES).await.unwrap_or_default();
     let message = if bytes.is_empty() { status.to_string() } else { String::from_utf8_lossy(&bytes).into_owned() };
-    HttpError(status, message).into_response()
+    HttpError::new(status, message).into_response()
 }

@@ -1,6 +1,7 @@
 //! The HTTP API. docs/http-api.md describes each endpoint.
 
 mod access;
+mod audit;
 mod catalog;
 mod committer;
 mod configuration;
@@ -11,6 +12,7 @@ mod operations;
 mod origins;
 mod requests;
 mod status;
+mod tokens;
 
 use std::convert::Infallible;
 use std::io;
@@ -23,7 +25,7 @@ use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
 use xorcast_api::MAX_BODY_BYTES;
 use xorcast_control::VenueState;
-use xorcast_net::{HttpsListener, serve_http};
+use xorcast_net::{ClusterConfig, ClusterSampler, ClusterSurvey, HttpsListener, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
 use self::committer::{BaseRevision, advance_base_revision};
@@ -47,14 +49,14 @@ pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Re
 
 fn build_router(context: Arc<Context>) -> Router {
     use Consistency::{Any, CaughtUp, Linearizable};
-    use Permission::{Edit, Operate, ServeOrigin, View};
+    use Permission::{Edit, Export, IssuePhoneTokens, Monitor, Operate, ServeOrigin, View};
     let routes = [
-        ("/metrics", get(exposition::get_metrics), View, Any),
-        ("/v1/replica-status", get(status::get_status), View, Any),
-        (dashboard::STATISTICS_PATH, get(dashboard::get_statistics), View, Any),
+        ("/metrics", get(exposition::get_metrics), Monitor, Any),
+        ("/v1/replica-status", get(status::get_status), Monitor, Any),
+        (dashboard::STATISTICS_PATH, get(dashboard::get_statistics), Monitor, Any),
         (xorcast_api::DASHBOARD_PATH, get(dashboard::get_page), View, CaughtUp),
         ("/v1/readiness", get(status::get_cell_readiness), View, Linearizable),
-        ("/v1/status", get(status::get_status), View, CaughtUp),
+        ("/v1/status", get(status::get_status), Monitor, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/demand", get(requests::list_demand), View, Linearizable),
         ("/v1/request-counts", get(requests::list_request_counts), View, Linearizable),
@@ -68,13 +70,14 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/peering", put(operations::set_peering), Operate, Linearizable),
         ("/v1/seats", get(operations::list_seats), View, Linearizable),
         ("/v1/seats", put(operations::import_seats), Operate, Linearizable),
-        ("/v1/tokens", post(operations::issue_token), Operate, Linearizable),
-        ("/v1/tokens/{token_id}", delete(operations::revoke_token), Operate, Linearizable),
+        ("/v1/tokens", get(tokens::list_tokens), Operate, Linearizable),
+        ("/v1/tokens", post(tokens::issue_token), IssuePhoneTokens, Linearizable),
+        ("/v1/tokens/{token_id}", delete(tokens::revoke_token), Operate, Linearizable),
         ("/v1/config", get(configuration::get_config), View, Linearizable),
         ("/v1/config", put(configuration::set_config), Operate, Linearizable),
         ("/v1/manifests", get(configuration::list_manifests), Operate, Linearizable),
         ("/v1/manifests", patch(configuration::replace_signatures), Operate, Linearizable),
-        ("/v1/backup", get(operations::create_backup), Operate, Linearizable),
+        ("/v1/backup", get(operations::create_backup), Export, Linearizable),
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
@@ -97,6 +100,10 @@ fn build_router(context: Arc<Context>) -> Router {
 async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {
     let response = tokio::time::timeout(COMMIT_TIMEOUT, commit).await.ok().flatten();
     response.ok_or_else(|| HttpError::for_unavailable_service("no majority of the replicas is reachable"))
+}
+
+async fn fetch_survey(config: &ClusterConfig) -> Result<ClusterSurvey, HttpError> {
+    Ok(ClusterSampler::new(config).map_err(HttpError::for_unavailable_service)?.fetch_survey().await)
 }
 
 /// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.

@@ -1,27 +1,44 @@
 //! The operator's handlers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::State;
+use axum::{Extension, Json};
 use bytes::Bytes;
-use xorcast_api::{IssuedToken, Phase, SeatImport, TokenRequest, TokenScope};
+use xorcast_api::{Phase, SeatImport};
 use xorcast_control::Command;
 use xorcast_csv::{CsvError, CsvReader, normalize_id};
-use xorcast_net::{Claims, Scope, Token};
 use xorcast_proto::CellId;
 
+use super::audit::AuditEntry;
 use super::committer::Committer;
 use super::error::HttpError;
 use super::{ContextState, JsonResult, query_state};
+use crate::restore::create_restore_command;
 
 const MAX_SEAT_COUNT: usize = 500_000;
 const MAX_SEAT_BYTES: usize = 100;
-const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 
-pub async fn set_phase(committer: Committer, Json(phase): Json<Phase>) -> JsonResult<()> {
-    committer.commit_command(Command::SetPhase(phase)).await.map(|_| Json(()))
+/// Also confirms a restore; `check_access` has then required a recovery token.
+pub async fn set_phase(State(context): ContextState, committer: Committer, Json(phase): Json<Phase>) -> JsonResult<()> {
+    let (previous_phase, restored_at) = {
+        let state = context.venue.read_state();
+        (state.get_phase(), state.get_unconfirmed_restore_time())
+    };
+    if restored_at.is_some() {
+        committer.audit_entry.describe_request(format!("confirm the restore and set the phase to {}", phase.as_str()));
+    }
+    // The placement makes phones evict pieces, and lets fills take the origins' capacity.
+    match phase == Phase::Placement && previous_phase != phase {
+        true => committer.commit_while_idle(Command::SetPhase(phase), false).await?,
+        false => committer.commit_command(Command::SetPhase(phase)).await?,
+    };
+    if let Some(restored_at) = restored_at {
+        // An origin can have started since the restore.
+        committer.commit_command(create_restore_command(&context, restored_at).await).await?;
+        committer.commit_command(Command::ConfirmRestore).await?;
+    }
+    Ok(Json(()))
 }
 
 pub async fn set_peering(committer: Committer, Json(is_enabled): Json<bool>) -> JsonResult<()> {
@@ -68,45 +85,11 @@ fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)
     })
 }
 
-pub async fn issue_token(State(context): ContextState, Json(request): Json<TokenRequest>) -> JsonResult<IssuedToken> {
-    let TokenRequest { scope, lifetime_s, phone_id, seat } = request;
-    if !(1..=MAX_TOKEN_LIFETIME_S).contains(&lifetime_s) {
-        return Err(HttpError::for_invalid_input(format!(
-            "lifetime_s is {lifetime_s}; expected 1 to {MAX_TOKEN_LIFETIME_S}"
-        )));
-    }
-    let scope = match scope {
-        TokenScope::Phone => {
-            Scope::Phone(phone_id.ok_or_else(|| HttpError::for_invalid_input("a phone token needs a phone_id"))?)
-        }
-        _ if phone_id.is_some() || seat.is_some() => {
-            return Err(HttpError::for_invalid_input("only a phone token can have a phone_id or a seat"));
-        }
-        TokenScope::Operator => Scope::Operator,
-        TokenScope::Editor => Scope::Editor,
-        TokenScope::Viewer => Scope::Viewer,
-        TokenScope::Origin => Scope::Origin,
-    };
-    let find_cell = |seat: String| {
-        let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();
-        cell.ok_or_else(|| HttpError::for_invalid_input(format!("seat {seat:?} is not in the seat map")))
-    };
-    let ticket_cell = seat.map(find_cell).transpose()?;
-    let claims = Claims::new(scope, Duration::from_secs(lifetime_s));
-    tracing::info!(token_id = claims.id, ?scope, lifetime_s, "issued a token");
-    let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
-    Ok(Json(IssuedToken {
-        token,
-        token_id: claims.id,
-        expires_at_unix_s: claims.expires_at.0 / 1_000_000,
-        ticket_cell,
-    }))
-}
-
-pub async fn revoke_token(committer: Committer, Path(token_id): Path<u64>) -> JsonResult<()> {
-    committer.commit_command(Command::RevokeToken { token_id }).await.map(|_| Json(()))
-}
-
-pub async fn create_backup(State(context): ContextState) -> Result<Vec<u8>, HttpError> {
-    context.raft.create_backup().await.map_err(HttpError::for_unavailable_service)
+pub async fn create_backup(
+    State(context): ContextState,
+    Extension(audit_entry): Extension<AuditEntry>,
+) -> Result<Vec<u8>, HttpError> {
+    let backup = context.raft.create_backup().await.map_err(HttpError::for_unavailable_service)?;
+    audit_entry.describe_request(format!("download a backup of {} bytes", backup.len()));
+    Ok(backup)
 }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use xorcast_api::{OriginPolicy, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
+use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
 use xorcast_control::CommandError;
 use xorcast_net::get_timestamp;
 use xorcast_origin_core::LeaseRequest;
@@ -37,6 +37,7 @@ pub fn build_status(context: &Context) -> Status {
     let connected_phone_count = context.phones.count_phones();
     let planned_request_count = context.monitor.count_planned_requests();
     let mut problems = list_server_problems(context);
+    let server_version = describe_version(&context.build_node_report());
     let state = context.venue.read_state();
     if view.is_ready {
         problems.extend(super::origins::list_origin_problems(&state));
@@ -58,7 +59,7 @@ pub fn build_status(context: &Context) -> Status {
         origins: state.list_origin_statuses(),
         lost_clip_count: state.list_lost_clips().len(),
         problems,
-        server_version: describe_version(&context.build_node_report()),
+        server_version,
         origin_versions: list_origin_versions(context),
         is_clock_wrong: context.clock_state.borrow().is_wrong(),
     }
@@ -90,7 +91,9 @@ pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolic
     let applied_log_index = context.raft.get_status().applied_log_index;
     let state = context.venue.read_state();
     let revoked_token_ids = state.get_revoked_token_ids().iter().copied().collect();
-    Json(OriginPolicy { applied_log_index, phase: state.get_phase(), revoked_token_ids })
+    // In the phase closed, an origin serves only what a planner has signed.
+    let phase = if state.get_unconfirmed_restore_time().is_some() { Phase::Closed } else { state.get_phase() };
+    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids })
 }
 
 pub async fn vote_on_origin_lease(State(context): ContextState, Json(request): Json<LeaseRequest>) -> Json<bool> {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 
 use super::RaftNode;
+use super::restore_marker::{RestoreMarker, RestoreMarkerFile};
 use super::storage::{ClusterIdentity, LogStore, StateMachine, decode_snapshot, encode_snapshot, restore_application};
 use super::types::{Application, Vote};
 
@@ -42,7 +43,7 @@ pub async fn restore_backup<A: Application>(
     directory: &Path,
     identity: ClusterIdentity,
     application: A,
-    check_state: impl FnOnce(&A) -> io::Result<()>,
+    check_state: impl AsyncFnOnce(&A) -> io::Result<()>,
 ) -> io::Result<()> {
     if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(io::Error::other(format!("the data directory {} is not empty", directory.display())));
@@ -53,8 +54,10 @@ pub async fn restore_backup<A: Application>(
         .check_replica_count(snapshot.meta.last_membership.membership().voter_ids().count())
         .map_err(io::Error::other)?;
     restore_application(&application, &snapshot.snapshot)?;
-    check_state(&application)?;
+    check_state(&application).await?;
     let mut log_store = LogStore::open(directory, identity)?;
+    let marker = RestoreMarker { restored_at: xorcast_net::get_timestamp(), backup_log_id: Some(log_id) };
+    RestoreMarkerFile::open(directory)?.set_marker(Some(marker))?;
     let mut machine = StateMachine::open(directory, Arc::new(application)).await?;
     machine.install_snapshot(&snapshot.meta, snapshot.snapshot).await?;
     log_store.purge(log_id).await?;

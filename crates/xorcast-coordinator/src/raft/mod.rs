@@ -5,6 +5,7 @@ mod backup;
 mod network;
 mod proposer;
 mod recovery;
+mod restore_marker;
 mod server;
 mod storage;
 mod types;
@@ -23,6 +24,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 use parking_lot::Mutex;
 pub use proposer::{ProposalQueue, Proposer};
+use restore_marker::RestoreMarkerFile;
 pub use storage::{ClusterIdentity, FORMAT_VERSION};
 use storage::{LogStore, StateMachine};
 pub use types::{Application, StateEncoder};
@@ -55,6 +57,7 @@ pub struct RaftNode<A: Application> {
     /// Present until this replica's log has reached it.
     log_floor: Mutex<Option<LogId>>,
     awaited_replicas: Mutex<BTreeSet<ReplicaIndex>>,
+    pub restore_marker: RestoreMarkerFile,
 }
 
 impl<A: Application> RaftNode<A> {
@@ -68,14 +71,16 @@ impl<A: Application> RaftNode<A> {
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
             awaited_replicas: Mutex::default(),
+            restore_marker: RestoreMarkerFile::open(directory)?,
         })
     }
 
     /// Takes part in the cluster until storage fails.
     pub async fn run(&self, application: Arc<A>, proposals: ProposalQueue<A>) -> io::Result<Infallible> {
-        let (machine, floor) = tokio::try_join!(StateMachine::open(&self.directory, application), async {
+        let (machine, (floor, markers)) = tokio::try_join!(StateMachine::open(&self.directory, application), async {
             Ok(recovery::find_floor(&self.peers, &self.log_store, &self.awaited_replicas).await)
         })?;
+        self.restore_marker.resolve_markers(markers, floor.last_log_id)?;
         // The vote is adopted as uncommitted: a committed vote for this replica would state that it leads.
         let vote_floor = floor.vote.map(|vote| Vote { committed: false, ..vote });
         if floor.last_log_id.is_none() {

@@ -22,33 +22,35 @@ use parking_lot::Mutex;
 use xorcast_proto::ReplicaIndex;
 
 use super::network::{PeerClient, Request};
+use super::restore_marker::RestoreMarker;
 use super::storage::{LogPosition, LogStore};
 use crate::peers::Peers;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Returns the highest vote and the highest last log ID among this replica and the others.
+/// Returns the highest vote and the highest last log ID among this replica and the others, and their restore markers.
 /// Meanwhile, `awaited_replicas` has those whose answer is required and overdue.
 pub async fn find_floor(
     peers: &Peers,
     log_store: &LogStore,
     awaited_replicas: &Mutex<BTreeSet<ReplicaIndex>>,
-) -> LogPosition {
+) -> (LogPosition, Vec<RestoreMarker>) {
     let clients = peers.list_others().map(|replica| PeerClient::new(peers, replica));
-    let positions =
+    let answers =
         join_all(clients.map(|client| fetch_position(client, !log_store.was_current, awaited_replicas))).await;
-    positions.into_iter().flatten().fold(log_store.get_position(), |floor, position| LogPosition {
+    let floor = answers.iter().flatten().fold(log_store.get_position(), |floor, (position, _)| LogPosition {
         vote: if position.vote > floor.vote { position.vote } else { floor.vote },
         last_log_id: floor.last_log_id.max(position.last_log_id),
-    })
+    });
+    (floor, answers.into_iter().flatten().filter_map(|(_, marker)| marker).collect())
 }
 
 async fn fetch_position(
     client: PeerClient,
     is_required: bool,
     awaited_replicas: &Mutex<BTreeSet<ReplicaIndex>>,
-) -> Option<LogPosition> {
+) -> Option<(LogPosition, Option<RestoreMarker>)> {
     let mut last_warning_time = Instant::now();
     loop {
         match client.send_request(Request::GetPosition).await {

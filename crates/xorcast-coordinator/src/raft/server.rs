@@ -30,7 +30,10 @@ impl<A: Application> RaftNode<A> {
     async fn answer_request(&self, request: Request, writer: &mut MessageWriter) {
         let log_floor = *self.log_floor.lock();
         match (request, self.raft.get()) {
-            (Request::GetPosition, _) => enqueue_response(writer, Ok::<_, String>(self.log_store.get_position())),
+            (Request::GetPosition, _) => enqueue_response(
+                writer,
+                Ok::<_, String>((self.log_store.get_position(), self.restore_marker.get_marker())),
+            ),
             (_, None) => enqueue_refusal(writer, "the replica is waiting for the positions of the other replicas"),
             (Request::Vote(VoteRequest { last_log_id, .. }) | Request::PreVote(VoteRequest { last_log_id, .. }), _)
                 if last_log_id < log_floor =>

@@ -5,11 +5,14 @@ use xorcast_net::{Address, ClusterConfig};
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::{ConfigChange, save_public_files};
+use crate::wait_arguments::WaitArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     api: ApiArguments,
+    #[command(flatten)]
+    wait: WaitArguments,
     #[command(subcommand)]
     action: Action,
 }
@@ -18,7 +21,7 @@ pub struct Arguments {
 enum Action {
     /// Change keys of the [venue] table.
     ///
-    /// In the phase live and while requests are open, a change that can take capacity from accepted requests is refused.
+    /// A change that can take capacity from accepted requests waits until none is open, and is refused in the phase live.
     Set {
         /// Such as `bus_mbit_s=1200`.
         #[arg(value_name = "KEY=VALUE", required = true)]
@@ -50,9 +53,9 @@ enum Role {
     Radio,
 }
 
-pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     block_on(async {
-        let change = ConfigChange::begin(&api).await?;
+        let change = ConfigChange::begin(&api, &wait).await?;
         let mut config = change.committed.clone();
         if !matches!(action, Action::Apply | Action::Pull) {
             change.check_unedited()?;
@@ -66,7 +69,7 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             Action::Apply => {
                 let (revision, expected) = (change.local.revision, config.revision);
                 ensure!(
-                    revision == expected,
+                    revision >= expected,
                     "the file has revision {revision}, and the cluster {expected}; run `xorcast config pull`, and edit it again"
                 );
                 ensure!(

@@ -5,12 +5,14 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use xorcast_net::{
-    CONFIG_FILE, ClusterConfig, ClusterSetup, HANDSHAKE_TIMEOUT, SecretFile, ServerRole, probe_certificate,
+    CONFIG_FILE, ClusterConfig, ClusterSetup, HANDSHAKE_TIMEOUT, SecretFile, ServerId, ServerRole, probe_certificate,
     replace_file,
 };
+use xorcast_proto::ContentId;
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::ConfigChange;
+use crate::wait_arguments::WaitArguments;
 
 /// Holds the new keys until the cluster trusts them, so that an interrupted rotation continues with the same ones.
 const PENDING_DIRECTORY: &str = "pending-keys";
@@ -21,6 +23,8 @@ const INSTALL_STEP: &str =
 pub struct Arguments {
     #[command(flatten)]
     api: ApiArguments,
+    #[command(flatten)]
+    wait: WaitArguments,
     #[command(subcommand)]
     action: Action,
 }
@@ -35,9 +39,9 @@ enum Action {
     Retire,
 }
 
-pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     block_on(async {
-        let change = ConfigChange::begin(&api).await?;
+        let change = ConfigChange::begin(&api, &wait).await?;
         change.check_unedited()?;
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
@@ -98,19 +102,29 @@ async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
     let setup = load_current_secrets(change, config_path)?;
     let config = ClusterConfig { trust: setup.config.trust.without_previous_keys(), ..setup.config.clone() };
     // A server's certificate and its signing keys are in one file.
-    for (role, name) in
-        [(ServerRole::Coordinator, "replica"), (ServerRole::Origin, "origin"), (ServerRole::Radio, "radio")]
-    {
+    for role in [ServerRole::Coordinator, ServerRole::Origin, ServerRole::Radio] {
         for (index, address) in (0..).map_while(|index| Some((index, *config.list_addresses(role, index).first()?))) {
             let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe_certificate(&config.trust, role, address)).await;
-            ensure!(!matches!(result, Ok(Ok(false))), "{name} {index} still uses the previous keys. {INSTALL_STEP}");
+            let server = ServerId { role, index };
+            ensure!(!matches!(result, Ok(Ok(false))), "{server} still uses the previous keys. {INSTALL_STEP}");
         }
     }
-    let mut manifests = change.client.list_manifests().await?;
-    for (_, signed) in &mut manifests {
-        *signed = setup.origin.signing_key.sign(setup.config.trust.origin_key.verify(signed)?.clone());
-    }
-    change.client.replace_signatures(&manifests).await?;
+    replace_signatures(change, &setup).await?;
     let (config, text) = change.commit(config).await?;
     Ok((config, format!("{text}\nThe previous keys, and the tokens that they signed, are no longer accepted.")))
+}
+
+/// Signs the stored manifests with the origins' current key, one page at a time.
+async fn replace_signatures(change: &ConfigChange<'_>, setup: &ClusterSetup) -> anyhow::Result<()> {
+    let (origin_key, mut first_content) = (setup.config.trust.origin_key, ContentId(0));
+    loop {
+        let mut manifests = change.client.list_manifests(first_content).await?;
+        let Some((last_content, _)) = manifests.last() else { return Ok(()) };
+        first_content = ContentId(last_content.0 + 1);
+        manifests.retain(|(_, signed)| origin_key.without_previous_key().verify(signed).is_err());
+        for (_, signed) in &mut manifests {
+            *signed = setup.origin.signing_key.sign(origin_key.verify(signed)?.clone());
+        }
+        change.client.replace_signatures(&manifests).await?;
+    }
 }

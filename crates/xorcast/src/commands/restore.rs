@@ -26,5 +26,6 @@ pub fn run(Arguments { file, data_directory, config }: Arguments) -> anyhow::Res
     block_on(restoration)?.with_context(|| format!("cannot restore {}", file.display()))?;
     println!("Restored {} to {}.", file.display(), data_directory.display());
     println!("Start this replica, and start the others with empty data directories.");
+    println!("The cluster then serves nobody until you confirm the restore; `xorcast status` shows how.");
     Ok(())
 }

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use xorcast_api::{IssuedToken, TokenRequest, TokenScope};
-use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, Scope, SecretFile, Token};
+use clap::ValueEnum;
+use xorcast_api::{IssuedToken, Revocation, StaffToken, TokenRequest, TokenScope};
+use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, RECOVERY_TOKEN_LIFETIME, Scope, SecretFile, Token};
 use xorcast_proto::PhoneId;
 
-use crate::api_command::ApiArguments;
+use crate::api_command::{ApiArguments, format_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,13 +35,17 @@ enum Action {
         #[arg(long, requires = "phone_id")]
         seat: Option<String>,
     },
-    /// Print an operator token for one hour, signed with the coordinators' key. Use it when no operator token is valid.
+    /// List the valid tokens that `token issue` has printed, except those of phones.
+    List,
+    /// Print an operator token for one hour, signed with the coordinators' key.
+    ///
+    /// Use it when no operator token is valid, and to confirm a restore.
     Recover {
         /// The coordinators' keys [default: secrets/coordinator.toml beside the configuration].
         #[arg(long, value_name = "FILE")]
         secrets: Option<PathBuf>,
     },
-    /// Revoke a token, and close the connections that use it.
+    /// Revoke a token and the staff tokens that it has issued, and close the connections that use them.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]
@@ -60,10 +65,13 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
                 issued.token.clone()
             })
         }
+        Action::List => {
+            api.print_result(&api.call_api(async |client| client.list_tokens().await)?, |tokens| format_tokens(tokens))
+        }
         Action::Recover { secrets } => {
             let path = secrets.unwrap_or_else(|| SecretFile::Coordinator.get_path(&api.config));
             let secrets = CoordinatorSecrets::load(&path, &ClusterConfig::load(&api.config)?)?;
-            let token = Token::issue(Claims::new(Scope::Operator, Duration::from_hours(1)), &secrets.token_key);
+            let token = Token::issue(Claims::new(Scope::Recovery, RECOVERY_TOKEN_LIFETIME), &secrets.token_key);
             api.print_result(&serde_json::json!({ "token": token }), |_| token.as_str().to_owned())
         }
         Action::Revoke { token_id, file } => {
@@ -78,15 +86,40 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
                 token_id != own_id,
                 "token {token_id} authenticates this command; revoke it with another operator token"
             );
-            api.call_api(async |client| client.revoke_token(token_id).await)?;
-            api.print_result(&serde_json::json!({ "token_id": token_id }), |_| format!("Revoked token {token_id}."))
+            let Revocation { revoked_tokens, kept_tokens } =
+                api.call_api(async |client| client.revoke_token(token_id).await)?;
+            let result = serde_json::json!({ "token_id": token_id, "revoked_tokens": revoked_tokens, "kept_tokens": kept_tokens });
+            let sections = [
+                ("Also revoked, because it issued them", revoked_tokens),
+                ("Still valid, because this command or a running origin uses them", kept_tokens),
+            ];
+            let sections = sections.iter().filter(|(_, tokens)| !tokens.is_empty());
+            let text: String =
+                sections.map(|(title, tokens)| format!("\n\n{title}:\n{}", format_tokens(tokens))).collect();
+            api.print_result(&result, |_| format!("Revoked token {token_id}.{text}"))
         }
     }
 }
 
+fn format_time(unix_s: u64) -> String {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s)).to_string()
+}
+
+fn format_tokens(tokens: &[StaffToken]) -> String {
+    let format_row = |token: &StaffToken| {
+        [
+            token.token_id.to_string(),
+            token.scope.to_possible_value().expect("every scope is an argument").get_name().to_owned(),
+            format_time(token.issued_at_unix_s),
+            format_time(token.expires_at_unix_s),
+            token.issuer_token_id.to_string(),
+        ]
+    };
+    format_table(["TOKEN", "SCOPE", "ISSUED", "EXPIRES", "ISSUED BY"], tokens.iter().map(format_row))
+}
+
 fn describe_token(issued: &IssuedToken) -> String {
-    let expiry =
-        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(issued.expires_at_unix_s));
+    let expiry = format_time(issued.expires_at_unix_s);
     let cell = issued.ticket_cell.map(|cell| format!(" The seat is in cell {cell}.")).unwrap_or_default();
     format!("Token {} expires at {expiry}.{cell}", issued.token_id)
 }

@@ -301,6 +301,16 @@ async fn backup_replaces_a_lost_cluster_but_not_newer_state() -> Result<()> {
         directories[..lost_count].iter().try_for_each(std::fs::remove_dir_all)?;
         restore_backup(backup.clone(), &setup.config, &directories[0]).await?;
         recover_cluster(&mut cluster, false).await?;
+        assert_eq!(
+            api.list_clips().await.is_ok(),
+            lost_count == 1,
+            "only a restore with an effect needs a confirmation"
+        );
+        let claims = xorcast_net::Claims::new(xorcast_net::Scope::Recovery, xorcast_net::RECOVERY_TOKEN_LIFETIME);
+        let recovery_token = xorcast_net::Token::issue(claims, &setup.coordinator.token_key);
+        xorcast_api::ApiClient::for_cluster(&setup.config, &recovery_token)?
+            .set_phase(xorcast_api::Phase::Placement)
+            .await?;
         assert_eq!(get_holdings(&api, PHONE).await?, expected);
         assert_eq!(api.get_phone_placement(later_phone).await?.is_some(), lost_count == 1);
     }

@@ -44,6 +44,7 @@ pub fn convert_state(state: old::State) -> VenueState {
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
         totals: transcode_value(state.totals),
         origin_health: transcode_value(state.origin_health),
+        operations: Default::default(),
     }
 }
 

@@ -1,5 +1,9 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
+mod access;
+mod safe_changes;
+mod under_load;
+
 use crate::shell::{assign_free_ports, run_script};
 
 const FUNCTIONS: &str = r#"
@@ -28,10 +32,32 @@ const FUNCTIONS: &str = r#"
         publish_clip goal
         xorcast token issue phone --phone-id 1 > phone.token
     }
+
+    # As in a venue, each of these servers has its own copy of the files, which no command updates.
+    declare -A pids
+    servers=(coordinator-{0,1,2} origin-{0,1} radio-0)
+    install_files() { mkdir -p hosts/$1; cp -r cluster.toml secrets hosts/$1; }
+    start_server() { xorcast ${1%-*} --index ${1#*-} --config hosts/$1/cluster.toml 2>> $1.log & pids[$1]=$!; }
+    wait_for_servers() {
+        for index in 0 1 2; do wait_for_replica $index; done
+        wait_for_status 'Origins: +2 of 2'
+    }
+    start_hosts() {
+        install_files app
+        for server in ${servers[@]}; do install_files $server; start_server $server; done
+        wait_for_servers
+    }
+    restore_replicas() {
+        kill -KILL ${pids[coordinator-0]} ${pids[coordinator-1]} ${pids[coordinator-2]}
+        for index in 0 1 2; do wait ${pids[coordinator-$index]} || true; rm -r hosts/coordinator-$index/coordinator-$index; done
+        xorcast restore $1 --config hosts/coordinator-0/cluster.toml --data-directory hosts/coordinator-0/coordinator-0
+        for index in 0 1 2; do start_server coordinator-$index; done
+        xorcast token recover > recovery.token
+    }
 "#;
 
 /// Runs `script` in the directory of a new cluster with 3 replicas and 2 origins, none of which is running.
-async fn run_cluster_script(script: &str) {
+async fn run_cluster_script(script: &str) -> String {
     let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
     run_script(directory.path(), "xorcast init --cells 3 --phones-per-cell 2 --typical-clip-bytes 20000");
     let config = assign_free_ports(directory.path());
@@ -41,7 +67,7 @@ async fn run_cluster_script(script: &str) {
     let [replica_urls, origin_urls] =
         [xorcast_net::ServerRole::Coordinator, xorcast_net::ServerRole::Origin].map(format_urls);
     let variables = format!("replica_urls=({replica_urls}); origin_urls=({origin_urls})");
-    run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\njobs -pr | xargs -r kill; wait"));
+    run_script(directory.path(), &format!("{variables}\n{FUNCTIONS}\n{script}\njobs -pr | xargs -r kill; wait"))
 }
 
 /// Linux answers on every address of 127.0.0.0/8, so a server can move and keep its reserved ports.
@@ -171,6 +197,14 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
         expect_error 'no majority' xorcast status --config first/cluster.toml
         expect_error 'a retired one' xorcast origin --secrets first/secrets/origin.toml
         expect_error 'another key than `trust.origin_key`' xorcast restore first.backup --data-directory restored
+
+        # This phone was off during the rotation.
+        cp uncached.token offline.token; online_pid=$phone_pid
+        phone=offline start_phone --config first/cluster.toml --no-radio
+        wait_until 'grep "error.*the configuration is outdated" offline.events'
+        phone=offline watch_clip goal --retry 2 2>&1 | grep -v 503 | grep 'returned error'
+        stop_process $phone_pid; phone_pid=$online_pid
+        xorcast status --config first/cluster.toml | grep 'the configuration is outdated'
 
         xorcast keys reissue
         stop_process ${replica_pids[0]}; start_replica 0; wait_until "call_api ${replica_urls[0]}/readyz"

@@ -1,0 +1,60 @@
+//! The bodies of the requests that issue, list and revoke tokens.
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{CellId, PhoneId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[cfg_attr(feature = "client", derive(clap::ValueEnum))]
+pub enum TokenScope {
+    /// Operates the cluster, and may do all that an editor may.
+    Operator,
+    /// Changes the catalog, and may do all that a viewer may.
+    Editor,
+    /// Reads the status, the metrics and the dashboard.
+    Viewer,
+    /// Authenticates an origin at the coordinator.
+    Origin,
+    /// Acts as one phone, without access to the HTTP API.
+    Phone,
+    /// Issues phone tokens and nothing else, for the app's back end.
+    PhoneIssuer,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenRequest {
+    pub scope: TokenScope,
+    pub lifetime_s: u64,
+    /// Required with the scope `phone`, and not allowed with any other.
+    pub phone_id: Option<PhoneId>,
+    /// A seat of the seat map. The response then has its cell.
+    pub seat: Option<String>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IssuedToken {
+    pub token: String,
+    pub token_id: u64,
+    pub expires_at_unix_s: u64,
+    pub ticket_cell: Option<CellId>,
+}
+
+/// A token of any scope but `phone` that the API has issued.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StaffToken {
+    pub token_id: u64,
+    pub scope: TokenScope,
+    /// The token that requested this one.
+    pub issuer_token_id: u64,
+    pub issued_at_unix_s: u64,
+    pub expires_at_unix_s: u64,
+}
+
+/// The staff tokens that a revoked token has issued, directly or through others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub revoked_tokens: Vec<StaffToken>,
+    /// The caller's own token and those of running origins stay valid, with the tokens that they have issued.
+    pub kept_tokens: Vec<StaffToken>,
+}

@@ -1,0 +1,113 @@
+//! What keeps an operator's commands safe: the pause of admission, the confirmation of a restore, and who issued a token.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::{Revocation, StaffToken};
+use xorcast_coding::VerifyingKey;
+use xorcast_proto::Timestamp;
+
+use super::VenueState;
+use crate::{Command, CommandError, MAX_CLIP_COUNT, Response};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Operations {
+    /// Servers are restarting with a configuration that is safe only while no request is open.
+    pub(super) is_paused_for_rollout: bool,
+    /// The time of the last restore from a backup, or zero.
+    restored_at: Timestamp,
+    pub(super) is_restore_unconfirmed: bool,
+    /// By ID, each with the public key that verifies it.
+    staff_tokens: BTreeMap<u64, (StaffToken, [u8; 32])>,
+}
+
+impl VenueState {
+    pub fn is_paused_for_rollout(&self) -> bool {
+        self.operations.is_paused_for_rollout
+    }
+
+    pub fn get_unconfirmed_restore_time(&self) -> Option<Timestamp> {
+        self.operations.is_restore_unconfirmed.then_some(self.operations.restored_at)
+    }
+
+    /// Servers and phones can remember revisions that a backup lacks. Those were committed before the restore, and
+    /// fewer than one a second, so none reaches the restore's Unix time.
+    pub fn get_min_config_revision(&self) -> u64 {
+        self.operations.restored_at.0 / 1_000_000
+    }
+
+    pub fn count_requests_due_by(&self, deadline: Timestamp) -> usize {
+        self.open_requests.values().filter(|request| request.deadline <= deadline).count()
+    }
+
+    /// Oldest first.
+    pub fn list_valid_tokens(&self, now_unix_s: u64, token_key: &VerifyingKey) -> Vec<StaffToken> {
+        let is_trusted = |signer: VerifyingKey| {
+            signer == token_key.without_previous_key() || token_key.with_previous_key(signer) == *token_key
+        };
+        let is_valid = |(token, signer): &&(StaffToken, [u8; 32])| {
+            now_unix_s <= token.expires_at_unix_s
+                && !self.revoked_token_ids.contains(&token.token_id)
+                && VerifyingKey::from_bytes(*signer).is_ok_and(is_trusted)
+        };
+        let tokens = self.operations.staff_tokens.values().filter(is_valid);
+        let mut tokens: Vec<_> = tokens.map(|(token, _)| token.clone()).collect();
+        tokens.sort_by_key(|token| token.issued_at_unix_s);
+        tokens
+    }
+
+    pub(super) fn record_restore(&mut self, restored_at: Timestamp, revoked_token_ids: &[u64]) {
+        self.revoked_token_ids.extend(revoked_token_ids);
+        if restored_at > self.operations.restored_at {
+            (self.operations.restored_at, self.operations.is_restore_unconfirmed) = (restored_at, true);
+            // The leader commits fewer than one allocation a second.
+            self.allocation.revision = self.allocation.revision.max(restored_at.0 / 1_000_000);
+            self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(2 * MAX_CLIP_COUNT as u32);
+        }
+    }
+
+    pub(super) fn apply_while_idle(
+        &mut self,
+        command: &Command,
+        pauses_admission: bool,
+    ) -> Result<Response, CommandError> {
+        if !self.open_requests.is_empty() {
+            return Err(CommandError::OpenRequests(self.open_requests.len()));
+        }
+        let response = self.try_apply(command)?;
+        self.operations.is_paused_for_rollout |= pauses_admission;
+        Ok(response)
+    }
+
+    pub(super) fn record_token(&mut self, token: &StaffToken, signer: [u8; 32]) -> Result<(), CommandError> {
+        if self.revoked_token_ids.contains(&token.issuer_token_id) {
+            return Err(CommandError::RevokedIssuer);
+        }
+        let tokens = &mut self.operations.staff_tokens;
+        tokens.insert(token.token_id, (token.clone(), signer));
+        // An expired token still links its issuer to the tokens that it has issued.
+        let issuer_ids: BTreeSet<_> = tokens.values().map(|(other, _)| other.issuer_token_id).collect();
+        tokens.retain(|id, (other, _)| other.expires_at_unix_s >= token.issued_at_unix_s || issuer_ids.contains(id));
+        Ok(())
+    }
+
+    pub(super) fn revoke_token_tree(&mut self, token_id: u64, kept_token_ids: &[u64]) -> Revocation {
+        let mut issued_tokens = BTreeMap::<_, Vec<_>>::new();
+        for (token, _) in self.operations.staff_tokens.values() {
+            issued_tokens.entry(token.issuer_token_id).or_default().push(token);
+        }
+        let (mut revocation, mut pending_ids) = (Revocation::default(), vec![token_id]);
+        while let Some(token_id) = pending_ids.pop() {
+            self.revoked_token_ids.insert(token_id);
+            for token in issued_tokens.remove(&token_id).unwrap_or_default() {
+                if kept_token_ids.contains(&token.token_id) {
+                    revocation.kept_tokens.push(token.clone());
+                } else {
+                    pending_ids.push(token.token_id);
+                    revocation.revoked_tokens.push(token.clone());
+                }
+            }
+        }
+        revocation
+    }
+}

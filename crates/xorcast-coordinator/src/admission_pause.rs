@@ -1,0 +1,56 @@
+//! The leader's part in a rollout: it pauses admission for a server that no other replaces, and resumes it at the end.
+//!
+//! A pause begins only while no request is open, so it interrupts none.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use xorcast_api::Phase;
+use xorcast_control::Command;
+use xorcast_net::{ClusterSampler, ConfigError, Dependency, ROLLOUT_POLL_INTERVAL};
+
+use crate::context::Context;
+
+/// Outside a match, a rollout waits this long for a server that is down or not ready. It exceeds a server's restart.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigError> {
+    let mut configs = context.latest_config.subscribe();
+    loop {
+        let target = configs.borrow_and_update().clone();
+        let (sampler, mut progress_time) = (ClusterSampler::new(&target)?, Instant::now());
+        while !configs.has_changed().unwrap_or(true) {
+            tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+            let (stored_config, is_paused, phase) = {
+                let state = context.venue.read_state();
+                (state.get_config().clone(), state.is_paused_for_rollout(), state.get_phase())
+            };
+            let is_leader = context.raft.get_status().leader == Some(context.peers.own_index);
+            let has_work = is_paused || context.get_survey().find_outdated_server(&target).is_some();
+            if !is_leader || !has_work || stored_config.revision != target.revision {
+                progress_time = Instant::now();
+                continue;
+            }
+            let survey = sampler.fetch_survey().await;
+            let needs_pause = match survey.find_next_restart(&target) {
+                None if is_paused => {
+                    context.proposer.submit_command(&Command::ResumeAdmission { revision: target.revision }, drop);
+                    false
+                }
+                Some((_, Some(Dependency::NoOpenRequest))) => true,
+                Some((_, Some(dependency))) if dependency.is_stall() => {
+                    phase != Phase::Live && progress_time.elapsed() >= STALL_TIMEOUT
+                }
+                _ => {
+                    progress_time = Instant::now();
+                    false
+                }
+            };
+            if needs_pause && !is_paused && context.venue.read_state().count_open_requests() == 0 {
+                // The repeated commit makes the pause depend on the revision.
+                let command = Box::new(Command::SetConfig { config: stored_config, needs_allocation: false });
+                context.proposer.submit_command(&Command::WhileIdle { command, pauses_admission: true }, drop);
+            }
+        }
+    }
+}

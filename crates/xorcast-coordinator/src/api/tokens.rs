@@ -1,0 +1,100 @@
+//! The handlers that issue, list and revoke tokens.
+
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use xorcast_api::{IssuedToken, Revocation, StaffToken, TokenRequest, TokenScope};
+use xorcast_control::{Command, Response};
+use xorcast_csv::normalize_id;
+use xorcast_net::{Claims, Scope, Token, get_timestamp};
+use xorcast_proto::Timestamp;
+
+use super::committer::Committer;
+use super::error::HttpError;
+use super::{ContextState, JsonResult, fetch_survey};
+
+const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
+
+fn to_unix_seconds(time: Timestamp) -> u64 {
+    time.0 / 1_000_000
+}
+
+pub async fn issue_token(
+    State(context): ContextState,
+    Extension(caller): Extension<Claims>,
+    committer: Committer,
+    Json(request): Json<TokenRequest>,
+) -> JsonResult<IssuedToken> {
+    let TokenRequest { scope, lifetime_s, phone_id, seat } = request;
+    if scope != TokenScope::Phone {
+        caller.require_scope(Scope::Operator)?;
+    }
+    if !(1..=MAX_TOKEN_LIFETIME_S).contains(&lifetime_s) {
+        return Err(HttpError::for_invalid_input(format!(
+            "lifetime_s is {lifetime_s}; expected 1 to {MAX_TOKEN_LIFETIME_S}"
+        )));
+    }
+    let claimed_scope = match scope {
+        TokenScope::Phone => {
+            Scope::Phone(phone_id.ok_or_else(|| HttpError::for_invalid_input("a phone token needs a phone_id"))?)
+        }
+        _ if phone_id.is_some() || seat.is_some() => {
+            return Err(HttpError::for_invalid_input("only a phone token can have a phone_id or a seat"));
+        }
+        TokenScope::Operator => Scope::Operator,
+        TokenScope::Editor => Scope::Editor,
+        TokenScope::Viewer => Scope::Viewer,
+        TokenScope::Origin => Scope::Origin,
+        TokenScope::PhoneIssuer => Scope::PhoneIssuer,
+    };
+    let find_cell = |seat: String| {
+        let cell = context.venue.read_state().get_seats().get(&normalize_id(&seat)).copied();
+        cell.ok_or_else(|| HttpError::for_invalid_input(format!("seat {seat:?} is not in the seat map")))
+    };
+    let ticket_cell = seat.map(find_cell).transpose()?;
+    let claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
+    let (token_id, expires_at_unix_s) = (claims.id, to_unix_seconds(claims.expires_at));
+    committer.audit_entry.describe_request(format!("issue token {token_id} of {claimed_scope:?} for {lifetime_s} s"));
+    if scope != TokenScope::Phone {
+        let issued_at_unix_s = expires_at_unix_s - lifetime_s;
+        let token = StaffToken { token_id, scope, issuer_token_id: caller.id, issued_at_unix_s, expires_at_unix_s };
+        let signer = context.secrets.token_key.verifying_key().to_bytes();
+        committer.commit_command(Command::RecordToken { token, signer }).await?;
+    }
+    let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
+    Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell }))
+}
+
+pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffToken>> {
+    let token_key = context.get_latest_config().trust.token_key;
+    Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
+}
+
+pub async fn revoke_token(
+    State(context): ContextState,
+    Extension(caller): Extension<Claims>,
+    committer: Committer,
+    Path(token_id): Path<u64>,
+) -> JsonResult<Revocation> {
+    // An origin without a valid token cannot serve the requests that have been accepted.
+    let survey = fetch_survey(&context.get_latest_config()).await?;
+    let origin_tokens = survey.list_running_servers().filter_map(|(server, report)| Some((server, report.token_id?)));
+    if let Some((origin, _)) = origin_tokens.clone().find(|&(_, origin_token_id)| origin_token_id == token_id) {
+        let reason = format!(
+            "cannot revoke token {token_id} while {origin} uses it; put a token from `xorcast token issue origin` \
+             into secrets/origin.toml, and restart the origins one at a time"
+        );
+        return Err(HttpError::new(StatusCode::CONFLICT, reason));
+    }
+    let kept_token_ids = origin_tokens.map(|(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
+    let Response::Revoked(revocation) =
+        committer.commit_command(Command::RevokeToken { token_id, kept_token_ids }).await?
+    else {
+        unreachable!("the response to RevokeToken is Revoked");
+    };
+    let issued_ids = Vec::from_iter(revocation.revoked_tokens.iter().map(|token| token.token_id));
+    committer.audit_entry.describe_request(format!("revoke token {token_id} and the tokens it issued: {issued_ids:?}"));
+    Ok(Json(revocation))
+}

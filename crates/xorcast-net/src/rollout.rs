@@ -1,0 +1,225 @@
+//! Decides when a server restarts with a committed configuration (journal/operator-commands.md).
+//!
+//! A server restarts only while others replace it, or while the cluster has no open request and accepts none. Every
+//! server, `xorcast status` and the waiting command apply the same rule to their own survey.
+
+use std::time::Duration;
+
+use crate::{ClusterConfig, ClusterSampler, ClusterSurvey, ConfigError, NodeReport, ServerId, ServerRole};
+
+/// The interval at which whoever waits for a rollout samples the servers.
+pub const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Phones get this long to reconnect to a server before the next restarts. It covers their first two attempts.
+const RECONNECTION_DELAY: Duration = Duration::from_millis(1500);
+/// With fewer replicas, a majority needs all of them.
+const MIN_REDUNDANT_REPLICA_COUNT: usize = 3;
+
+/// What must happen before a server can stop. The text continues "waiting for".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Dependency {
+    #[error("{0} to apply the configuration")]
+    Restart(ServerId),
+    #[error("{0}, which is down")]
+    Start(ServerId),
+    #[error("{0} to become ready")]
+    Readiness(ServerId),
+    #[error("phones to reconnect to {0}")]
+    Reconnection(ServerId),
+    /// The configuration has too few servers of the role for one to replace another.
+    #[error("a time without open requests, because no other server replaces it")]
+    NoOpenRequest,
+}
+
+impl Dependency {
+    /// Returns whether the rollout stays where it is until a server is repaired or admission pauses.
+    pub fn is_stall(self) -> bool {
+        !matches!(self, Self::Restart(_) | Self::Reconnection(_))
+    }
+}
+
+impl ClusterSurvey {
+    /// Returns `None` if the others can serve without `server`: all other replicas, or one other origin, are ready.
+    pub(crate) fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
+        let others = self.list_servers().filter(|&(other, _)| other.role == server.role && other != server);
+        let find_dependency = |(other, report): (ServerId, Option<&NodeReport>)| match report {
+            None => Some(Dependency::Start(other)),
+            Some(report) if !report.is_ready => Some(Dependency::Readiness(other)),
+            Some(report) => is_reconnecting(report).then_some(Dependency::Reconnection(other)),
+        };
+        let rank_dependency = |dependency: &Option<Dependency>| {
+            dependency.map(|dependency| (dependency.is_stall(), matches!(dependency, Dependency::Start(_))))
+        };
+        let dependencies = others.map(find_dependency);
+        let dependency = match server.role {
+            ServerRole::Coordinator if self.replicas.0.len() < MIN_REDUNDANT_REPLICA_COUNT => None,
+            ServerRole::Coordinator => dependencies.max_by_key(rank_dependency),
+            _ => dependencies.min_by_key(rank_dependency),
+        };
+        dependency.unwrap_or(Some(Dependency::NoOpenRequest))
+    }
+
+    /// Returns the first running server in the order of restarts that has an earlier revision than `target`.
+    pub fn find_outdated_server(&self, target: &ClusterConfig) -> Option<ServerId> {
+        self.list_running_servers()
+            .find(|(_, report)| report.config_revision < target.revision)
+            .map(|(server, _)| server)
+    }
+
+    pub fn is_admission_paused(&self) -> bool {
+        self.list_running_servers().any(|(_, report)| report.is_admission_paused)
+    }
+
+    /// Returns `None` if `server` can restart with `target` now.
+    pub fn find_restart_dependency(&self, server: ServerId, target: &ClusterConfig) -> Option<Dependency> {
+        let is_paused = self.is_admission_paused();
+        let is_ready = self.get_report(server).is_none_or(|report| report.is_ready);
+        let earlier_servers = self.list_running_servers().take_while(|&(other, _)| other != server);
+        let find_predecessor = |(other, report): (ServerId, &NodeReport)| {
+            // An origin that is not ready can itself be waiting for a later one.
+            let is_awaited = is_paused || report.is_ready || other.role != server.role;
+            (is_awaited && report.config_revision < target.revision).then_some(Dependency::Restart(other))
+        };
+        match server.role {
+            ServerRole::Origin if is_paused => None,
+            ServerRole::Origin if !is_ready => self.find_missing_replacement(server),
+            // A replica that is not ready serves nobody.
+            ServerRole::Coordinator if !is_ready => None,
+            _ => earlier_servers.clone().find_map(find_predecessor).or_else(|| match is_paused {
+                // Without open requests, only the load of the reconnections is a reason to restart in turn.
+                true => (earlier_servers.filter(|(other, _)| other.role == server.role))
+                    .find_map(|(other, report)| is_reconnecting(report).then_some(Dependency::Reconnection(other))),
+                false => self.find_missing_replacement(server),
+            }),
+        }
+    }
+
+    /// Returns the server that restarts next, and what it waits for. `None` if every running server has `target`.
+    pub fn find_next_restart(&self, target: &ClusterConfig) -> Option<(ServerId, Option<Dependency>)> {
+        let outdated_servers =
+            self.list_running_servers().filter(|(_, report)| report.config_revision < target.revision);
+        let restarts = outdated_servers.map(|(server, _)| (server, self.find_restart_dependency(server, target)));
+        restarts.min_by_key(|(_, dependency)| dependency.is_some())
+    }
+
+    /// Returns whether `server` must restart at once, because a planner can already count on what `target` changes.
+    /// That happens to a server that was down or paused during the rollout, and after the crash of a replica.
+    fn is_overdue(&self, server: ServerId, running: &ClusterConfig, target: &ClusterConfig) -> bool {
+        let has_target = |(_, sample): (usize, &crate::NodeSample)| sample.report.config_revision >= target.revision;
+        let has_other_cap =
+            server.role == ServerRole::Origin && running.venue.origin_mbit_s != target.venue.origin_mbit_s;
+        let is_incompatible = has_other_cap || !running.list_unsafe_changes(target).is_empty();
+        is_incompatible && self.replicas.list_samples().any(has_target) && !self.is_admission_paused()
+    }
+}
+
+fn is_reconnecting(report: &NodeReport) -> bool {
+    report.timestamp - report.started_at < RECONNECTION_DELAY
+}
+
+/// Waits until `server`, which runs with `running`, can restart with `target`. A radio has no replacement to wait for.
+pub async fn wait_for_restart_turn(
+    server: ServerId,
+    running: &ClusterConfig,
+    target: &ClusterConfig,
+) -> Result<(), ConfigError> {
+    if server.role == ServerRole::Radio {
+        return Ok(());
+    }
+    let (sampler, mut last_dependency) = (ClusterSampler::new(target)?, None);
+    loop {
+        let survey = sampler.fetch_survey().await;
+        let dependency = survey.find_restart_dependency(server, target);
+        let Some(dependency) = dependency.filter(|_| !survey.is_overdue(server, running, target)) else {
+            return Ok(());
+        };
+        if last_dependency.replace(dependency) != Some(dependency) {
+            tracing::info!(revision = target.revision, "the restart is waiting for {dependency}");
+        }
+        tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::sync::Arc;
+
+    use xorcast_proto::{Timestamp, VenueParameters};
+
+    use super::*;
+    use crate::{ClusterSetup, NodeSample, SampleError, Survey, Topology};
+
+    const fn create_id(role: ServerRole, index: usize) -> ServerId {
+        ServerId { role, index }
+    }
+
+    pub const ORIGINS: [ServerId; 2] = [create_id(ServerRole::Origin, 0), create_id(ServerRole::Origin, 1)];
+    pub const REPLICAS: [ServerId; 2] = [create_id(ServerRole::Coordinator, 0), create_id(ServerRole::Coordinator, 1)];
+
+    pub fn generate_config(replica_count: usize, origin_count: usize) -> ClusterConfig {
+        let venue = VenueParameters { bus_turnaround_us: 100.0, ..VenueParameters::reference(1) };
+        let topology = Topology::allocate_loopback(replica_count, origin_count, venue.cell_count).unwrap();
+        ClusterConfig { revision: 1, ..ClusterSetup::generate(venue, topology).unwrap().config }
+    }
+
+    /// `states` has a word for the origins and one for the replicas. A server has the new (`N`) or the old (`O`)
+    /// revision, in lowercase if it is not ready; has just restarted (`R`); or is down (`-`). A last word pauses admission.
+    pub fn create_survey(states: &str) -> (ClusterConfig, ClusterSurvey) {
+        let words: Vec<_> = states.split(' ').collect();
+        let config = generate_config(words[1].len(), words[0].len());
+        let create_sample = |state: char| {
+            let mut report = NodeReport::new((!"Oo".contains(state)).into(), &config, Timestamp(0));
+            (report.is_ready, report.is_admission_paused) = (state.is_uppercase(), words.len() > 2);
+            report.started_at = if state == 'R' { report.timestamp } else { Timestamp(0) };
+            let sample =
+                NodeSample { report, config: Arc::new(config.clone()), clock_offset_s: 0.0, clock_error_s: 0.0 };
+            if state == '-' { Err(SampleError::Unreachable) } else { Ok(sample) }
+        };
+        let [origins, replicas] = [words[0], words[1]].map(|word| Survey(word.chars().map(create_sample).collect()));
+        (config, ClusterSurvey { replicas, origins })
+    }
+
+    #[test]
+    fn only_a_server_with_a_replacement_restarts_unless_admission_is_paused() {
+        let cases = [
+            ("OO OOO", "origin 0"),
+            ("-O OOO", ""),
+            ("nO OOO", ""),
+            ("RO OOO", ""),
+            ("NO OOO", "origin 1"),
+            ("Oo OOO", "origin 1"),
+            ("oO OOO", "origin 0"),
+            ("On OOO", ""),
+            ("O OOO", ""),
+            ("NN OOO", "replica 0"),
+            ("NN -OO", ""),
+            ("NN nOO", ""),
+            ("NN ROO", ""),
+            ("NN NOO", "replica 1"),
+            ("NN OO-", ""),
+            ("NN OOo", "replica 2"),
+            ("NN OO", ""),
+            ("O- OO- paused", "origin 0"),
+            ("N- OO- paused", "replica 0"),
+            ("N- RO- paused", ""),
+            ("n O paused", "replica 0"),
+        ];
+        for (states, expected) in cases {
+            let (config, survey) = create_survey(states);
+            let can_restart = |&(server, report): &(ServerId, &NodeReport)| {
+                report.config_revision == 0 && survey.find_restart_dependency(server, &config).is_none()
+            };
+            let servers = survey.list_running_servers().filter(can_restart).map(|(server, _)| server.to_string());
+            assert_eq!(Vec::from_iter(servers).join(", "), expected, "{states}");
+        }
+    }
+
+    #[test]
+    fn origin_with_a_lower_cap_than_a_planner_restarts_without_a_replacement() {
+        for (states, cap_factor, expected) in [("O- NOO", 0.5, true), ("O- OOO", 0.5, false), ("O- NNN", 1.0, false)] {
+            let (target, survey) = create_survey(states);
+            let mut running = target.clone();
+            running.venue.origin_mbit_s *= cap_factor;
+            assert_eq!(survey.is_overdue(ORIGINS[0], &running, &target), expected, "{states}");
+        }
+    }
+}
