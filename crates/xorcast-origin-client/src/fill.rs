@@ -280,12 +280,33 @@ impl<'a> FillVerifier<'a> {
     }
 }
 
-/// Returns the pieces in `body` if `origin_key` has signed exactly the pieces of `parts`.
-pub fn verify_fill_response(
-    origin_key: &VerifyingKey,
-    geometry: Geometry,
-    parts: &[FillPart],
-    body: Bytes,
-) -> Option<Bytes> {
-    FillVerifier::new(geometry, parts).verify_body(origin_key, body)
+#[cfg(test)]
+mod tests {
+    use xorcast_coding::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn signature_binds_each_byte_and_each_piece_to_its_index_and_clip() {
+        let (key, geometry) = (SigningKey::from_seed([1; 32]), Geometry { symbol_bytes: 4, stripe_count: 2 });
+        let parts = [
+            FillPart { encoding_hash: &[1; 32], pieces: &[3, 40] },
+            FillPart { encoding_hash: &[2; 32], pieces: &[7] },
+        ];
+        let (data, mut signer) = (Vec::from_iter(0..24), FillVerifier::new(geometry, &parts));
+        signer.digest_pieces(&data);
+        let signature = key.sign(digest_piece_list(&[1; 32], &signer.digests)).signature;
+        let body = [signature.as_flattened(), &data].concat();
+        let verify_body = |parts: &[FillPart], body: &[u8]| {
+            FillVerifier::new(geometry, parts).verify_body(&key.verifying_key(), Bytes::copy_from_slice(body))
+        };
+        assert_eq!(verify_body(&parts, &body), Some(data.into()));
+        assert_eq!(verify_body(&[FillPart { pieces: &[3, 41], ..parts[0] }, parts[1]], &body), None);
+        assert_eq!(verify_body(&[parts[0], FillPart { encoding_hash: &[1; 32], ..parts[1] }], &body), None);
+        for index in 0..body.len() {
+            let mut altered = body.clone();
+            altered[index] ^= 1;
+            assert_eq!((verify_body(&parts, &altered), verify_body(&parts, &body[..index])), (None, None));
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Paths, headers and limits that the origin and its clients share. docs/origin.md describes the endpoints.
+//! Paths, headers and limits that the origin and its clients share. docs/http-api.md describes the endpoints.
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -80,16 +80,7 @@ pub fn parse_playback_header(headers: &HeaderMap) -> Result<Option<Playback>, St
     playback.transpose().map_err(|error| format!("invalid header {PLAYBACK_HEADER}: {error}"))
 }
 
-/// Returns [`format_parts_path`] for one clip.
-pub fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
-    format_parts_path(&[FillPart { encoding_hash, pieces }])
-}
-
 /// The response depends only on this path, so a cache can keep it forever.
-pub fn format_parts_path(parts: &[FillPart]) -> String {
-    format_resource_path(parts, FillResource::Pieces)
-}
-
 pub fn format_resource_path(parts: &[FillPart], resource: FillResource) -> String {
     let format_list = |part: &FillPart| {
         URL_SAFE_NO_PAD.encode(part.pieces.iter().flat_map(|piece| piece.to_le_bytes()).collect::<Vec<u8>>())
@@ -99,7 +90,7 @@ pub fn format_resource_path(parts: &[FillPart], resource: FillResource) -> Strin
     format!("/v1/clips/{}/{}/{}", hashes.join(FILL_PART_SEPARATOR), resource.as_str(), lists.join(FILL_PART_SEPARATOR))
 }
 
-/// Parses one piece list of [`format_parts_path`].
+/// Parses one piece list of [`format_resource_path`].
 pub fn parse_piece_list(segment: &str) -> Option<Vec<PieceIndex>> {
     let list = URL_SAFE_NO_PAD.decode(segment).ok()?;
     let (pieces, []) = list.as_chunks() else { return None };

@@ -155,7 +155,7 @@ pub enum CoordinatorMessage {
     },
     /// Sent on connecting.
     DatagramKey(DatagramKey),
-    /// Answers `Prefetch`, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
+    /// Answers `Prefetch` for each rendition, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
     Prefetch(Box<crate::PrefetchGrant>),
 }
 

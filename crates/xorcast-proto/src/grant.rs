@@ -75,10 +75,11 @@ impl FetchAuthorization {
     }
 }
 
-/// A planner's permission to fetch the start of a clip's current original, which the phone has not requested.
+/// A planner's permission to fetch the start of one rendition of a current clip, which the phone has not requested.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefetchGrant {
     pub clip_id: String,
+    pub rendition: Rendition,
     /// For pieces of the first segment, at [`Priority::Spare`].
     pub grant: Signed<Grant>,
     /// The source piece count of each segment.

@@ -12,11 +12,11 @@ use xorcast_proto::{
 };
 
 use super::context::Context;
-use crate::Phase;
+use crate::{ClipVersion, Phase};
 
-/// After a burst, a phone gets one grant in this interval.
-const MIN_GRANT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_GRANT_BURST: u32 = 8;
+/// After a burst, a phone gets one prefetch in this interval.
+const MIN_PREFETCH_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PREFETCH_BURST: u32 = 8;
 /// The origin drops a fetch that it has not started within this time.
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 /// Keeps these serials apart from those of the planner and of placement.
@@ -35,15 +35,24 @@ impl PrefetchIssuer {
         let Some(version) = state.get_current_version(&clip_id).filter(|_| state.get_phase() != Phase::Closed) else {
             return;
         };
-        let manifest = &version.manifest.payload;
         let refilled_at = self.rate_limits.entry(phone).or_default();
-        // A part of a clip without a duration is not readable any earlier.
-        let is_useful = manifest.playback.is_some() || manifest.source_piece_count <= MAX_PREFETCH_PIECES;
-        if !is_useful || *refilled_at - now > (MAX_GRANT_BURST - 1) * MIN_GRANT_INTERVAL {
+        if *refilled_at - now > (MAX_PREFETCH_BURST - 1) * MIN_PREFETCH_INTERVAL {
             return;
         }
-        *refilled_at = now.max(*refilled_at) + MIN_GRANT_INTERVAL;
-        self.last_serial = now.0.max(self.last_serial + 1);
+        *refilled_at = now.max(*refilled_at) + MIN_PREFETCH_INTERVAL;
+        // Admission chooses the rendition only later, and the low one adds few bytes.
+        for version in std::iter::once(version).chain(state.get_low_rendition(version.content)) {
+            self.issue_grant(context, phone, &clip_id, version);
+        }
+    }
+
+    fn issue_grant(&mut self, context: &mut Context, phone: PhoneId, clip_id: &str, version: &ClipVersion) {
+        let manifest = &version.manifest.payload;
+        // A part of a clip without a duration is not readable any earlier.
+        if manifest.playback.is_none() && manifest.source_piece_count > MAX_PREFETCH_PIECES {
+            return;
+        }
+        self.last_serial = context.now.0.max(self.last_serial + 1);
         let segment_piece_counts: PerSegment<_> =
             manifest.list_segments().iter().map(|segment| segment.source_piece_count).collect();
         let grant = context.shared.config.signing_key.sign(Grant {
@@ -53,9 +62,10 @@ impl PrefetchIssuer {
             encoding_hash: hash_encoding(manifest),
             piece_count: segment_piece_counts[0].min(MAX_PREFETCH_PIECES),
             priority: Priority::Spare,
-            deadline: now + GRANT_LIFETIME,
+            deadline: context.now + GRANT_LIFETIME,
         });
-        let message = PrefetchGrant { clip_id, grant, segment_piece_counts };
+        let message =
+            PrefetchGrant { clip_id: clip_id.to_owned(), rendition: version.rendition, grant, segment_piece_counts };
         context.send_message(phone, CoordinatorMessage::Prefetch(Box::new(message)));
     }
 

@@ -1,11 +1,19 @@
 //! Fills, fetches, the cap and failover.
 
 use xorcast_net::{Scope, get_timestamp};
-use xorcast_origin_client::protocol::{FillPart, MAX_FILL_PARTS, format_fill_path, format_parts_path};
-use xorcast_origin_client::{FetchEvent, verify_fill_response};
-use xorcast_proto::{FetchRejection, FillGrant, PieceIndex};
+use xorcast_origin_client::FetchEvent;
+use xorcast_origin_client::protocol::{FillPart, FillResource, MAX_FILL_PARTS, format_resource_path};
+use xorcast_proto::{FetchRejection, FillGrant, Hash, PieceIndex};
 
 use crate::cluster::*;
+
+fn format_parts_path(parts: &[FillPart]) -> String {
+    format_resource_path(parts, FillResource::Pieces)
+}
+
+fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
+    format_parts_path(&[FillPart { encoding_hash, pieces }])
+}
 
 #[tokio::test]
 async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
@@ -20,7 +28,7 @@ async fn fill_returns_every_piece_of_the_code_outside_the_cap() {
 }
 
 #[tokio::test]
-async fn fill_response_is_immutable_and_any_change_fails_verification() {
+async fn fill_response_is_immutable_and_equal_at_every_origin() {
     let cluster = Cluster::start(2).await;
     let (clip, mut bodies) = (cluster.upload_clip(5000).await, Vec::new());
     for origin_index in 0..2 {
@@ -30,21 +38,10 @@ async fn fill_response_is_immutable_and_any_change_fails_verification() {
         bodies.push(response.bytes().await.unwrap());
     }
     assert_eq!(bodies[0], bodies[1]);
-    let origin_key = &cluster.setup.config.trust.origin_key;
-    let is_valid = |pieces: &[PieceIndex], body| {
-        verify_fill_response(origin_key, GEOMETRY, &[FillPart { encoding_hash: &clip.hash, pieces }], body).is_some()
-    };
-    assert!(is_valid(&[3, 40], bodies[0].clone()));
-    assert!(!is_valid(&[3, 41], bodies[0].clone()));
-    for index in 0..bodies[0].len() {
-        let mut altered = bodies[0].to_vec();
-        altered[index] ^= 1;
-        assert!(!is_valid(&[3, 40], altered.into()) && !is_valid(&[3, 40], bodies[0].slice(..index)));
-    }
 }
 
 #[tokio::test]
-async fn one_signature_binds_each_piece_to_its_own_clip() {
+async fn one_fill_has_pieces_of_several_clips() {
     let cluster = Cluster::start(1).await;
     let clips = [cluster.upload_clip(5000).await, cluster.upload_clip(6000).await];
     let parts = [
@@ -53,14 +50,6 @@ async fn one_signature_binds_each_piece_to_its_own_clip() {
     ];
     let verified = cluster.create_fill_client().download_parts(&parts, None).await.unwrap();
     assert!(verified == [clips[0].encode_pieces(&[3, 40]), clips[1].encode_pieces(&[7])].concat());
-
-    let request =
-        cluster.create_http_client(Scope::Phone(PHONE)).get(cluster.format_url(0, &format_parts_path(&parts)));
-    let body = request.send().await.unwrap().bytes().await.unwrap();
-    let origin_key = &cluster.setup.config.trust.origin_key;
-    let is_valid = |parts: &[FillPart]| verify_fill_response(origin_key, GEOMETRY, parts, body.clone()).is_some();
-    assert!(is_valid(&parts));
-    assert!(!is_valid(&[parts[0], FillPart { encoding_hash: &clips[0].hash, ..parts[1] }]));
 }
 
 #[tokio::test]

@@ -7,11 +7,11 @@ use crate::Output;
 use crate::fetcher::{Fetch, Purpose};
 
 impl Phone {
-    /// Fetches the first segment of the clip's current original with idle origin capacity, if there is any, so that a
+    /// Fetches the first segment of each of the clip's renditions with idle origin capacity, if there is any, so that a
     /// later request is readable at its acceptance. It has no events and cannot fail.
     pub fn prefetch_clip(&mut self, now: Timestamp, clip_id: String, outputs: &mut Vec<Output>) {
         if clip_id.len() <= MAX_CLIP_ID_BYTES {
-            self.prefetches.insert_clip(now, clip_id);
+            self.prefetches.insert_clip(clip_id);
             self.send_prefetch_requests(now, outputs);
         }
     }

@@ -10,13 +10,15 @@ fn prefetch_clip(fixture: &mut Fixture, clip_id: &str) {
     fixture.apply_input(|phone, now, outputs| phone.prefetch_clip(now, clip_id.into(), outputs));
 }
 
+/// Content 9 is the low rendition.
 fn send_grant(fixture: &mut Fixture, clip_id: &str, clip: &Clip) {
+    let rendition = if clip.content == ContentId(9) { Rendition::Low } else { Rendition::Original };
     let CoordinatorMessage::Fetch { grant, .. } = clip.build_fetch(1, Priority::Spare, clip.list_pieces(0, 0..6))
     else {
         unreachable!()
     };
     let segment_piece_counts = SEGMENT_PIECE_COUNTS.into_iter().collect();
-    let message = PrefetchGrant { clip_id: clip_id.into(), grant: *grant, segment_piece_counts };
+    let message = PrefetchGrant { clip_id: clip_id.into(), rendition, grant: *grant, segment_piece_counts };
     fixture.send_message(0, CoordinatorMessage::Prefetch(Box::new(message)));
 }
 
@@ -82,4 +84,19 @@ fn acceptance_cancels_an_open_prefetch_and_a_downloading_clip_is_not_prefetched(
     send_grant(&mut fixture, "clip", &clip);
     send_grant(&mut fixture, "unasked", &Clip::with_segments(2, &SEGMENT_PIECE_COUNTS));
     assert!(fixture.log.fetches.is_empty());
+}
+
+#[test]
+fn either_rendition_is_readable_at_its_acceptance() {
+    let (mut fixture, clips) =
+        (Fixture::new(), [1, 9].map(|content| Clip::with_segments(content, &SEGMENT_PIECE_COUNTS)));
+    prefetch_clip(&mut fixture, "clip");
+    for clip in &clips {
+        send_grant(&mut fixture, "clip", clip);
+        fixture.serve_fetch(clip);
+    }
+    for (serial, clip) in (1..).zip(&clips) {
+        fixture.start_download(serial, clip);
+        assert_eq!(fixture.log.count_readable_bytes(serial), 6 * PIECE_BYTES);
+    }
 }
