@@ -89,6 +89,8 @@ pub enum CellInput {
         response: Box<Response>,
     },
     Ownership(OwnershipView),
+    /// Another replica is a new process. If its machine lost power, phones still hold connections to the old one.
+    PeerRestarted(ReplicaIndex),
 }
 
 /// What the failure detector knows about one cell.
@@ -111,6 +113,8 @@ pub struct PlannerSummary {
     pub epoch: Epoch,
     pub phone_count: u32,
     pub has_open_requests: bool,
+    /// Phones have just answered the planner, so both directions work, however slowly.
+    pub is_answered: bool,
     /// The replica is unavailable, and waits for a successor.
     pub is_leaving: bool,
 }
@@ -147,6 +151,8 @@ pub enum ReplicaInput {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub sender: ReplicaIndex,
+    /// Differs between the sender's processes.
+    pub(crate) started_at: Timestamp,
     pub(crate) sent_at: Timestamp,
     /// `sent_at` of the newest heartbeat that the sender has from the receiver.
     pub(crate) acknowledged: Option<Timestamp>,

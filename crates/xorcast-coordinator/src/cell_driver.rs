@@ -15,8 +15,6 @@ use crate::mailbox::MailboxReceiver;
 use crate::metrics::Metrics;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
-/// The search effort falls after a round that ends this long after it was due, and rises below half of this.
-const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
 /// No round is planned while the phone threads lag by more than this, because an opt-out could be unread.
 const MAX_INPUT_LAG: Duration = Duration::from_millis(200);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,7 +28,7 @@ pub async fn drive_cell(
     context.wait_until_ready().await;
     let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
     let (mut batch, mut outputs) = (Vec::new(), Vec::new());
-    let (mut search_effort, mut statistics_due_at) = (1.0, get_timestamp());
+    let mut statistics_due_at = get_timestamp();
     loop {
         let wakeup_time = controller.next_timeout().map_or(statistics_due_at, |time| time.min(statistics_due_at));
         tokio::select! {
@@ -54,9 +52,8 @@ pub async fn drive_cell(
                 let timer = RoundTimer::start(due_at.max(wakeup_time.min(input_time)), now);
                 controller.handle_timeout(now, &state, &mut outputs);
                 if let Some(delay) = timer.record_round(&context.metrics, &outputs) {
-                    context.metrics.reduced_effort_count.inc_by((search_effort < 1.0).into());
-                    search_effort = adjust_search_effort(search_effort, delay);
-                    controller.set_search_effort(search_effort);
+                    context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
+                    controller.record_round_delay(delay);
                 }
             }
             context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
@@ -106,30 +103,4 @@ impl RoundTimer {
 
 fn get_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-/// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
-fn adjust_search_effort(effort: f64, round_delay: Duration) -> f64 {
-    if round_delay > MAX_ROUND_DELAY {
-        effort * 0.8
-    } else if round_delay < MAX_ROUND_DELAY / 2 {
-        (effort + 0.02).min(1.0)
-    } else {
-        effort
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn search_effort_follows_the_available_cpu_time() {
-        let run_rounds = |initial_effort, full_effort_delay: Duration| {
-            (0..60).fold(initial_effort, |effort, _| adjust_search_effort(effort, full_effort_delay.mul_f64(effort)))
-        };
-        let reduced_effort = run_rounds(1.0, 4 * MAX_ROUND_DELAY);
-        assert!((0.125..=0.25).contains(&reduced_effort), "{reduced_effort}");
-        assert_eq!(run_rounds(reduced_effort, MAX_ROUND_DELAY / 4), 1.0);
-    }
 }

@@ -66,7 +66,7 @@ pub enum CoordinatorError {
 pub struct Coordinator {
     tasks: JoinSet<io::Result<Infallible>>,
     supervisor: JoinHandle<Result<Stop, ConfigError>>,
-    _runtimes: [RuntimeThread; 6],
+    _runtimes: [RuntimeThread; 5],
     context: Arc<Context>,
     options: CoordinatorOptions,
 }
@@ -85,12 +85,12 @@ impl Coordinator {
 
         warn_about_file_limit(&config, replica);
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
-        let planner_runtime = RuntimeThread::spawn("planner", worker_count)?;
-        let phone_runtime = RuntimeThread::spawn("phone", worker_count)?;
+        // The cells share the threads of the phones' connections, so that a message wakes one thread.
+        let phone_runtime = RuntimeThread::spawn("planner", worker_count)?;
         let handshake_runtime = RuntimeThread::spawn("handshake", worker_count.div_ceil(2))?;
         let api_runtime = RuntimeThread::spawn("api", 1)?;
-        let raft_runtime = RuntimeThread::spawn("raft", 1)?;
-        let replica_runtime = RuntimeThread::spawn("replica", 1)?;
+        let raft_runtime = RuntimeThread::spawn_urgent("raft")?;
+        let replica_runtime = RuntimeThread::spawn_urgent("replica")?;
 
         let phone_listener = open_listener(&phone_runtime, &addresses.phone_address)?;
         let peer_listener = open_listener(&replica_runtime, &addresses.peer_address)?;
@@ -161,13 +161,13 @@ impl Coordinator {
         tasks.spawn_on(phone_server.map(Ok), &phone_runtime.handle);
         tasks.spawn_on(serve_api(context.clone(), api_listener), &api_runtime.handle);
         for (cell, inputs) in cell_inputs {
-            tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &planner_runtime.handle);
+            tasks.spawn_on(drive_cell(context.clone(), cell, inputs), &phone_runtime.handle);
         }
         Ok(Self {
             tasks,
             supervisor,
             options,
-            _runtimes: [handshake_runtime, phone_runtime, planner_runtime, api_runtime, raft_runtime, replica_runtime],
+            _runtimes: [handshake_runtime, phone_runtime, api_runtime, raft_runtime, replica_runtime],
             context,
         })
     }

@@ -6,6 +6,8 @@ use std::thread::JoinHandle;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+const URGENT_NICENESS: i32 = -10;
+
 /// Joins a thread when dropped. The owner first drops whatever keeps the thread running.
 pub struct JoinOnDrop(Option<JoinHandle<()>>);
 
@@ -32,11 +34,34 @@ pub struct RuntimeThread {
 impl RuntimeThread {
     pub fn spawn(name: &str, worker_count: usize) -> io::Result<Self> {
         let mut builder = if worker_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-        let runtime =
-            builder.worker_threads(worker_count).enable_all().thread_name(format!("{name}-worker")).build()?;
+        Self::start_runtime(name, builder.worker_threads(worker_count), || {})
+    }
+
+    /// Starts one thread that preempts the others, if the process may raise a priority. Its blocking tasks do not.
+    pub fn spawn_urgent(name: &str) -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        Self::start_runtime(name, builder.on_thread_start(|| set_thread_niceness(0)), || {
+            set_thread_niceness(URGENT_NICENESS)
+        })
+    }
+
+    fn start_runtime(name: &str, builder: &mut Builder, prepare_thread: fn()) -> io::Result<Self> {
+        let runtime = builder.enable_all().thread_name(format!("{name}-worker")).build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let thread = JoinOnDrop::spawn(name, move || _ = runtime.block_on(stop_receiver))?;
+        let thread = JoinOnDrop::spawn(name, move || {
+            prepare_thread();
+            _ = runtime.block_on(stop_receiver);
+        })?;
         Ok(Self { handle, _stop_sender: stop_sender, _thread: thread })
+    }
+}
+
+/// Only Linux has a niceness for each thread.
+fn set_thread_niceness(niceness: i32) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::setpriority_process(None, niceness)
+    {
+        tracing::debug!(niceness, %error, "cannot set the thread's priority");
     }
 }

@@ -12,15 +12,17 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A client finds a half-open connection, such as one to a server that lost power, after this idle time.
-/// Each probe and its answer cost about 100 bytes, which count as an idle phone's control traffic.
 const CLIENT_KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(8)).with_interval(Duration::from_secs(1));
+/// Replaces it between a phone and a replica, where probes would be most of an idle venue's packets.
+/// The planner tells its phones when a replica has restarted.
+pub(crate) const PHONE_KEEPALIVE: TcpKeepalive = CLIENT_KEEPALIVE.with_time(Duration::from_secs(60));
 /// A client reconnects when its data has been unacknowledged for this long.
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const CLIENT_USER_TIMEOUT: Duration = Duration::from_secs(12);
 /// A server only has to free the connections of phones that have left.
 const SERVER_KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+    TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(4));
 
 /// `HOST:PORT`, where the host is a name, an IPv4 address or a bracketed IPv6 address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

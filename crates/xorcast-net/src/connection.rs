@@ -93,6 +93,9 @@ impl Connector {
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
         run_handshake(async {
             let stream = address.connect().await?;
+            if self.role == ServerRole::Coordinator && self.token.is_some() {
+                socket2::SockRef::from(&stream).set_tcp_keepalive(&crate::address::PHONE_KEEPALIVE)?;
+            }
             if self.emulated_rtt.is_zero() {
                 return Ok(split_stream(self.send_hello(stream).await?, max_message_bytes));
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_proto::{Manifest, PerSegment, TYPICAL_SOURCE_PIECES, Timestamp};
 
 /// A segment is urgent from this long before a player needs it (journal/segmented-downloads.md).
-const URGENCY_LEAD_TIME: Duration = Duration::from_millis(500);
+pub(crate) const URGENCY_LEAD_TIME: Duration = Duration::from_millis(500);
 /// A segment that is overdue by this long is no longer urgent: the planner paces it for the request's deadline.
 const URGENCY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Content without a duration is needed at once if it has at most this many source pieces.

@@ -157,6 +157,12 @@ pub enum CoordinatorMessage {
     DatagramKey(DatagramKey),
     /// Answers `Prefetch` for each rendition, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
     Prefetch(Box<crate::PrefetchGrant>),
+    /// `replica` has restarted. The phone sends it `Status`, which ends a connection to its previous process.
+    CheckConnection {
+        replica: crate::ReplicaIndex,
+    },
+    /// Until the next `Announce`, the phone may use [`crate::timing::MAX_PROGRESS_INTERVAL`].
+    PermitSlowProgress,
 }
 
 impl PhoneMessage {

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
 /// A phone reports each accepted request's progress at this interval.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// The same interval in a busy cell, while the request has no segment that is due soon.
+pub const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// The same interval while a segment that a player needs within 0.5 s is incomplete.
 pub const URGENT_PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// A phone that has waited this long for any reply of its planner tells the other replicas.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use xorcast_proto::timing::{PLANNER_TIMEOUT, REPLICA_TIMEOUT};
+use xorcast_proto::timing::{PLANNER_TIMEOUT, REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 use xorcast_proto::{CellId, Epoch, PhoneId, ReplicaIndex, Timestamp};
 
 use crate::{ControlConfig, OwnershipView, PlannerSummary, list_successors};
@@ -32,6 +32,10 @@ const REPORTER_QUORUM: usize = 3;
 /// Fewer phones override it after they have reported for this long, at most once in [`MINORITY_CLAIM_INTERVAL`].
 const MINORITY_REPORT_DURATION: Duration = Duration::from_millis(400);
 const MINORITY_CLAIM_INTERVAL: Duration = Duration::from_secs(30);
+/// A planner that phones answer is only slow, or fails only some of them. They must report it for this long.
+const SLOW_PLANNER_REPORT_DURATION: Duration = Duration::from_secs(1);
+/// After a stall of the network, reports arrive together with the planner's answers. Its heartbeat gets this long.
+const HEARTBEAT_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
 /// The least time between a claim and a further one that phones cause.
 const REPORTED_CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 /// When takeovers do not end the reports, the network or all replicas are overloaded, and each takeover adds load.
@@ -226,8 +230,14 @@ impl Ownership {
 
     fn accept_unresponsive_reports(&mut self, now: Timestamp) -> bool {
         let intervals = self.unresponsive_reports.intervals.values();
-        let mut intervals = intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration);
-        if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay)
+        let (min_duration, min_age) = match self.view.peer_planner {
+            Some(planner) if planner.is_answered => (SLOW_PLANNER_REPORT_DURATION, Duration::ZERO),
+            Some(_) => (Duration::ZERO, HEARTBEAT_DELAY),
+            None => (Duration::ZERO, Duration::ZERO),
+        };
+        let mut intervals =
+            intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration + min_duration);
+        if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay + min_duration + min_age)
             || self.claimed_at.is_some_and(|claimed_at| now - claimed_at < REPORTED_CLAIM_INTERVAL)
             || (self.view.peer_planner.is_some()
                 && now - self.peer_claimed_at < self.report_backoff + self.stagger_delay)

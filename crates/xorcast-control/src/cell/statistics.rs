@@ -14,6 +14,8 @@ pub struct CellStatistics {
     pub radio: RadioState,
     pub counters: CellCounters,
     pub planner_totals: PlannerTotals,
+    /// From 0 to 1, how strongly a shortage of CPU or network restricts the admission of originals.
+    pub shed_share: f64,
 }
 
 /// The planners' decisions since the controller's creation. What became of a request is in the phone's reports.

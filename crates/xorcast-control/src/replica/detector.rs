@@ -31,6 +31,7 @@ const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
 
 pub(super) struct FailureDetector {
     config: Arc<ControlConfig>,
+    started_at: Timestamp,
     pub(super) is_available: bool,
     pub(super) is_leader: bool,
     /// The cells that this replica plans.
@@ -51,6 +52,7 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     pub(super) fn new(config: Arc<ControlConfig>, now: Timestamp) -> Self {
         Self {
+            started_at: now,
             is_available: true,
             is_leader: false,
             planners: BTreeMap::new(),
@@ -83,6 +85,10 @@ impl FailureDetector {
         let is_reordered =
             self.list_reachable_peers(now).any(|peer| peer.sender == sender && peer.sent_at > heartbeat.sent_at);
         if sender != self.config.replica && sender.0 < self.config.replica_count && !is_reordered {
+            if self.heartbeats.get(&sender).is_some_and(|previous| previous.started_at != heartbeat.started_at) {
+                let cells = self.planners.keys();
+                outputs.extend(cells.map(|&cell| Output::Cell { cell, input: CellInput::PeerRestarted(sender) }));
+            }
             let acknowledged = heartbeat.acknowledged;
             let previous = self.heartbeats.insert(sender, heartbeat).and_then(|previous| previous.acknowledged);
             let is_older = |time: Option<Timestamp>, age| {
@@ -104,6 +110,7 @@ impl FailureDetector {
         for replica in (0..self.config.replica_count).map(ReplicaIndex).filter(|&replica| replica != sender) {
             let heartbeat = Heartbeat {
                 sender,
+                started_at: self.started_at,
                 sent_at: now,
                 acknowledged: self.heartbeats.get(&replica).map(|peer| peer.sent_at),
                 eligible_replicas: eligible_replicas.clone(),

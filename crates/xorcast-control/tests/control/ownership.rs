@@ -247,3 +247,34 @@ fn heartbeats_that_congestion_delays_cause_no_takeover() {
     }
     assert_eq!(count_all_takeovers(&cluster), initial_count);
 }
+
+#[test]
+fn planner_that_phones_answer_loses_its_cell_only_to_lasting_reports() {
+    let mut cluster = Cluster::start();
+    let report_while_others_answer = |cluster: &mut Cluster, duration_ms: u64| {
+        for _ in 0..duration_ms / 200 {
+            cluster.send_to_planner(9, PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent });
+            report_unresponsive(cluster, 5, 200);
+        }
+    };
+    report_while_others_answer(&mut cluster, 800);
+    assert_eq!(cluster.list_planners(0), [0]);
+    report_while_others_answer(&mut cluster, 600);
+    assert_eq!(cluster.list_planners(0), [1]);
+}
+
+#[test]
+fn phones_hear_of_a_restarted_replica_but_not_of_a_resumed_one() {
+    let mut cluster = Cluster::start();
+    let notice = CoordinatorMessage::CheckConnection { replica: ReplicaIndex(1) };
+    for is_restarted in [false, true] {
+        cluster.nodes[1].is_paused = true;
+        cluster.advance_ms(2000);
+        cluster.nodes[1].is_paused = false;
+        if is_restarted {
+            cluster.nodes[1] = cluster.create_node(1);
+        }
+        cluster.advance_ms(10_000);
+        assert!(cluster.phones.iter().all(|phone| phone.inbox.contains(&notice) == is_restarted));
+    }
+}

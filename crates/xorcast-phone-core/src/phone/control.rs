@@ -29,6 +29,7 @@ pub(super) struct PlannerLink {
     connected_replicas: Vec<ReplicaIndex>,
     /// The highest epoch seen for the phone's cell.
     epoch: Option<Epoch>,
+    pub may_report_slowly: bool,
     silence: Option<Silence>,
     recent_closes: Vec<RecentClose>,
 }
@@ -143,6 +144,8 @@ impl Phone {
             CoordinatorMessage::SuspectSenders { senders } => return self.suspect_senders(now, &senders, outputs),
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
+            CoordinatorMessage::CheckConnection { replica } => return self.send_status(replica, outputs),
+            CoordinatorMessage::PermitSlowProgress => self.link.may_report_slowly = true,
             CoordinatorMessage::RequestLease { sent_at, .. } => return self.renew_lease(replica, sent_at, outputs),
             CoordinatorMessage::Announce { cell, epoch, sent_at } => {
                 if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
@@ -190,7 +193,7 @@ impl Phone {
             // The new planner knows nothing of these grants, and would grant the same pieces again.
             self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
         }
-        self.link.epoch = Some(epoch);
+        (self.link.epoch, self.link.may_report_slowly) = (Some(epoch), false);
         self.send_status(replica, outputs);
         lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
         self.synchronize_planner(now, outputs);

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use xorcast_proto::timing::{MIN_SUSPENSION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
+use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
 use xorcast_proto::{ContentId, PhoneMessage, Progress, RequestSerial, RoundTag, SegmentProgress, Timestamp};
 
 use super::{AcceptedRequest, Phone};
 use crate::Output;
+use crate::playback_clock::URGENCY_LEAD_TIME;
 
 /// After this long without an acknowledgement, the planner may have lost the request, so the next report is a `Resume`.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A frame of one of this many latest rounds does not count as a first appearance of its round.
 const RECENT_ROUND_COUNT: usize = 16;
+/// From this long before a segment is needed or the final fetch starts, the next report is never a slow one.
+const SLOW_REPORT_MARGIN: Duration = Duration::from_millis(1300);
 /// After a suspension, the final fetch waits this long for the planner to reschedule the request.
 const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -161,7 +164,19 @@ impl Phone {
             latest_round: request.progress.frames.latest_round,
             pieces: request.progress.is_piece_set_requested.then(list_pieces),
         };
-        let interval = if download.has_urgent_deficit(now) { URGENT_PROGRESS_INTERVAL } else { PROGRESS_INTERVAL };
+        let horizon = now + SLOW_REPORT_MARGIN;
+        let is_due_soon = download.has_urgent_deficit(horizon - URGENCY_LEAD_TIME)
+            || request.get_final_fetch_start() <= horizon + MAX_PROGRESS_INTERVAL;
+        let interval = if download.has_urgent_deficit(now) {
+            URGENT_PROGRESS_INTERVAL
+        } else if self.link.may_report_slowly
+            && !is_due_soon
+            && request.progress.unacknowledged_since.is_none_or(|since| since == now)
+        {
+            MAX_PROGRESS_INTERVAL
+        } else {
+            PROGRESS_INTERVAL
+        };
         let state = &mut self.accepted_requests[index].progress;
         (state.next_report_at, state.is_piece_set_requested) = (now + interval, false);
         progress

@@ -2,7 +2,7 @@
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
 //! outputs, none of which waits for a peer. The lock order is quota, placement, delivery, status, cache.
-//! An idle phone wakes only to renew its lease.
+//! An idle phone wakes only to poll its route.
 
 mod configuration;
 mod connections;
@@ -47,6 +47,7 @@ pub(crate) struct Driver {
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
     network_changes: watch::Sender<()>,
+    has_requests: watch::Sender<bool>,
     credentials: watch::Sender<Arc<Credentials>>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
@@ -97,6 +98,7 @@ impl Driver {
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
             network_changes: watch::Sender::default(),
+            has_requests: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),

@@ -1,0 +1,119 @@
+//! Reduces a planner's work while its replica is short of CPU or network: first the search, then new originals.
+//!
+//! Late rounds show a shortage of CPU. Lease renewals echo the planner's time, so their delay shows the queues of the
+//! whole path to the phones. A median keeps a few slow or lying phones from deciding.
+
+use std::time::Duration;
+
+use xorcast_proto::Timestamp;
+
+/// The search effort falls after a round that ends this long after it was due, and rises below half of this.
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
+/// Below this effort, the search has no more time to give up.
+const MIN_USEFUL_EFFORT: f64 = 0.05;
+/// Limit on the median round trip above its minimum.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+const MIN_ROUND_TRIP_COUNT: usize = 5;
+/// Added to the minimum in each window, so that a slower route stops counting as a queue.
+const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_millis(2);
+const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// The changes of the shed share after a window with and without overload.
+const SHEDDING_STEPS: (f64, f64) = (0.2, -0.1);
+
+pub(super) struct LoadControl {
+    pub(super) search_effort: f64,
+    /// See [`xorcast_planner::Planner::set_load_shedding`].
+    pub(super) shed_share: f64,
+    window_end: Timestamp,
+    /// The window's late rounds less its timely ones.
+    late_round_excess: i32,
+    round_trips: Vec<Duration>,
+    base_round_trip: Duration,
+}
+
+impl LoadControl {
+    pub(super) fn new() -> Self {
+        Self {
+            search_effort: 1.0,
+            shed_share: 0.0,
+            window_end: Timestamp(0),
+            late_round_excess: 0,
+            round_trips: Vec::new(),
+            base_round_trip: Duration::MAX,
+        }
+    }
+
+    /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
+    pub(super) fn record_round_delay(&mut self, delay: Duration) {
+        self.late_round_excess += if delay > MAX_ROUND_DELAY { 1 } else { -1 };
+        if delay > MAX_ROUND_DELAY {
+            self.search_effort *= 0.8;
+        } else if delay < MAX_ROUND_DELAY / 2 {
+            self.search_effort = (self.search_effort + 0.02).min(1.0);
+        }
+    }
+
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trips.push(round_trip);
+    }
+
+    pub(super) fn handle_tick(&mut self, now: Timestamp) {
+        if now < self.window_end {
+            return;
+        }
+        self.window_end = now + WINDOW_DURATION;
+        let lacks_cpu = std::mem::take(&mut self.late_round_excess) > 0 && self.search_effort < MIN_USEFUL_EFFORT;
+        let is_overloaded = self.take_queue_delay() > MAX_QUEUE_DELAY || lacks_cpu;
+        let step = if is_overloaded { SHEDDING_STEPS.0 } else { SHEDDING_STEPS.1 };
+        self.shed_share = (self.shed_share + step).clamp(0.0, 1.0);
+    }
+
+    fn take_queue_delay(&mut self) -> Duration {
+        let mut round_trips = std::mem::take(&mut self.round_trips);
+        if round_trips.len() < MIN_ROUND_TRIP_COUNT {
+            return Duration::ZERO;
+        }
+        let middle_index = round_trips.len() / 2;
+        let median = *round_trips.select_nth_unstable(middle_index).1;
+        self.base_round_trip = self.base_round_trip.saturating_add(BASE_ROUND_TRIP_DRIFT).min(median);
+        median - self.base_round_trip
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs 60 rounds of 50 ms. `get_delay` gets the search effort. One of three phones is always slow.
+    fn run_rounds(control: &mut LoadControl, round_trip_ms: u64, get_delay: impl Fn(f64) -> Duration) {
+        let start = control.window_end;
+        for index in 0..60 {
+            control.record_round_delay(get_delay(control.search_effort));
+            for time_ms in [round_trip_ms, round_trip_ms, 3000] {
+                control.record_round_trip(Duration::from_millis(time_ms));
+            }
+            control.handle_tick(start + Duration::from_millis(50 * index));
+        }
+    }
+
+    #[test]
+    fn cpu_shortage_reduces_the_search_before_it_sheds_originals() {
+        let mut control = LoadControl::new();
+        run_rounds(&mut control, 40, |effort| (4 * MAX_ROUND_DELAY).mul_f64(effort));
+        assert!((0.125..=0.25).contains(&control.search_effort), "{}", control.search_effort);
+        assert_eq!(control.shed_share, 0.0);
+        run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
+        assert!(control.shed_share > 0.9);
+        (0..2).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
+        assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
+    }
+
+    #[test]
+    fn growing_round_trip_sheds_originals_and_a_constant_one_does_not() {
+        let mut control = LoadControl::new();
+        run_rounds(&mut control, 400, |_| Duration::ZERO);
+        assert_eq!(control.shed_share, 0.0);
+        run_rounds(&mut control, 700, |_| Duration::ZERO);
+        assert!(control.shed_share > 0.9);
+    }
+}
