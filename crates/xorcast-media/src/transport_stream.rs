@@ -16,6 +16,7 @@ const DURATION_PROBE_BYTES: u64 = 250_000;
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
+const PES_START_CODE: [u8; 3] = [0, 0, 1];
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The packets of one elementary stream that have a decode time.
@@ -89,6 +90,8 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
 }
 
 fn read_decode_time(payload: &[u8]) -> Option<Timestamp> {
+    // The parser would log a warning for each table.
+    payload.strip_prefix(&PES_START_CODE)?;
     let PesContents::Parsed(contents) = PesHeader::from_bytes(payload)?.contents() else { return None };
     match contents?.pts_dts().ok()? {
         PtsDts::PtsOnly(timestamp) | PtsDts::Both { dts: timestamp, .. } => timestamp.ok(),
