@@ -236,6 +236,10 @@ impl ClipSource for Arc<Driver> {
         Driver::request_clip(self, clip_id, allows_low_rendition)
     }
 
+    fn prefetch_clip(&self, clip_id: &str) {
+        Driver::prefetch_clip(self, clip_id);
+    }
+
     fn get_catalog(&self) -> Option<&crate::Catalog> {
         Some(&self.catalog)
     }

@@ -6,6 +6,7 @@
 //! | `/versions/{hash}-{content}/{file}` | A version that the phone holds or is downloading. |
 //! | `/catalog/versions/{hash}-{content}/{file}` | A listed version. The first read requests it, and pins it. |
 //! | `/streams/{id}` | The events of a new request, which pins its version until the client disconnects. |
+//! | `POST /prefetch/{id}`; `POST` to a version with `?position_s=` | A prefetch; the report of a seek. |
 //! | `/catalog`, `/catalog/events`, `/posters/{id}` | The listing, its changes, and a clip's poster. |
 //!
 //! Headers go out at acceptance, and bytes as they are verified. No method changes consent. The base URL's path is a
@@ -14,6 +15,7 @@
 mod access;
 mod body;
 mod catalog;
+mod hints;
 mod hls;
 mod listener;
 mod names;

@@ -4,6 +4,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 
 use super::catalog;
+use super::hints::prefetch_clip;
 use super::names::{decode_clip_id, serve_named_clip};
 use super::response::{HttpError, Response};
 use super::source::RouteContext;
@@ -21,12 +22,22 @@ impl Router {
         let context = &self.context;
         let catalog_path = path.strip_prefix("/catalog");
         let version_path = catalog_path.unwrap_or(path).strip_prefix("/versions/");
-        if !matches!((&request.method, version_path), (&Method::GET | &Method::HEAD, _) | (&Method::DELETE, Some(_))) {
-            let message = "the gateway supports only GET and HEAD, and DELETE for the URL of a version";
+        let prefetch_id = path.strip_prefix("/prefetch/");
+        let is_allowed = match request.method {
+            Method::GET | Method::HEAD => prefetch_id.is_none(),
+            Method::POST => version_path.or(prefetch_id).is_some(),
+            Method::DELETE => version_path.is_some(),
+            _ => false,
+        };
+        if !is_allowed {
+            let message =
+                "expected GET or HEAD; also POST or DELETE for the URL of a version; only POST for /prefetch/{id}";
             return Err(HttpError::new(StatusCode::METHOD_NOT_ALLOWED, message));
         }
         if let Some(version_path) = version_path {
             serve_version(context, request, version_path, catalog_path.is_some()).await
+        } else if let Some(encoded_id) = prefetch_id {
+            Ok(prefetch_clip(context, &decode_clip_id(encoded_id)?))
         } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
             serve_named_clip(context, request, &decode_clip_id(encoded_name)?).await
         } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
@@ -36,8 +47,7 @@ impl Router {
         {
             result
         } else {
-            let message =
-                "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /catalog or /posters/{id}";
+            let message = "unknown path; expected /clips/{id}, /versions/{hash}, /streams/{id}, /prefetch/{id}, /catalog or /posters/{id}";
             Err(HttpError::new(StatusCode::NOT_FOUND, message))
         }
     }

@@ -16,6 +16,8 @@ use crate::{Catalog, ClipRequest, ClipVersion, RequestError};
 pub trait ClipSource: Send + Sync + 'static {
     fn request_clip(&self, clip_id: &str, allows_low_rendition: bool) -> ClipRequest;
 
+    fn prefetch_clip(&self, _clip_id: &str) {}
+
     fn get_catalog(&self) -> Option<&Catalog> {
         None
     }

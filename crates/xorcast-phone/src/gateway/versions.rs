@@ -4,10 +4,11 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use xorcast_proto::{MediaType, hls_archive};
 
-use super::body::{VersionReader, build_full_body};
+use super::body::VersionReader;
+use super::hints::{build_empty_response, seek_version};
 use super::hls;
 use super::pins::{Pin, PinKind};
-use super::response::{HttpError, Response, VALID_HEADERS, build_response_head};
+use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use crate::urls::VersionKey;
 
@@ -23,8 +24,9 @@ pub(super) async fn serve_version(
         VersionKey::parse_path(path).ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, message))?;
     if request.method == Method::DELETE {
         context.pins.release_pins(key);
-        let builder = hyper::Response::builder().status(StatusCode::NO_CONTENT);
-        return Ok(builder.body(build_full_body("")).expect(VALID_HEADERS));
+        return Ok(build_empty_response());
+    } else if request.method == Method::POST {
+        return seek_version(context, request, key);
     }
     let stream_pin = || context.pins.find_pin(PinKind::Stream, key).filter(|_| !is_catalog_url);
     let reader = match context.pins.find_pin(PinKind::Version, key).or_else(stream_pin) {

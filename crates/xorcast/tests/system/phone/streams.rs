@@ -155,3 +155,26 @@ async fn head_is_answered_without_an_admission() -> Result<()> {
     assert_eq!(client.head(format!("{}/streams/0", phone.get_gateway_url())).send().await?.status(), 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn prefetched_start_is_readable_while_the_origin_is_paused_and_positions_are_validated() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(0).await?;
+    publish_segmented_clip(&cluster, 0).await?;
+    let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
+    cluster.operator.start_match().await?;
+    let prefetch_url = format!("{}/prefetch/0", phone.get_gateway_url());
+    assert_eq!(client.get(&prefetch_url).send().await?.status(), 405);
+    assert_eq!(client.post(&prefetch_url).send().await?.status(), 204);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    cluster.pause_node(NodeId::Origin(0));
+    let (stream, content) = (phone.request_clip("0").wait_for_stream().await?, generate_clip("", 0).content);
+    assert!(tokio::time::timeout(TIMEOUT, stream.read_bytes(0, 50_000)).await?? == content[..50_000]);
+    for (query, status) in [("position_s=48", 204), ("position_s=1e18", 204), ("position_s=-1", 400), ("", 400)] {
+        assert_eq!(client.post(format!("{}?{query}", stream.url)).send().await?.status(), status, "{query}");
+    }
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    assert!(stream.read_bytes(2_400_000, 1000).await? == content[2_400_000..2_401_000]);
+    Ok(())
+}
