@@ -1,4 +1,4 @@
-//! The HTTPS routes. docs/origin.md describes them.
+//! The HTTPS routes. docs/http-api.md describes them.
 
 use std::sync::Arc;
 
