@@ -50,6 +50,13 @@ impl Batch {
         Ok(Self { clips, warnings })
     }
 
+    /// Lists the clips whose current version the batch replaces.
+    pub fn list_replaced_ids(&self) -> Vec<&str> {
+        let replaced =
+            self.clips.iter().filter(|clip| clip.original.is_some() && clip.current.is_some() && !clip.is_unchanged);
+        replaced.map(|clip| clip.clip_id.as_str()).collect()
+    }
+
     pub fn count_upload_bytes(&self) -> u64 {
         self.clips.iter().flat_map(CheckedClip::list_files).map(|file| file.summary.size_bytes).sum()
     }

@@ -12,6 +12,9 @@ use crate::media_file::{FileSummary, MediaFile};
 use crate::poster::load_poster;
 use crate::{Draft, DraftError};
 
+/// Video containers whose layout `xorcast-media` does not read.
+const UNREAD_VIDEO_EXTENSIONS: [&str; 7] = ["avi", "flv", "mpeg", "mpg", "mxf", "ogv", "wmv"];
+
 #[derive(Debug)]
 pub(crate) struct CheckedClip {
     pub(crate) clip_id: String,
@@ -106,6 +109,11 @@ impl Loader {
         if file.has_slow_start {
             self.warnings
                 .push(format!("{name} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that"));
+        }
+        let is_video =
+            |extension: &str| UNREAD_VIDEO_EXTENSIONS.iter().any(|other| other.eq_ignore_ascii_case(extension));
+        if file.playback.is_none() && path.extension().and_then(|extension| extension.to_str()).is_some_and(is_video) {
+            self.warnings.push(format!("{name} plays only when complete; pass --duration, or convert it to MP4"));
         }
         Ok((file, None))
     }

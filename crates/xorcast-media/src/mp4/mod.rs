@@ -17,7 +17,7 @@ use fragment::{Fragment, read_fragment};
 pub use fragment_index::Edit;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
-use track::Track;
+use track::{Track, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
@@ -53,8 +53,14 @@ impl Movie {
     fn parse(moov: &Container, recorder: &mut SampleRecorder) -> Result<Self, Mp4Error> {
         let (mut movie, timescale) = (Self::default(), moov.require_box::<Mvhd>()?.timescale);
         for trak in moov.list_containers(b"trak") {
-            let track = Track::parse(&trak?, timescale, recorder)?;
-            movie.tracks.insert(track.id, track);
+            let trak = trak?;
+            match Track::parse(&trak, timescale, recorder) {
+                Ok(track) => _ = movie.tracks.insert(track.id, track),
+                // Players ignore a camera's metadata track that they cannot read.
+                Err(Mp4Error::MissingBox { .. } | Mp4Error::InvalidBox { .. } | Mp4Error::InvalidTrack { .. })
+                    if read_handler(&trak).is_some_and(|handler| !matches!(&handler, b"vide" | b"soun")) => {}
+                Err(error) => return Err(error),
+            }
         }
         for mvex in moov.list_containers(b"mvex") {
             for defaults in mvex?.list_boxes::<Trex>() {
@@ -93,7 +99,13 @@ pub(crate) fn read_movie(
         match (kind, &mut movie) {
             (Moov::KIND, None) => {
                 moov_bytes = end - start;
-                movie = Some(Movie::parse(&Container::parse(kind, &read_body(file, current)?)?, &mut recorder)?);
+                let body = read_body(file, current)?;
+                let moov = Container::parse(kind, &body)?;
+                // Old QuickTime files compress their tables. They play, but their layout stays unknown.
+                if moov.list_bodies(FourCC::new(b"cmov")).next().is_some() {
+                    return Ok(media_type.into());
+                }
+                movie = Some(Movie::parse(&moov, &mut recorder)?);
             }
             (Moof::KIND, Some(Movie { tracks, fragment_defaults })) => {
                 let body = read_body(file, current)?;

@@ -47,11 +47,9 @@ impl Track {
         if timescale == 0 || movie_timescale == 0 {
             return Err(Mp4Error::InvalidTrack { id, cause: "a timescale of 0" });
         }
-        // The rest of the box is a name, whose encoding varies.
-        let handler = mdia.list_bodies(Hdlr::KIND).find_map(|body| body.get(8..12)?.try_into().ok());
         let mut track = Self {
             id,
-            handler: handler.unwrap_or_default(),
+            handler: read_handler(trak).unwrap_or_default(),
             timescale,
             edit_shift: 0,
             is_delayed: false,
@@ -60,7 +58,8 @@ impl Track {
             table_samples_end: 0,
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
-            track.apply_edits(&edts?.find_box()?.unwrap_or_default(), movie_timescale);
+            // Players ignore an edit list that they cannot read.
+            track.apply_edits(&edts.and_then(|edts| edts.require_box()).unwrap_or_default(), movie_timescale);
         }
         track.read_sample_tables(&mdia.require_container(b"minf")?.require_container(b"stbl")?, recorder)?;
         Ok(track)
@@ -160,6 +159,11 @@ impl Track {
             None => Ok(()),
         }
     }
+}
+
+/// Returns a track's kind. The rest of the `hdlr` box is a name, whose encoding varies.
+pub(super) fn read_handler(trak: &Container) -> Option<[u8; 4]> {
+    trak.require_container(b"mdia").ok()?.list_bodies(Hdlr::KIND).find_map(|body| body.get(8..12)?.try_into().ok())
 }
 
 /// The body has the bits per size at byte 7, then the sample count and the sizes.

@@ -249,3 +249,16 @@ fn parts_of_an_hls_stream_have_a_type_but_no_playback() {
     }
     assert_eq!(probe_file("c.m4a").media_type, MediaType::Mp4Audio);
 }
+
+#[test]
+fn parts_that_players_ignore_refuse_no_file() {
+    let directory = tempfile::tempdir().unwrap();
+    run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=2:s=64x36 -timecode 01:00:00:00 clip.mov");
+    let bytes = std::fs::read(directory.path().join("clip.mov")).unwrap();
+    let find_last = |kind: &[u8]| bytes.windows(4).rposition(|window| window == kind).unwrap();
+    // The last track is the time code. It loses a table, and then its edit list gets too many entries.
+    for (offset, replacement) in [(find_last(b"stco"), *b"free"), (find_last(b"elst") + 8, [0, 0, 0, 9])] {
+        let changed = [&bytes[..offset], &replacement, &bytes[offset + 4..]].concat();
+        assert_eq!(probe_bytes(&changed).unwrap().playback.unwrap().duration, Duration::from_secs(2));
+    }
+}

@@ -194,6 +194,9 @@ async fn publish_files(
 async fn commit_drafts(editor: &Editor, drafts: Vec<Draft>, allows_type_change: bool) -> anyhow::Result<Vec<Clip>> {
     let batch = editor.check_drafts(drafts, allows_type_change).await?;
     print_warnings(&batch.warnings);
+    if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
+        eprintln!("These clips get a new version: {replaced_ids:?}");
+    }
     let progress = create_progress_bar("Uploading", batch.count_upload_bytes())?;
     Ok(editor.commit_batch(batch, |size_bytes| progress.inc(size_bytes)).await?)
 }
