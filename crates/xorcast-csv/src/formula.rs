@@ -9,7 +9,8 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
     if needs_apostrophe(text) { format!("'{text}").into() } else { text.into() }
 }
 
-pub(crate) fn unescape_text(text: &str) -> &str {
+/// The inverse of [`escape_text`].
+pub fn unescape_text(text: &str) -> &str {
     text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text)
 }
 

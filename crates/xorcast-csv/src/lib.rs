@@ -20,7 +20,7 @@ use csv::{ByteRecord, ReaderBuilder, StringRecord};
 use serde::de::DeserializeOwned;
 
 pub use field::Field;
-pub use formula::{escape_text, is_formula};
+pub use formula::{escape_text, is_formula, unescape_text};
 pub use identifier::{IdIndex, normalize_id};
 use line_ending::LineFeedReader;
 use quotes::QuoteChecker;
@@ -102,6 +102,14 @@ impl<R: Read> CsvReader<R> {
     /// Rejects a row whose `label_column` has a word such as `Total` and whose `value_column` is the sum of the rows above.
     pub fn reject_totals(self, label_column: &'static str, value_column: &'static str) -> Self {
         Self { totals_check: Some(TotalsCheck::new(label_column, value_column)), ..self }
+    }
+
+    /// Exempts the rows with one of `labels` from [`Self::reject_totals`].
+    pub fn with_known_labels<'a>(mut self, labels: impl Iterator<Item = &'a str>) -> Self {
+        if let Some(check) = &mut self.totals_check {
+            check.known_labels = labels.map(|label| label.trim().to_owned()).collect();
+        }
+        self
     }
 
     /// Returns the next row, or `None` at the end of the input.

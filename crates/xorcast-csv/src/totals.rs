@@ -1,5 +1,8 @@
 //! Recognizes a spreadsheet's totals row, which would otherwise be read as data.
 
+use std::collections::HashSet;
+
+use crate::formula::unescape_text;
 use crate::{CsvError, Row};
 
 const TOTAL_WORDS: [&str; 15] = [
@@ -28,11 +31,13 @@ pub(crate) struct TotalsCheck {
     /// `None` before the first row.
     sum: Option<f64>,
     nonzero_count: usize,
+    /// Labels that name data, whatever their words.
+    pub known_labels: HashSet<String>,
 }
 
 impl TotalsCheck {
     pub fn new(label_column: &'static str, value_column: &'static str) -> Self {
-        Self { label_column, value_column, sum: None, nonzero_count: 0 }
+        Self { label_column, value_column, sum: None, nonzero_count: 0, known_labels: HashSet::new() }
     }
 
     /// Skips a row whose value is not a number; the caller reports it.
@@ -40,7 +45,8 @@ impl TotalsCheck {
         let (label, column) = (row.get_text(self.label_column), self.value_column);
         let integer = row.parse_field::<u64>(column).map(|value| value as f64);
         let Ok(value) = integer.or_else(|_| row.parse_field::<f64>(column)) else { return Ok(()) };
-        if self.sum.is_some_and(|sum| (value - sum).abs() <= sum * SUM_TOLERANCE) && self.is_total_label(label) {
+        let is_sum = self.sum.is_some_and(|sum| (value - sum).abs() <= sum * SUM_TOLERANCE);
+        if is_sum && self.is_total_label(label) && !self.known_labels.contains(unescape_text(label)) {
             return Err(row.make_error(format!(
                 "{label:?} is a totals row: its {column} is the sum of the rows above; delete or rename it"
             )));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use xorcast_api::{Clip, Forecast};
-use xorcast_csv::{CsvError, CsvReader, IdIndex, Row};
+use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, unescape_text};
 use xorcast_proto::{validate_title, validate_weight};
 
 use crate::draft::parse_duration;
@@ -15,7 +15,7 @@ pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
 pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
-    let drafts = read_table(path, &["clip_id"], |row| {
+    let drafts = read_table(path, &["clip_id"], &[], |row| {
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
         let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
@@ -42,23 +42,33 @@ pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
 /// Reads the columns `clip_id` and `forecast_weight`. The result has the IDs as `catalog` spells them.
 pub fn read_forecast(path: &Path, catalog: &[Clip]) -> Result<Vec<Forecast>, EditorError> {
     let parse_row = |row: &Row| Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() });
-    let indexes: IdIndex = catalog.iter().map(|clip| &clip.clip_id).collect();
     let build_forecast = |Draft { clip_id, forecast_weight, .. }| Forecast {
-        clip_id: indexes.find_index(&clip_id).map_or(clip_id, |index| catalog[index].clip_id.clone()),
+        clip_id,
         forecast_weight: forecast_weight.unwrap_or_default(),
     };
-    Ok(read_table(path, &["clip_id", "forecast_weight"], parse_row)?.into_iter().map(build_forecast).collect())
+    Ok(read_table(path, &["clip_id", "forecast_weight"], catalog, parse_row)?.into_iter().map(build_forecast).collect())
 }
 
-/// Adds the ID to each result of `parse_row`. A row may repeat an earlier one.
+/// Adds the ID, as `catalog` spells it if it has the clip, to each result of `parse_row`. A row may repeat an earlier one.
 fn read_table(
     path: &Path,
     required_columns: &[&str],
+    catalog: &[Clip],
     mut parse_row: impl FnMut(&Row) -> Result<Draft, CsvError>,
 ) -> Result<Vec<Draft>, EditorError> {
     let mut drafts = BTreeMap::new();
-    CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight").map_rows(|row| {
-        let draft = Draft { clip_id: row.parse_field("clip_id")?, ..parse_row(row)? };
+    let clip_ids = catalog.iter().map(|clip| clip.clip_id.as_str());
+    let indexes: IdIndex = clip_ids.clone().collect();
+    let reader = CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight");
+    reader.with_known_labels(clip_ids).map_rows(|row| {
+        let clip_id = match indexes.find_index(unescape_text(row.get_untrimmed_text("clip_id"))) {
+            Some(index) => catalog[index].clip_id.clone(),
+            None => {
+                let clip_id: String = row.parse_field("clip_id")?;
+                indexes.find_index(&clip_id).map_or(clip_id, |index| catalog[index].clip_id.clone())
+            }
+        };
+        let draft = Draft { clip_id, ..parse_row(row)? };
         match drafts.insert(draft.clip_id.clone(), draft.clone()).filter(|earlier| *earlier != draft) {
             Some(_) => Err(row.make_error(format!("an earlier row gives clip {:?} other values", draft.clip_id))),
             None => Ok(()),
@@ -83,6 +93,22 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn exported_forecast_names_every_clip_of_the_catalog() {
+        let clip_ids = [" goal", "'=1", "=Sum", "Total", "a;b|c", "clip_id", "goal", "goal "];
+        let catalog = clip_ids.map(|clip_id| Clip { clip_id: clip_id.to_owned(), ..Clip::default() });
+        // From the second row on, each weight is the sum of the rows above.
+        let weights = [1.0, 1.0, 2.0, 4.0, 8.0, 16.0, 32.0, 64.0];
+        let rows =
+            clip_ids.iter().zip(weights).map(|(id, weight)| format!("{},{weight}\n", xorcast_csv::escape_text(id)));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("clip_id,forecast_weight\n{}", rows.collect::<String>())).unwrap();
+        let forecast = read_forecast(file.path(), &catalog).unwrap();
+        assert!(
+            forecast.iter().map(|clip| (&*clip.clip_id, clip.forecast_weight)).eq(clip_ids.into_iter().zip(weights))
+        );
+    }
 
     #[test]
     fn clock_times_and_windows_paths_are_read() {
