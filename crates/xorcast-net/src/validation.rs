@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use xorcast_coding::parse_hash;
-use xorcast_proto::{MAX_SYMBOL_BYTES, VenueParameters};
+use xorcast_proto::VenueParameters;
 
 use crate::ClusterConfig;
 
 pub const MAX_COORDINATORS: usize = 7;
 pub const MAX_ORIGINS: usize = u8::MAX as usize;
-pub const MAX_CELLS: u32 = 4096;
 
 #[derive(Debug, thiserror::Error)]
 #[error("`{key}` is {actual}; expected {expected}")]
@@ -35,26 +34,8 @@ pub(crate) fn check_setting(
 
 pub fn validate_venue(venue: &VenueParameters) -> Result<(), InvalidSetting> {
     let symbol_bytes = venue.geometry.symbol_bytes;
-    for (key, value, min, max) in [
-        ("deadline_s", venue.deadline_s, 1.0, 3600.0),
-        ("cell_count", venue.cell_count.into(), 1.0, MAX_CELLS.into()),
-        ("phones_per_cell", venue.phones_per_cell.into(), 1.0, 100_000.0),
-        ("typical_quota_bytes", venue.typical_quota_bytes as f64, 0.0, 1e13),
-        ("bus_mbit_s", venue.bus_mbit_s, 0.0, 1e7),
-        ("bus_loss", venue.bus_loss, 0.0, 1.0),
-        ("bus_turnaround_us", venue.bus_turnaround_us, 0.0, 1e6),
-        ("origin_mbit_s", venue.origin_mbit_s, 0.0, 1e8),
-        ("control_rtt_ms", venue.control_rtt_ms, 0.0, 10_000.0),
-        ("forecast_request_share", venue.forecast_request_share, 0.0, 1000.0),
-        ("forecast_burst_s", venue.forecast_burst_s, 0.001, 86_400.0),
-        ("forecast_refusal_share", venue.forecast_refusal_share, 0.0, 1.0),
-        ("tolerated_sharer_loss", venue.tolerated_sharer_loss, 0.0, 1.0),
-        ("tolerated_moving_share", venue.tolerated_moving_share, 0.0, 1.0),
-        ("tolerated_stall_s", venue.tolerated_stall_s, 0.0, 5.0),
-        ("tolerated_cell_outages", venue.tolerated_cell_outages.into(), 0.0, venue.cell_count.into()),
-        ("geometry.symbol_bytes", symbol_bytes.into(), 64.0, MAX_SYMBOL_BYTES.into()),
-        ("geometry.stripe_count", venue.geometry.stripe_count.into(), 1.0, 1024.0),
-    ] {
+    let rate_ranges = [("bus_mbit_s", venue.bus_mbit_s, 0.0, 1e7), ("origin_mbit_s", venue.origin_mbit_s, 0.0, 1e8)];
+    for (key, value, min, max) in venue.list_ranges().into_iter().chain(rate_ranges) {
         let expected = format_args!("a value from {min} to {max}");
         check_setting((min..=max).contains(&value), &format!("venue.{key}"), value, expected)?;
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+const MAX_CELLS: u32 = 4096;
 /// The largest symbol: a multiple of 64 that fits a frame with the longest header.
 pub const MAX_SYMBOL_BYTES: u32 = 1344;
 /// The Reed-Solomon code's limit on source pieces. It limits a clip to this many times the piece size.
@@ -166,6 +167,28 @@ impl VenueParameters {
             tolerated_stall_s: get_default_stall_s(),
             geometry: Geometry::for_clip_size(150_000_000 / scale),
         }
+    }
+
+    /// Lists each numeric key with its value, its minimum and its maximum, except the rates, which a workload scales.
+    pub fn list_ranges(&self) -> Vec<(&'static str, f64, f64, f64)> {
+        vec![
+            ("deadline_s", self.deadline_s, 1.0, 3600.0),
+            ("cell_count", self.cell_count.into(), 1.0, MAX_CELLS.into()),
+            ("phones_per_cell", self.phones_per_cell.into(), 1.0, 100_000.0),
+            ("typical_quota_bytes", self.typical_quota_bytes as f64, 0.0, 1e13),
+            ("bus_loss", self.bus_loss, 0.0, 1.0),
+            ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
+            ("control_rtt_ms", self.control_rtt_ms, 0.0, 10_000.0),
+            ("forecast_request_share", self.forecast_request_share, 0.0, 1000.0),
+            ("forecast_burst_s", self.forecast_burst_s, 0.001, 86_400.0),
+            ("forecast_refusal_share", self.forecast_refusal_share, 0.0, 1.0),
+            ("tolerated_sharer_loss", self.tolerated_sharer_loss, 0.0, 1.0),
+            ("tolerated_moving_share", self.tolerated_moving_share, 0.0, 1.0),
+            ("tolerated_stall_s", self.tolerated_stall_s, 0.0, 5.0),
+            ("tolerated_cell_outages", self.tolerated_cell_outages.into(), 0.0, self.cell_count.into()),
+            ("geometry.symbol_bytes", self.geometry.symbol_bytes.into(), 64.0, MAX_SYMBOL_BYTES.into()),
+            ("geometry.stripe_count", self.geometry.stripe_count.into(), 1.0, 1024.0),
+        ]
     }
 
     pub fn deadline(&self) -> Duration {

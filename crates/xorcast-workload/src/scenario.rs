@@ -16,44 +16,66 @@ pub(crate) const DECODE_MB_S_RANGE: (f64, f64) = (0.001, 1e9);
 pub(crate) const DEFAULT_CLIP_MBIT_S: f64 = 20.0;
 pub(crate) const DEFAULT_SEGMENTED_DELIVERY: bool = true;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Scenario {
-    /// Seeds clip content and radio loss.
-    pub seed: u64,
-    pub deadline_s: f64,
-    pub cell_count: u32,
-    pub coordinator_count: u8,
-    /// Origin processes, which share `origin_mbit_s`.
-    pub origin_count: u8,
-    pub bus_mbit_s: f64,
-    pub bus_loss: f64,
-    pub bus_loss_burst_frames: f64,
-    pub origin_mbit_s: f64,
-    pub control_rtt_ms: f64,
-    pub forecast_request_share: f64,
-    pub forecast_burst_s: f64,
-    pub forecast_refusal_share: f64,
-    pub tolerated_sharer_loss: f64,
-    pub tolerated_moving_share: f64,
-    pub tolerated_stall_s: f64,
-    /// Defaults to `cell_count / 20`.
-    pub tolerated_cell_outages: Option<u32>,
-    pub bus_turnaround_us: f64,
-    /// Playback rate of an original at full scale. `--scale` does not change it.
-    #[serde(skip_serializing_if = "is_default_clip_rate")]
-    pub clip_mbit_s: f64,
-    /// Size of every version's low rendition, relative to the original; 0 for none.
-    #[serde(skip_serializing_if = "is_zero")]
-    pub low_rendition_ratio: f64,
-    /// Unfinished fills may continue from this long before time 0.
-    #[serde(skip_serializing_if = "is_zero")]
-    pub warm_up_s: f64,
-    /// If false, versions are published without a duration, so each is one segment that plays only when complete.
-    #[serde(skip_serializing_if = "is_default_delivery")]
-    pub segmented_delivery: bool,
-    /// Decoding rate of the simulated phones that have none in phones.csv.
-    pub decode_mb_s: Option<f64>,
+/// The venue parameters that a file may omit. They default to the reference venue's.
+const OPTIONAL_PARAMETER_PREFIXES: [&str; 3] = ["forecast_", "tolerated_", "bus_turnaround_"];
+
+/// Takes the fields that a scenario shares with [`VenueParameters`].
+macro_rules! define_scenario {
+    ($($key:ident: $type:ty,)*) => {
+        #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct Scenario {
+            /// Seeds clip content and radio loss.
+            pub seed: u64,
+            $(pub $key: $type,)*
+            /// Defaults to `cell_count / 20`.
+            pub tolerated_cell_outages: Option<u32>,
+            pub coordinator_count: u8,
+            /// Origin processes, which share `origin_mbit_s`.
+            pub origin_count: u8,
+            pub bus_loss_burst_frames: f64,
+            /// Playback rate of an original at full scale. `--scale` does not change it.
+            #[serde(skip_serializing_if = "is_default_clip_rate")]
+            pub clip_mbit_s: f64,
+            /// Size of every version's low rendition, relative to the original; 0 for none.
+            #[serde(skip_serializing_if = "is_zero")]
+            pub low_rendition_ratio: f64,
+            /// Unfinished fills may continue from this long before time 0.
+            #[serde(skip_serializing_if = "is_zero")]
+            pub warm_up_s: f64,
+            /// If false, versions are published without a duration, so each is one segment that plays only when complete.
+            #[serde(skip_serializing_if = "is_default_delivery")]
+            pub segmented_delivery: bool,
+            /// Decoding rate of the simulated phones that have none in phones.csv.
+            pub decode_mb_s: Option<f64>,
+        }
+
+        const PARAMETER_KEYS: &[&str] = &[$(stringify!($key)),*];
+
+        impl Scenario {
+            /// Returns the parameters that the scenario states. The others are the reference venue's.
+            pub(crate) fn build_parameters(&self) -> VenueParameters {
+                let tolerated_cell_outages = self.count_tolerated_outages();
+                VenueParameters { $($key: self.$key,)* tolerated_cell_outages, ..VenueParameters::reference(1) }
+            }
+        }
+    };
+}
+
+define_scenario! {
+    deadline_s: f64,
+    cell_count: u32,
+    bus_mbit_s: f64,
+    bus_loss: f64,
+    bus_turnaround_us: f64,
+    origin_mbit_s: f64,
+    control_rtt_ms: f64,
+    forecast_request_share: f64,
+    forecast_burst_s: f64,
+    forecast_refusal_share: f64,
+    tolerated_sharer_loss: f64,
+    tolerated_moving_share: f64,
+    tolerated_stall_s: f64,
 }
 
 fn is_default_clip_rate(mbit_s: &f64) -> bool {
@@ -70,20 +92,11 @@ fn is_zero(value: &f64) -> bool {
 
 /// Returns the values of the optional keys.
 fn build_defaults() -> Table {
-    let reference = VenueParameters::reference(1);
-    let numbers = [
-        ("forecast_request_share", reference.forecast_request_share),
-        ("forecast_burst_s", reference.forecast_burst_s),
-        ("forecast_refusal_share", reference.forecast_refusal_share),
-        ("tolerated_sharer_loss", reference.tolerated_sharer_loss),
-        ("tolerated_moving_share", reference.tolerated_moving_share),
-        ("tolerated_stall_s", reference.tolerated_stall_s),
-        ("bus_turnaround_us", reference.bus_turnaround_us),
-        ("clip_mbit_s", DEFAULT_CLIP_MBIT_S),
-        ("low_rendition_ratio", 0.0),
-        ("warm_up_s", 0.0),
-    ];
-    let mut table: Table = numbers.into_iter().map(|(key, value)| (key.to_owned(), value.into())).collect();
+    let mut table = Table::try_from(VenueParameters::reference(1)).expect("the parameters are a TOML table");
+    let is_optional = |key: &str| OPTIONAL_PARAMETER_PREFIXES.iter().any(|prefix| key.starts_with(prefix));
+    table.retain(|key, _| PARAMETER_KEYS.contains(&key) && is_optional(key));
+    let numbers = [("clip_mbit_s", DEFAULT_CLIP_MBIT_S), ("low_rendition_ratio", 0.0), ("warm_up_s", 0.0)];
+    table.extend(numbers.map(|(key, value)| (key.to_owned(), value.into())));
     table.insert("origin_count".to_owned(), 1.into());
     table.insert("segmented_delivery".to_owned(), DEFAULT_SEGMENTED_DELIVERY.into());
     table
@@ -119,30 +132,18 @@ impl Scenario {
     }
 
     pub(crate) fn validate(&self) -> Result<(), WorkloadError> {
-        [
-            ("deadline_s", self.deadline_s, 1.0, 3600.0),
-            ("cell_count", self.cell_count.into(), 1.0, 4096.0),
+        let own_ranges = [
             ("coordinator_count", self.coordinator_count.into(), 1.0, 7.0),
             ("origin_count", self.origin_count.into(), 1.0, 64.0),
             ("bus_mbit_s", self.bus_mbit_s, 0.0, MAX_MBIT_S),
-            ("bus_loss", self.bus_loss, 0.0, 1.0),
             ("bus_loss_burst_frames", self.bus_loss_burst_frames, 1.0, 1e6),
             ("origin_mbit_s", self.origin_mbit_s, 0.0, MAX_MBIT_S),
-            ("control_rtt_ms", self.control_rtt_ms, 0.0, 10_000.0),
-            ("forecast_request_share", self.forecast_request_share, 0.0, 100.0),
-            ("forecast_burst_s", self.forecast_burst_s, 0.001, 86_400.0),
-            ("forecast_refusal_share", self.forecast_refusal_share, 0.0, 1.0),
-            ("tolerated_sharer_loss", self.tolerated_sharer_loss, 0.0, 1.0),
-            ("tolerated_moving_share", self.tolerated_moving_share, 0.0, 1.0),
-            ("tolerated_stall_s", self.tolerated_stall_s, 0.0, 5.0),
-            ("tolerated_cell_outages", self.tolerated_cell_outages.unwrap_or(0).into(), 0.0, self.cell_count.into()),
-            ("bus_turnaround_us", self.bus_turnaround_us, 0.0, 1e6),
             ("clip_mbit_s", self.clip_mbit_s, 0.001, MAX_MBIT_S),
             ("low_rendition_ratio", self.low_rendition_ratio, 0.0, 1.0),
             ("warm_up_s", self.warm_up_s, 0.0, 86_400.0),
             ("decode_mb_s", self.decode_mb_s.unwrap_or(1.0), DECODE_MB_S_RANGE.0, DECODE_MB_S_RANGE.1),
-        ]
-        .into_iter()
-        .try_for_each(|(name, value, minimum, maximum)| check_range(name, value, minimum, maximum))
+        ];
+        (self.build_parameters().list_ranges().into_iter().chain(own_ranges))
+            .try_for_each(|(name, value, minimum, maximum)| check_range(name, value, minimum, maximum))
     }
 }

@@ -199,23 +199,10 @@ impl Workload {
         let cell_sizes = self.phones.iter().map(|phone| ticket_counts[phone.ticket_cell.0 as usize]);
         VenueParameters {
             scheme,
-            deadline_s: scenario.deadline_s,
-            cell_count: scenario.cell_count,
             phones_per_cell: compute_median(cell_sizes) as u32,
             typical_quota_bytes: compute_median(self.phones.iter().map(|phone| phone.storage_bytes)),
-            bus_mbit_s: scenario.bus_mbit_s,
-            bus_loss: scenario.bus_loss,
-            bus_turnaround_us: scenario.bus_turnaround_us,
-            origin_mbit_s: scenario.origin_mbit_s,
-            control_rtt_ms: scenario.control_rtt_ms,
-            forecast_request_share: scenario.forecast_request_share,
-            forecast_burst_s: scenario.forecast_burst_s,
-            forecast_refusal_share: scenario.forecast_refusal_share,
-            tolerated_sharer_loss: scenario.tolerated_sharer_loss,
-            tolerated_moving_share: scenario.tolerated_moving_share,
-            tolerated_cell_outages: scenario.count_tolerated_outages(),
-            tolerated_stall_s: scenario.tolerated_stall_s,
             geometry: self.choose_geometry(),
+            ..scenario.build_parameters()
         }
     }
 
