@@ -12,7 +12,23 @@ A phone must count once per clip and match, and the batches must name no phone.
 | --- | --- |
 | Each planner remembers its phones | Rejected on paper: a move or a takeover counts the phone again |
 | The phone marks a request as a repeat | Rejected on paper: it needs the match number and a file on the phone, and a phone that lies can move the estimate at will |
-| The replica replaces the ID by a keyed hash of phone, clip and match, and the state keeps the hashes until the match ends | Chosen. 9 bytes per viewer, for at most 2^20 viewers. Rotating the signing key during a match counts a phone once more |
+| The replica replaces the ID by a keyed hash of phone, clip and match, and the state keeps the hashes until the match ends | Chosen. 9 bytes per viewer, for at most 2^22 viewers |
+
+The hash's key was the signing key, so a rotation during a match counted 40 phones as 80.
+
+| Option | Result |
+| --- | --- |
+| A key for each match in the replicated state | Rejected on paper: a backup would then reveal who watched what, because phone IDs can be enumerated |
+| Tag each report under the current and the previous key | Rejected on paper: two rotations in one match count twice again |
+| The secrets keep the first key across rotations | Chosen. Whoever has stolen that key can still test the hashes of a backup that was made during a match |
+
+## Export
+
+The export was each count plus one half. That put the counts on another scale than the weight of a clip that had no match
+yet, whether the file named that clip or not, and a rehearsal of one request flattened the forecast. Now the clips that had
+the match divide their present total weight by `(count + M * share) / (sample + M)`. The sample is the number of all viewers
+while the clip was published, and M is half the number of clips, so equal weights give the old proportions. A flag "was
+published while live" was the first design; the sample also covers a clip of the last minute, and needs no rule for phases.
 
 ## Estimate
 

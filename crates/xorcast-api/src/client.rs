@@ -163,9 +163,14 @@ impl ApiClient {
         self.send_json(Method::PATCH, "/v1/forecast", &forecast).await
     }
 
-    /// Lists the viewers of each clip in the current match, or with `is_previous` in the last one that has ended.
-    pub async fn list_demand(&self, is_previous: bool) -> Result<Vec<crate::ClipDemand>, ApiError> {
-        self.get_json(&format!("/v1/demand?previous={is_previous}")).await
+    /// Lists the viewers of each clip in one match.
+    pub async fn list_demand(&self, query: crate::DemandQuery) -> Result<Vec<crate::ClipDemand>, ApiError> {
+        let selection = query.match_number.map(|number| format!("&match={number}")).unwrap_or_default();
+        self.get_json(&format!("/v1/demand?previous={}{selection}", query.previous)).await
+    }
+
+    pub async fn list_matches(&self) -> Result<Vec<crate::MatchSummary>, ApiError> {
+        self.get_json("/v1/matches").await
     }
 
     /// Returns the totals of the current match, indexed by cell.

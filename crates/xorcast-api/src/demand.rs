@@ -1,4 +1,4 @@
-//! The body of `GET /v1/demand`.
+//! The bodies of `GET /v1/demand` and `GET /v1/matches`.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,13 +11,17 @@ pub struct ViewerCounts {
     pub refused_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClipDemand {
     pub clip_id: String,
     /// The clip has not been taken down.
     pub is_published: bool,
     #[serde(flatten)]
     pub counts: ViewerCounts,
+    /// The viewers of all clips that the match had while this clip was published. It is 0 for a later clip.
+    pub sample_count: u64,
+    /// The present weight; 0 if the clip has been taken down.
+    pub forecast_weight: f64,
     /// The share of the next requests that the planners expect: the forecast, corrected during a match.
     pub expected_share: f64,
 }
@@ -28,4 +32,18 @@ pub struct DemandQuery {
     /// Selects the last match that has ended.
     #[serde(default)]
     pub previous: bool,
+    /// Overrides `previous`.
+    #[serde(default, rename = "match")]
+    pub match_number: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchSummary {
+    /// Counted from 1.
+    pub number: u64,
+    pub has_ended: bool,
+    /// The sum of the clips' `requested_count`.
+    pub viewer_count: u64,
+    /// When the last viewer was counted, in seconds since the Unix epoch.
+    pub last_viewer_at_s: Option<u64>,
 }

@@ -28,7 +28,7 @@ pub enum Command {
     TakeDown {
         clip_ids: Vec<String>,
     },
-    /// Changes all weights or none.
+    /// Changes all weights or none. A clip that has been taken down has its weight when it is published again.
     SetForecast(Vec<Forecast>),
     /// Replaces the seat-to-cell map.
     ImportSeats(Vec<(String, CellId)>),
@@ -149,7 +149,7 @@ pub struct AnonymousReport {
     pub report_tag: u64,
     /// Equal for one phone's reports about one clip in one match.
     pub viewer_tag: u64,
-    /// `None` for an ID that is not in the catalog.
+    /// `None` for an ID that has never been published.
     pub clip_id: Option<String>,
     pub cell: CellId,
     pub stage: RequestStage,

@@ -20,6 +20,8 @@ pub struct ControlConfig {
     pub signing_key: SigningKey,
     /// Verifies acceptances. During a rotation, other replicas sign with another key.
     pub verifying_key: VerifyingKey,
+    /// The key of all replicas for the tags of an [`crate::AnonymousReport`]. A rotation keeps it.
+    pub report_key: SigningKey,
 }
 
 #[derive(Debug)]

@@ -119,6 +119,7 @@ impl Coordinator {
                 replica_count: replica_count as u8,
                 signing_key: secrets.signing_key.clone(),
                 verifying_key: config.trust.coordinator_key,
+                report_key: secrets.get_report_key().clone(),
             }),
             venue: Arc::default(),
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,

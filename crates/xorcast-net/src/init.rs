@@ -97,6 +97,7 @@ impl ClusterSetup {
         let coordinator = CoordinatorSecrets {
             signing_key: SigningKey::generate(),
             token_key: SigningKey::generate(),
+            report_key: None,
             tls: coordinator_tls,
         };
         let origin = OriginSecrets {

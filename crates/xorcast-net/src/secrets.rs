@@ -52,6 +52,9 @@ pub struct CoordinatorSecrets {
     pub signing_key: SigningKey,
     /// Signs tokens.
     pub token_key: SigningKey,
+    /// See [`Self::get_report_key`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub report_key: Option<SigningKey>,
     pub tls: TlsIdentity,
 }
 
@@ -83,6 +86,12 @@ impl CoordinatorSecrets {
     /// Reads the file at `path` and checks that it belongs to the cluster of `config`.
     pub fn load(path: &Path, config: &ClusterConfig) -> Result<Self, ConfigError> {
         load_toml(path, |secrets: &Self| secrets.check_keys(config))
+    }
+
+    /// Returns the key of the hashes that replace phone IDs in the demand. It is the cluster's first `signing_key`:
+    /// a rotation keeps it, because a new one would count each phone again.
+    pub fn get_report_key(&self) -> &SigningKey {
+        self.report_key.as_ref().unwrap_or(&self.signing_key)
     }
 
     pub fn check_keys(&self, config: &ClusterConfig) -> Result<(), InvalidSetting> {

@@ -71,6 +71,7 @@ impl<'a> Coordinator<'a> {
                 parameters,
                 replica: ReplicaIndex(replica),
                 replica_count,
+                report_key: signing_key.clone(),
                 signing_key,
                 verifying_key: context.coordinator_public_key,
             })

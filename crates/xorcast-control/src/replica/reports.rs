@@ -77,7 +77,7 @@ fn anonymize_report(
     let RequestReport { serial, clip_id, cell, mut stage } = report;
     let version = state.get_current_version(&clip_id);
     let compute_tag = |message: Vec<u8>| {
-        let hash = hash_bytes(&[b"xorcast report tag", &config.signing_key.to_seed()[..], &message].concat());
+        let hash = hash_bytes(&[b"xorcast report tag", &config.report_key.to_seed()[..], &message].concat());
         u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
     };
     let stage_index: u8 = match &mut stage {
@@ -95,7 +95,7 @@ fn anonymize_report(
     AnonymousReport {
         report_tag: compute_tag(encode_message(&(0_u8, phone, serial, stage_index))),
         viewer_tag: compute_tag(encode_message(&(1_u8, phone, state.get_match_number(), &clip_id))),
-        clip_id: version.map(|_| clip_id),
+        clip_id: state.is_known_clip(&clip_id).then_some(clip_id),
         cell,
         stage,
     }

@@ -116,7 +116,9 @@ impl Catalog {
 
     pub(super) fn set_forecast(&mut self, forecasts: &[Forecast]) -> Result<(), CommandError> {
         validate_clips(forecasts, |clip| &clip.clip_id, |clip| validate_weight(clip.forecast_weight))?;
-        self.require_clips(forecasts.iter().map(|clip| &clip.clip_id))?;
+        // An exported forecast stays valid after a takedown.
+        let clip_ids = forecasts.iter().map(|clip| &clip.clip_id);
+        self.require_clips(clip_ids.filter(|&clip_id| !self.clips.contains_key(clip_id)))?;
         forecasts.iter().for_each(|clip| self.set_weight(&clip.clip_id, clip.forecast_weight));
         self.update_weight_sum();
         Ok(())

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ClipDemand, ViewerCounts};
+use xorcast_api::ViewerCounts;
 use xorcast_proto::{ContentId, RefusalReason, Rendition, RequestStage, Timestamp};
 
 use super::VenueState;
+use super::catalog::Catalog;
+use super::match_history::{ClipRecord, MatchRecord};
 use crate::{ClipVersion, Phase};
 
 /// Recent counts are halved at this interval. Stored logs depend on it.
@@ -19,7 +21,7 @@ const HALF_LIFE: Duration = Duration::from_secs(30);
 /// One viewer in a recent count, which is a fixed-point number.
 const RECENT_UNIT: u64 = 1 << 8;
 /// Bounds the state. Further viewers of the match are not counted.
-const MAX_VIEWER_COUNT: usize = 1 << 20;
+const MAX_VIEWER_COUNT: usize = 1 << 22;
 
 /// The shape of the gamma prior: a forecast weighs as much as this many viewers. It fits a log-normal error of 0.7.
 const PRIOR_VIEWER_COUNT: f64 = 1.5;
@@ -64,6 +66,16 @@ struct ClipEntry {
     tally: Tally,
     /// For a clip that was first published during the match, the venue's tally at that time.
     publication_tally: Option<Tally>,
+    /// While the clip is published, the venue's count of viewers at which its current sample began.
+    sample_start: Option<u64>,
+    /// The venue's viewers before that, while the clip was published.
+    earlier_sample_count: u64,
+}
+
+impl ClipEntry {
+    fn count_samples(&self, venue_tally: Tally) -> u64 {
+        self.earlier_sample_count + self.sample_start.map_or(0, |start| venue_tally.total_count - start)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,12 +86,13 @@ pub(super) struct Demand {
     outcomes_by_tag: FxHashMap<u64, ViewerOutcome>,
     /// The number of half-lives from the epoch to the last decay.
     period: u64,
-    /// Of the last ended match that had a viewer.
-    previous_counts: BTreeMap<String, ViewerCounts>,
+    /// The revision that the clips' samples reflect.
+    catalog_revision: Option<u64>,
+    last_viewer_at: Option<Timestamp>,
 }
 
 impl Demand {
-    pub(super) fn record_stage(&mut self, viewer_tag: u64, clip_id: &str, stage: RequestStage) {
+    pub(super) fn record_stage(&mut self, now: Timestamp, viewer_tag: u64, clip_id: &str, stage: RequestStage) {
         let outcome = match stage {
             RequestStage::Accepted(Rendition::Original) => ViewerOutcome::Original,
             RequestStage::Accepted(Rendition::Low) => ViewerOutcome::Low,
@@ -87,7 +100,7 @@ impl Demand {
             _ => return,
         };
         let previous = self.outcomes_by_tag.get(&viewer_tag).copied();
-        if previous >= Some(outcome) || self.outcomes_by_tag.len() >= MAX_VIEWER_COUNT {
+        if previous >= Some(outcome) || (previous.is_none() && self.outcomes_by_tag.len() >= MAX_VIEWER_COUNT) {
             return;
         }
         self.outcomes_by_tag.insert(viewer_tag, outcome);
@@ -101,6 +114,7 @@ impl Demand {
             *requested_count += 1;
             clip.tally.add_viewer();
             self.tally.add_viewer();
+            self.last_viewer_at = Some(now);
         }
     }
 
@@ -121,13 +135,26 @@ impl Demand {
         self.new_clip_count += 1;
     }
 
-    pub(super) fn end_match(&mut self) {
-        let ended = std::mem::take(self);
-        self.previous_counts = if ended.tally.total_count == 0 { ended.previous_counts } else { ended.list_counts() };
+    /// Starts the sample of each published clip, and ends that of each other one. Call it before counting viewers.
+    pub(super) fn follow_catalog(&mut self, catalog: &Catalog) {
+        if self.catalog_revision.replace(catalog.revision) == Some(catalog.revision) {
+            return;
+        }
+        catalog.list_current().for_each(|entry| _ = self.clips.entry(entry.clip_id.clone()).or_default());
+        for (clip_id, clip) in &mut self.clips {
+            clip.earlier_sample_count = clip.count_samples(self.tally);
+            clip.sample_start = catalog.get_current(clip_id).map(|_| self.tally.total_count);
+        }
     }
 
-    fn list_counts(&self) -> BTreeMap<String, ViewerCounts> {
-        self.clips.iter().map(|(clip_id, clip)| (clip_id.clone(), clip.counts)).collect()
+    pub(super) fn build_match_record(&self, number: u64) -> MatchRecord {
+        // A viewer can be reported after the clip's takedown.
+        let build_record = |clip: &ClipEntry| ClipRecord {
+            counts: clip.counts,
+            sample_count: clip.count_samples(self.tally).max(clip.counts.requested_count),
+        };
+        let clips = self.clips.iter().map(|(clip_id, clip)| (clip_id.clone(), build_record(clip))).collect();
+        MatchRecord { number, last_viewer_at: self.last_viewer_at, clips }
     }
 
     /// Corrects `forecast_share` by the older viewers, and that result by the recent ones.
@@ -168,24 +195,5 @@ impl VenueState {
             return forecast_share;
         }
         self.totals.demand.estimate_share(clip_id, forecast_share)
-    }
-
-    /// Lists the clips of the catalog and the requested ones that have left it, most requested first.
-    /// In the `placement` phase, or with `is_previous`, the counts are those of the last match that has ended.
-    pub fn list_demand(&self, is_previous: bool) -> Vec<ClipDemand> {
-        let demand = &self.totals.demand;
-        let is_previous = is_previous || (self.phase == Phase::Placement && !demand.previous_counts.is_empty());
-        let mut counts = if is_previous { demand.previous_counts.clone() } else { demand.list_counts() };
-        counts.retain(|_, counts| counts.requested_count > 0);
-        self.catalog.list_current().for_each(|entry| _ = counts.entry(entry.clip_id.clone()).or_default());
-        let describe_clip = |(clip_id, counts): (String, ViewerCounts)| ClipDemand {
-            is_published: self.catalog.get_current(&clip_id).is_some(),
-            expected_share: self.estimate_demand_share(&clip_id),
-            clip_id,
-            counts,
-        };
-        let mut clips: Vec<_> = counts.into_iter().map(describe_clip).collect();
-        clips.sort_by_key(|clip| std::cmp::Reverse(clip.counts.requested_count));
-        clips
     }
 }

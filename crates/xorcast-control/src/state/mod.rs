@@ -9,6 +9,7 @@ mod configuration;
 mod demand;
 mod legacy;
 mod listing;
+mod match_history;
 mod operations;
 mod origins;
 mod phones;
@@ -161,7 +162,10 @@ impl VenueState {
             Command::ExpireRequests { deadline_before } => {
                 self.open_requests.retain(|_, request| request.deadline >= deadline_before);
             }
-            Command::RecordRequests { replica, now, ref reports } => self.totals.record_reports(replica, now, reports),
+            Command::RecordRequests { replica, now, ref reports } => {
+                self.totals.demand.follow_catalog(&self.catalog);
+                self.totals.record_reports(replica, now, reports);
+            }
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref command } => {

@@ -36,6 +36,11 @@ impl VenueState {
         self.catalog.get_current(clip_id).map(|entry| &entry.version)
     }
 
+    /// Returns whether the clip is in the catalog or has been taken down.
+    pub(crate) fn is_known_clip(&self, clip_id: &str) -> bool {
+        self.catalog.clips.contains_key(clip_id)
+    }
+
     /// Returns the low rendition of the current version whose original is `original`.
     pub fn get_low_rendition(&self, original: ContentId) -> Option<&ClipVersion> {
         self.catalog.get_low_rendition(original).map(|entry| &entry.version)

@@ -8,6 +8,7 @@ use xorcast_proto::{CellId, ReplicaIndex, RequestCounts, Timestamp};
 
 use super::VenueState;
 use super::demand::Demand;
+use super::match_history::{MatchHistory, MatchRecord};
 use crate::AnonymousReport;
 
 /// A duplicate is recognized until at least this many other reports have been recorded.
@@ -29,6 +30,7 @@ pub(super) struct RequestTotals {
     /// The newer generation first.
     report_tags: [FxHashSet<u64>; 2],
     pub(super) demand: Demand,
+    pub(super) history: MatchHistory,
 }
 
 impl RequestTotals {
@@ -42,7 +44,7 @@ impl RequestTotals {
             self.current_match.by_cell.entry(cell).or_default().record_stage(stage);
             if let Some(clip_id) = clip_id {
                 self.current_match.by_clip.entry(clip_id.clone()).or_default().record_stage(stage);
-                self.demand.record_stage(viewer_tag, clip_id, stage);
+                self.demand.record_stage(now, viewer_tag, clip_id, stage);
             }
         }
     }
@@ -58,9 +60,15 @@ impl RequestTotals {
     }
 
     pub(super) fn end_match(&mut self) {
+        self.history.add_match(self.build_match_record());
         self.match_number += 1;
         self.current_match = MatchTotals::default();
-        self.demand.end_match();
+        self.demand = Demand::default();
+    }
+
+    /// Returns the current match's counts so far.
+    pub(super) fn build_match_record(&self) -> MatchRecord {
+        self.demand.build_match_record(self.match_number + 1)
     }
 }
 

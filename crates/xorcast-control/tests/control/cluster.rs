@@ -92,6 +92,7 @@ impl Cluster {
             replica_count: 3,
             signing_key: create_signing_key(),
             verifying_key: create_signing_key().verifying_key(),
+            report_key: create_signing_key(),
         });
         let cells = (0..6).map(|cell| CellController::new(config.clone(), CellId(cell), self.now)).collect();
         let mut replica = Replica::new(config, self.now);

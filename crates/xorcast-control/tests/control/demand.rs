@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_api::ViewerCounts;
+use xorcast_api::{DemandQuery, ViewerCounts};
 use xorcast_control::{AnonymousReport, Command, Phase, VenueState};
 use xorcast_planner::PlacementView;
 use xorcast_proto::*;
@@ -24,7 +24,7 @@ fn send_report(cluster: &mut Cluster, (phone, serial): (usize, u64), replica: us
 
 fn get_viewers(state: &VenueState, is_previous: bool) -> [u64; 4] {
     let ViewerCounts { requested_count, original_count, low_count, refused_count } =
-        state.list_demand(is_previous)[0].counts;
+        state.list_demand(DemandQuery { previous: is_previous, match_number: None }).unwrap()[0].counts;
     [requested_count, original_count, low_count, refused_count]
 }
 
@@ -142,4 +142,50 @@ fn clip_published_during_a_match_is_popular_until_requests_disprove_it() {
     add_viewers(&mut state, 1000, 3000..3500, "goal");
     assert_share(&state, "goal", 0.09..0.1);
     assert_share(&state, "advert", 0.0..0.005);
+}
+
+/// Returns the viewers and the `sample_count` of each of `clip_ids`.
+fn get_samples<const N: usize>(state: &VenueState, match_number: u64, clip_ids: [&str; N]) -> [[u64; 2]; N] {
+    let clips = state.list_demand(DemandQuery { previous: false, match_number: Some(match_number) }).unwrap();
+    let find_clip = |clip_id| clips.iter().find(|clip| clip.clip_id == clip_id).unwrap();
+    clip_ids.map(find_clip).map(|clip| [clip.counts.requested_count, clip.sample_count])
+}
+
+#[test]
+fn rehearsal_keeps_the_counts_of_earlier_matches() {
+    let mut state = start_match();
+    for (time_s, tags) in [(1000, 0..300), (2000, 0..0), (3000, 300..301)] {
+        add_viewers(&mut state, time_s, tags, "0");
+        state.apply(&Command::SetPhase(Phase::Placement));
+        state.apply(&Command::SetPhase(Phase::Live));
+    }
+    let matches =
+        state.list_matches().into_iter().map(|entry| (entry.number, entry.viewer_count, entry.last_viewer_at_s));
+    assert_eq!(matches.collect::<Vec<_>>(), [(1, 300, Some(1000)), (3, 1, Some(3000)), (4, 0, None)]);
+    assert_eq!([1, 3, 4].map(|number| get_samples(&state, number, ["0"])[0]), [[30, 300], [1, 1], [0, 0]]);
+    assert_eq!(state.list_demand(DemandQuery { previous: false, match_number: Some(2) }), None);
+}
+
+#[test]
+fn sample_of_a_clip_is_the_part_of_the_match_in_which_it_was_published() {
+    let mut state = start_match();
+    let publish_clip = |clip_id| Command::Publish(vec![create_publication(clip_id, 100, None)]);
+    add_viewers(&mut state, 1000, 0..300, "0");
+    state.apply(&Command::TakeDown { clip_ids: vec!["0".into()] });
+    state.apply(&publish_clip("goal"));
+    add_viewers(&mut state, 1000, 300..500, "goal");
+    for command in [Command::SetPhase(Phase::Closed), publish_clip("0"), publish_clip("derby")] {
+        state.apply(&command);
+    }
+    state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!(get_samples(&state, 1, ["0", "1", "goal", "derby"]), [[30, 300], [0, 500], [20, 200], [0, 0]]);
+}
+
+#[test]
+fn report_that_arrives_after_a_takedown_counts_for_its_clip() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["clip-3".into()] });
+    send_report(&mut cluster, (0, 1), 0, ORIGINAL);
+    send_report(&mut cluster, (1, 1), 0, RequestStage::Refused(RefusalReason::UnknownClip));
+    assert_eq!(get_viewers(&cluster.state, false), [1, 1, 0, 0]);
 }

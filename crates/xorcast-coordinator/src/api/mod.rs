@@ -59,6 +59,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/status", get(status::get_status), Monitor, CaughtUp),
         ("/v1/placement", get(status::get_placement_progress), View, Linearizable),
         ("/v1/demand", get(requests::list_demand), View, Linearizable),
+        ("/v1/matches", get(requests::list_matches), View, Linearizable),
         ("/v1/request-counts", get(requests::list_request_counts), View, Linearizable),
         ("/v1/clips", get(catalog::list_clips), View, Linearizable),
         ("/v1/clips", post(catalog::publish_clips), Edit, Linearizable),

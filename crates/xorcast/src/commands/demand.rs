@@ -1,11 +1,16 @@
 //! `xorcast demand`
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use xorcast_api::ClipDemand;
+use xorcast_api::{ClipDemand, DemandQuery, MatchSummary};
+use xorcast_proto::MAX_FORECAST_WEIGHT;
 
 use crate::api_command::{ApiArguments, format_table};
+
+/// The present forecast weighs as much as this many viewers for each clip, like the Jeffreys prior.
+const PRIOR_COUNT_PER_CLIP: f64 = 0.5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -14,40 +19,124 @@ pub struct Arguments {
     /// Use the last match that has ended. This is the default in the placement phase.
     #[arg(long)]
     previous: bool,
-    /// Also write the counts as a forecast for `xorcast clip forecast` or `xorcast clip publish --forecast`.
+    /// Use the match with this number.
+    #[arg(long = "match", value_name = "NUMBER", conflicts_with = "previous")]
+    match_number: Option<u64>,
+    /// List the matches whose counts are kept.
+    #[arg(long, conflicts_with_all = ["previous", "match_number", "export"])]
+    list_matches: bool,
+    /// Also write the forecast that follows from the counts, for `xorcast clip forecast`.
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
 }
 
-pub fn run(Arguments { api, previous, export }: Arguments) -> anyhow::Result<()> {
-    let clips = api.call_api(async |client| client.list_demand(previous).await)?;
+pub fn run(Arguments { api, previous, match_number, list_matches, export }: Arguments) -> anyhow::Result<()> {
+    if list_matches {
+        let matches = api.call_api(async |client| client.list_matches().await)?;
+        let header = ["MATCH", "STATE", "VIEWERS", "LAST NEW VIEWER"];
+        return api.print_result(&matches, |matches| format_table(header, matches.iter().map(format_match)));
+    }
+    let clips = api.call_api(async |client| client.list_demand(DemandQuery { previous, match_number }).await)?;
     if let Some(path) = export {
         write_forecast(&path, &clips).with_context(|| format!("cannot export the forecast to {}", path.display()))?;
+        let viewer_count: u64 = clips.iter().map(|clip| clip.counts.requested_count).sum();
+        eprintln!("Wrote {}. Viewers: {viewer_count}. `--list-matches` lists the other matches.", path.display());
     }
-    let format_row = |clip: &ClipDemand| {
-        [
-            clip.clip_id.clone(),
-            clip.counts.requested_count.to_string(),
-            clip.counts.original_count.to_string(),
-            clip.counts.low_count.to_string(),
-            clip.counts.refused_count.to_string(),
-            if clip.is_published { format!("{:.2}%", 100.0 * clip.expected_share) } else { "taken down".to_owned() },
-        ]
-    };
     let header = ["CLIP", "REQUESTED", "ORIGINAL", "LOW", "REFUSED", "EXPECTED SHARE"];
-    api.print_result(&clips, |clips| format_table(header, clips.iter().map(format_row)))
+    api.print_result(&clips, |clips| format_table(header, clips.iter().map(format_clip)))
 }
 
-/// A clip's weight is its count plus one half (the Jeffreys prior), so a clip that nobody requested is still placed.
-/// Clips that have been taken down are left out, because `clip forecast` refuses unknown IDs.
+fn format_match(summary: &MatchSummary) -> [String; 4] {
+    let format_time = |time_s| humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(time_s)).to_string();
+    [
+        summary.number.to_string(),
+        if summary.has_ended { "ended" } else { "current" }.to_owned(),
+        summary.viewer_count.to_string(),
+        summary.last_viewer_at_s.map_or("-".to_owned(), format_time),
+    ]
+}
+
+fn format_clip(clip: &ClipDemand) -> [String; 6] {
+    [
+        clip.clip_id.clone(),
+        clip.counts.requested_count.to_string(),
+        clip.counts.original_count.to_string(),
+        clip.counts.low_count.to_string(),
+        clip.counts.refused_count.to_string(),
+        if clip.is_published { format!("{:.2}%", 100.0 * clip.expected_share) } else { "taken down".to_owned() },
+    ]
+}
+
 fn write_forecast(path: &Path, clips: &[ClipDemand]) -> anyhow::Result<()> {
-    let clips = clips.iter().filter(|clip| clip.is_published);
-    let has_request = clips.clone().any(|clip| clip.counts.requested_count > 0);
+    let clips: Vec<_> = clips.iter().filter(|clip| clip.is_published).collect();
+    let has_request = clips.iter().any(|clip| clip.counts.requested_count > 0);
     ensure!(has_request, "no clip of the catalog was requested in this match");
     let mut writer = csv::Writer::from_path(path)?;
     writer.write_record(["clip_id", "forecast_weight"])?;
-    for clip in clips {
-        writer.serialize((xorcast_csv::escape_text(&clip.clip_id), clip.counts.requested_count as f64 + 0.5))?;
+    for (clip, weight) in clips.iter().zip(compute_weights(&clips)) {
+        writer.serialize((xorcast_csv::escape_text(&clip.clip_id), weight))?;
     }
     Ok(writer.flush()?)
+}
+
+/// Divides the total weight of the clips that had the match by their posterior shares (journal/learned-demand.md).
+/// Every other clip therefore keeps both its weight and its share, also one that is published before the import.
+fn compute_weights(clips: &[&ClipDemand]) -> Vec<f64> {
+    let sampled_clips = || clips.iter().filter(|clip| clip.sample_count > 0);
+    let (clip_count, weight_sum) =
+        (sampled_clips().count() as f64, sampled_clips().map(|clip| clip.forecast_weight).sum::<f64>());
+    let prior_count = PRIOR_COUNT_PER_CLIP * clip_count;
+    let estimate_share = |clip: &&ClipDemand| {
+        let prior_share = if weight_sum > 0.0 { clip.forecast_weight / weight_sum } else { 1.0 / clip_count };
+        (clip.counts.requested_count as f64 + prior_count * prior_share) / (clip.sample_count as f64 + prior_count)
+    };
+    let scale =
+        if weight_sum > 0.0 { weight_sum } else { clip_count } / sampled_clips().map(estimate_share).sum::<f64>();
+    let compute_weight = |clip: &&ClipDemand| match clip.sample_count {
+        0 => clip.forecast_weight,
+        _ => round_weight(scale * estimate_share(clip)).min(MAX_FORECAST_WEIGHT),
+    };
+    clips.iter().map(compute_weight).collect()
+}
+
+/// Keeps five significant digits.
+fn round_weight(weight: f64) -> f64 {
+    format!("{weight:.4e}").parse().expect("a formatted number parses")
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_api::ViewerCounts;
+
+    use super::*;
+
+    /// Takes each clip's weight, viewers and `sample_count`.
+    fn export_weights<const N: usize>(clips: [(f64, u64, u64); N]) -> Vec<f64> {
+        let clips = clips.map(|(forecast_weight, requested_count, sample_count)| ClipDemand {
+            counts: ViewerCounts { requested_count, ..ViewerCounts::default() },
+            forecast_weight,
+            sample_count,
+            ..ClipDemand::default()
+        });
+        compute_weights(&clips.each_ref())
+    }
+
+    #[test]
+    fn clip_without_a_match_keeps_its_weight_and_its_share() {
+        assert_eq!(export_weights([(0.2, 7499, 9999), (0.2, 2500, 9999), (0.6, 0, 0)]), [0.29998, 0.10002, 0.6]);
+        assert_eq!(export_weights([(0.0, 3, 3), (0.0, 0, 3), (1e300, 0, 0)]), [1.75, 0.25, 1e300]);
+    }
+
+    #[test]
+    fn clip_of_a_part_of_the_match_is_compared_with_that_part() {
+        let weights = export_weights([(1.0, 5000, 10_000), (1.0, 500, 1000)]);
+        assert_eq!(weights, [1.0, 1.0]);
+    }
+
+    #[test]
+    fn one_viewer_hardly_changes_the_forecast() {
+        let clips: [_; 100] = std::array::from_fn(|index| (1.0 / (index + 1) as f64, u64::from(index == 99), 1));
+        let weights = export_weights(clips);
+        assert!((0..99).all(|index| (0.98..1.0).contains(&(weights[index] / clips[index].0))), "{weights:?}");
+    }
 }

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use xorcast_net::{
-    CONFIG_FILE, ClusterConfig, ClusterSetup, HANDSHAKE_TIMEOUT, SecretFile, ServerId, ServerRole, probe_certificate,
-    replace_file,
+    CONFIG_FILE, ClusterConfig, ClusterSetup, CoordinatorSecrets, HANDSHAKE_TIMEOUT, SecretFile, ServerId, ServerRole,
+    probe_certificate, replace_file,
 };
 use xorcast_proto::ContentId;
 
@@ -83,7 +83,10 @@ async fn rotate_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
             if pending_directory.exists() {
                 fs::remove_dir_all(&pending_directory)?;
             }
-            let setup = ClusterSetup::generate_successor(committed)?;
+            let mut setup = ClusterSetup::generate_successor(committed)?;
+            // A rotation also replaces secret files that have been lost.
+            let previous = CoordinatorSecrets::load(&SecretFile::Coordinator.get_path(config_path), committed);
+            setup.coordinator.report_key = previous.ok().map(|secrets| secrets.get_report_key().clone());
             setup.write_directory(&pending_directory)?;
             setup.config.trust
         }

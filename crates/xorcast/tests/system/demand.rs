@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use xorcast_api::{ClipDemand, Phase};
-use xorcast_harness::{ClusterOptions, LocalCluster, PhoneOptions, ProcessKind, wait_until};
+use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, PhoneOptions, ProcessKind, wait_until};
 use xorcast_proto::{PhoneId, VenueParameters};
 
 use crate::dashboard::create_clip;
+use crate::shell::{assign_free_ports, run_script};
 use crate::{XORCAST, acquire_cluster_permit};
 
 const FORMULA_ID: &str = "=1+1, \"ゴール\"";
@@ -69,11 +70,64 @@ async fn counts_survive_restarts_and_become_the_next_forecast() -> Result<()> {
     run_command(&cluster, &["clip", "take-down", "removed"]).await?;
     assert_eq!(list_counts(&cluster).await?, expected);
 
-    assert!(run_command(&cluster, &export).await?.contains("taken down"));
+    // A rehearsal of one request follows, and then the publication of a new clip.
+    cluster.operator.start_match().await?;
+    phones[0].request_clip("advert").await?;
+    let is_counted = async || Ok(list_counts(&cluster).await?[0] == ("advert".to_owned(), 1, 1));
+    wait_until("the rehearsal's count", Duration::from_secs(60), is_counted).await?;
+    cluster.operator.api.set_phase(Phase::Placement).await?;
+    cluster.operator.publish_clips([ClipContent { forecast_weight: 100.0, ..create_clip("derby") }]).await?;
+    let matches = run_command(&cluster, &["demand", "--list-matches"]).await?;
+    let rows: Vec<Vec<_>> = matches.lines().skip(1).map(|line| line.split_whitespace().take(3).collect()).collect();
+    assert_eq!(rows, [["1", "ended", "4"], ["2", "ended", "1"], ["3", "current", "0"]]);
+    let error = run_command(&cluster, &["demand", "--match", "4"]).await.unwrap_err().to_string();
+    assert!(error.contains("no counts of match 4 are kept"), "{error}");
+
+    assert!(run_command(&cluster, &[&export[..], &["--match", "1"]].concat()).await?.contains("taken down"));
     assert!(std::fs::read_to_string(cluster.get_directory().join("next.csv"))?.contains("\n\"'=1+1"));
+    run_command(&cluster, &["clip", "take-down", "save"]).await?;
     run_command(&cluster, &["clip", "forecast", "next.csv"]).await?;
     let clips = cluster.operator.api.list_clips().await?;
     let weights: BTreeMap<_, _> = clips.iter().map(|clip| (clip.clip_id.as_str(), clip.forecast_weight)).collect();
-    assert_eq!(weights, [(FORMULA_ID, 2.5), ("save", 1.5), ("advert", 0.5)].into());
+    assert_eq!(weights, [(FORMULA_ID, 1.6667), ("advert", 0.33333), ("derby", 100.0)].into());
     Ok(())
+}
+
+#[tokio::test]
+async fn phone_counts_once_across_key_rotations() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    run_script(directory.path(), "xorcast init --cells 1 --phones-per-cell 2 --typical-clip-bytes 6000");
+    assign_free_ports(directory.path());
+    let script = r#"
+        start_servers() {
+            for index in 0 1 2; do xorcast coordinator --index $index & done
+            for index in 0 1; do xorcast origin --index $index & done
+            xorcast radio &
+            until xorcast status | grep '2 of 2 running'; do sleep 0.2; done
+        }
+        # Reports keep their order, so a count of the second clip shows that the first request has been recorded.
+        request_clips() {
+            xorcast token issue phone --phone-id 1 > phone.token
+            xorcast phone --token-file phone.token --data-directory phone < /dev/null > $1.events &
+            until url=$(grep -om1 'http://[^"]*' $1.events); do sleep 0.2; done
+            for clip in goal $1; do until curl -fsS $url/clips/$clip > /dev/null; do sleep 0.2; done; done
+            until xorcast demand | grep -E "^$1 +1 "; do sleep 0.2; done
+            xorcast demand | grep -E '^goal +1 +1 +0 +0 '
+        }
+        start_servers
+        for clip in goal first second third; do seq -f "$clip %g" 500 > $clip.bin; done
+        xorcast clip publish *.bin
+        xorcast phase live
+        request_clips first
+        for clip in second third; do
+            [[ $clip == second ]] || xorcast keys retire
+            xorcast keys rotate
+            kill $(jobs -pr); wait
+            start_servers
+            request_clips $clip
+        done
+        kill $(jobs -pr); wait
+    "#;
+    run_script(directory.path(), script);
 }

@@ -11,7 +11,9 @@ use xorcast_proto::{CellId, ContentId, Geometry, Manifest, PhoneId, RequestId, R
 use super::common::{Peering, Phone};
 use super::version2 as old;
 use crate::state::catalog::{Catalog, ClipEntry, VersionEntry};
+use crate::state::match_history::{ClipRecord, MatchHistory, MatchRecord};
 use crate::state::phones::{PhoneEntry, PhoneTable};
+use crate::state::totals::RequestTotals;
 use crate::state::{OpenRequest, VenueState};
 use crate::{ClipVersion, StoredConfig};
 
@@ -42,7 +44,7 @@ pub fn convert_state(state: old::State) -> VenueState {
         changed_phones: transcode_value(state.placement_changes.phones),
         write_revisions: transcode_value(state.write_revisions),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
-        totals: transcode_value(state.totals),
+        totals: convert_totals(state.totals),
         origin_health: transcode_value(state.origin_health),
         operations: Default::default(),
     }
@@ -95,6 +97,27 @@ fn convert_manifest(old::SignedManifest { base, playback, signature }: old::Sign
         playback: transcode_value(playback),
     };
     Signed { payload, signature }
+}
+
+/// Version 2 kept one ended match. It did not record when a clip was published, so a clip without a viewer counts as
+/// one that had no match.
+fn convert_totals(totals: old::Totals) -> RequestTotals {
+    let old::Totals { match_number, by_cell, by_clip, by_replica, report_tags, demand } = totals;
+    let sample_count = demand.previous_counts.values().map(|counts| counts[0]).sum();
+    let requested_clips = demand.previous_counts.into_iter().filter(|(_, counts)| counts[0] > 0);
+    let clips = requested_clips.map(|(id, counts)| (id, ClipRecord { counts: transcode_value(counts), sample_count }));
+    let mut history = MatchHistory::default();
+    history.add_match(MatchRecord { number: match_number, last_viewer_at: None, clips: clips.collect() });
+
+    let convert_entry = |(clip_id, clip): (String, old::ClipDemand)| {
+        let sample_start = clip.publication_tally.map_or(0, |tally| transcode_value::<[u64; 2]>(tally)[0]);
+        (clip_id, clip, Some(sample_start), 0_u64)
+    };
+    let clips: Vec<_> = demand.clips.into_iter().map(convert_entry).collect();
+    let (catalog_revision, last_viewer_at) = (None::<u64>, None::<Timestamp>);
+    let old::Demand { tally, new_clip_count, outcomes_by_tag, period, .. } = demand;
+    let demand = (clips, tally, new_clip_count, outcomes_by_tag, period, catalog_revision, last_viewer_at);
+    transcode_value((match_number, by_cell, by_clip, by_replica, report_tags, demand, history))
 }
 
 fn convert_phone((id, phone): (u64, Phone)) -> (PhoneId, PhoneEntry) {
