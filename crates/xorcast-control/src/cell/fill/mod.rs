@@ -73,7 +73,13 @@ impl FillScheduler {
     }
 
     /// Returns whether `message` belongs to this scheduler.
-    pub(super) fn handle_message(&mut self, planner: &mut Planner, phone: PhoneId, message: &PhoneMessage) -> bool {
+    pub(super) fn handle_message(
+        &mut self,
+        now: Timestamp,
+        planner: &mut Planner,
+        phone: PhoneId,
+        message: &PhoneMessage,
+    ) -> bool {
         match *message {
             PhoneMessage::Fill(FillReport::Demand { ref contents, ref wrong_senders }) => {
                 planner.report_senders(phone, wrong_senders);
@@ -92,7 +98,9 @@ impl FillScheduler {
                     broadcast.enqueue_pieces(phone, pieces);
                 }
             }
-            PhoneMessage::OrderResult { round, outcome } => return self.pacer.record_result(phone, round, outcome),
+            PhoneMessage::OrderResult { round, outcome } => {
+                return self.pacer.record_result(now, phone, round, outcome);
+            }
             _ => return false,
         }
         true

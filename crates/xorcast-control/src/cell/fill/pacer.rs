@@ -1,7 +1,8 @@
 //! Keeps the bus's queue short, so that a new request's first frames do not wait behind placement.
 //!
 //! Orders are issued at a share of the configured rate. The last order of each round reports when it has left the
-//! radio. While a report is overdue, no round starts, and the share falls.
+//! radio. While a report is overdue, no round starts. The share falls only if the delay grows from round to round, as it
+//! does on a slow bus. After a stall of a phone or of the network, the delay shrinks (journal/real-cell-gap.md).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,8 +17,10 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const RATE_SHARE_RANGE: (f64, f64) = (0.02, 0.95);
 /// Added to the share for each report that is not overdue.
 const RATE_SHARE_INCREMENT: f64 = 0.01;
-/// Multiplies the share for each overdue report.
+/// Multiplies the share for each report that shows a slow bus.
 const RATE_SHARE_FACTOR: f64 = 0.8;
+/// On a bus with `RATE_SHARE_FACTOR` of the paced rate, each round's delay exceeds the previous one's by this much.
+const MIN_DELAY_GROWTH_S: f64 = ROUND_INTERVAL.as_secs_f64() * (1.0 / RATE_SHARE_FACTOR - 1.0);
 /// The longest header of a frame with one term.
 const FRAME_HEADER_BYTES: u32 = 14;
 
@@ -28,7 +31,6 @@ struct OpenRound {
     index: RoundIndex,
     last_sender: PhoneId,
     overdue_at: Timestamp,
-    is_overdue: bool,
 }
 
 pub(super) struct Pacer {
@@ -40,6 +42,8 @@ pub(super) struct Pacer {
     credit_s: f64,
     round_airtime_s: f64,
     round_started_at: Timestamp,
+    /// The time by which the last report was overdue; `None` if it was not.
+    last_delay_s: Option<f64>,
     next_index: RoundIndex,
     /// Oldest first.
     open_rounds: VecDeque<OpenRound>,
@@ -62,6 +66,7 @@ impl Pacer {
             credit_s: 0.0,
             round_airtime_s: 0.0,
             round_started_at: Timestamp(0),
+            last_delay_s: None,
             next_index: 1,
             open_rounds: VecDeque::new(),
         }
@@ -73,11 +78,11 @@ impl Pacer {
     }
 
     /// Returns whether the result belongs to an open round.
-    pub fn record_result(&mut self, phone: PhoneId, tag: RoundTag, outcome: OrderOutcome) -> bool {
+    pub fn record_result(&mut self, now: Timestamp, phone: PhoneId, tag: RoundTag, outcome: OrderOutcome) -> bool {
         let is_match = |round: &OpenRound| (round.last_sender, to_tag(round.index)) == (phone, tag);
         let Some(position) = self.open_rounds.iter().position(is_match) else { return false };
-        if outcome == OrderOutcome::Sent && !self.open_rounds[position].is_overdue {
-            self.rate_share = (self.rate_share + RATE_SHARE_INCREMENT).min(RATE_SHARE_RANGE.1);
+        if outcome != OrderOutcome::Declined {
+            self.adjust_rate(now.seconds_since(self.open_rounds[position].overdue_at), outcome);
         }
         // The bus sends in order, so the result also covers earlier rounds whose last sender has failed.
         let first_position = if outcome == OrderOutcome::Declined { position } else { 0 };
@@ -85,17 +90,27 @@ impl Pacer {
         true
     }
 
+    fn adjust_rate(&mut self, delay_s: f64, outcome: OrderOutcome) {
+        let is_growing = self.last_delay_s.is_some_and(|last_s| delay_s >= last_s + MIN_DELAY_GROWTH_S);
+        self.last_delay_s = (delay_s >= 0.0).then_some(delay_s);
+        if is_growing || outcome == OrderOutcome::Dropped {
+            self.rate_share = (self.rate_share * RATE_SHARE_FACTOR).max(RATE_SHARE_RANGE.0);
+        } else if self.last_delay_s.is_none() {
+            self.rate_share = (self.rate_share + RATE_SHARE_INCREMENT).min(RATE_SHARE_RANGE.1);
+        }
+    }
+
     /// Returns the index of the next round, or `None` while a report is overdue.
     pub fn start_round(&mut self, now: Timestamp) -> Option<RoundIndex> {
-        self.open_rounds.retain(|round| now < round.overdue_at + FRAME_LIFETIME);
-        for round in self.open_rounds.iter_mut().filter(|round| now >= round.overdue_at && !round.is_overdue) {
-            round.is_overdue = true;
-            self.rate_share = (self.rate_share * RATE_SHARE_FACTOR).max(RATE_SHARE_RANGE.0);
+        while self.open_rounds.pop_front_if(|round| now >= round.overdue_at + FRAME_LIFETIME).is_some() {
+            self.adjust_rate(FRAME_LIFETIME.as_secs_f64(), OrderOutcome::Dropped);
         }
-        if self.open_rounds.iter().any(|round| round.is_overdue) {
+        if self.open_rounds.iter().any(|round| now >= round.overdue_at) {
             return None;
         }
-        self.credit_s = self.credit_s.min(0.0) + ROUND_INTERVAL.as_secs_f64() * self.rate_share;
+        // A timer that fires late loses no airtime, but an idle period earns none.
+        let elapsed = Some(now - self.round_started_at).filter(|&elapsed| elapsed < 2 * ROUND_INTERVAL);
+        self.credit_s = self.credit_s.min(0.0) + elapsed.unwrap_or(ROUND_INTERVAL).as_secs_f64() * self.rate_share;
         (self.round_started_at, self.round_airtime_s) = (now, 0.0);
         Some(self.next_index)
     }
@@ -114,8 +129,56 @@ impl Pacer {
     pub fn finish_round(&mut self, last_sender: PhoneId) -> RoundTag {
         let (index, airtime) = (self.next_index, Duration::from_secs_f64(self.round_airtime_s));
         let overdue_at = self.round_started_at + self.control_rtt + airtime + MAX_QUEUE_DELAY;
-        self.open_rounds.push_back(OpenRound { index, last_sender, overdue_at, is_overdue: false });
+        self.open_rounds.push_back(OpenRound { index, last_sender, overdue_at });
         self.next_index += 1;
         to_tag(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the ordered share of 10 s, and the longest queue after the first 2 s. `get_delay` delays a report.
+    fn measure_ordered_share(bus_share: f64, get_delay: impl Fn(Timestamp) -> Duration) -> (f64, Duration) {
+        let (mut pacer, mut now) = (Pacer::new(&VenueParameters::reference(50)), Timestamp(1_000_000));
+        let (mut reports, mut bus_idle_at) = (VecDeque::new(), now);
+        let (mut airtime_s, mut longest_queue) = (0.0, Duration::ZERO);
+        while now < Timestamp(11_000_000) {
+            while let Some((time, tag)) = reports.pop_front_if(|(time, _)| *time <= now) {
+                pacer.record_result(time, PhoneId(1), tag, OrderOutcome::Sent);
+            }
+            if pacer.start_round(now).is_some() {
+                pacer.charge_order(pacer.count_permitted_pieces());
+                airtime_s += pacer.round_airtime_s;
+                if now > Timestamp(3_000_000) {
+                    longest_queue = longest_queue.max(bus_idle_at - now);
+                }
+                bus_idle_at = bus_idle_at.max(now) + Duration::from_secs_f64(pacer.round_airtime_s / bus_share);
+                let sent_at = bus_idle_at + pacer.control_rtt;
+                reports.push_back((sent_at + get_delay(sent_at), pacer.finish_round(PhoneId(1))));
+            }
+            now = now + ROUND_INTERVAL + Duration::from_millis(2);
+        }
+        (airtime_s / 10.0, longest_queue)
+    }
+
+    #[test]
+    fn late_timers_and_stalled_reports_cost_no_rate() {
+        let (share, _) = measure_ordered_share(1.0, |_| Duration::ZERO);
+        assert!(share > 0.94, "{share}");
+        // No report arrives in the first 80 ms of every 400 ms. The rounds wait for about 40 ms of that.
+        let (share, _) =
+            measure_ordered_share(1.0, |time| Duration::from_micros(80_000_u64.saturating_sub(time.0 % 400_000)));
+        assert!(share > 0.8, "{share}");
+    }
+
+    #[test]
+    fn slow_bus_keeps_a_short_queue() {
+        for bus_share in [0.1, 0.3, 0.8] {
+            let (share, longest_queue) = measure_ordered_share(bus_share, |_| Duration::ZERO);
+            let is_short = longest_queue < 4 * MAX_QUEUE_DELAY;
+            assert!(share > 0.7 * bus_share && is_short, "{bus_share}: {share}, {longest_queue:?}");
+        }
     }
 }
