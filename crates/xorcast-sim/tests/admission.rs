@@ -1,8 +1,12 @@
 //! Admission during mass moves, radio outages and crowds, and with slow decoders.
 
+mod support;
+
 use rayon::prelude::*;
-use xorcast_sim::{SimulationOptions, simulate_without_files};
+use xorcast_proto::Scheme;
 use xorcast_workload::*;
+
+use self::support::{SEED_COUNT, assert_promises_and_share, compute_mean};
 
 /// Returns 4 cells with `faults`, each with half of the demo preset's phones, clips and bus rate.
 fn build_options(faults: &[&str]) -> GeneratorOptions {
@@ -11,12 +15,14 @@ fn build_options(faults: &[&str]) -> GeneratorOptions {
     GeneratorOptions { faults, cell_count: 4, cell_size: 100, clip_count: 60, bus_mbit_s: 192.0, ..demo }
 }
 
-/// Asserts every promise, which includes that no accepted request is late, and returns the figures.
-fn assert_promises(workload: Workload, min_served_share: f64, case: impl std::fmt::Debug) -> Figures {
-    let workload = workload.apply_scale(DEFAULT_SCALE).unwrap();
-    let report = simulate_without_files(&workload, &SimulationOptions::default()).unwrap();
-    assert!(report.has_passed() && report.figures.served_share > min_served_share, "{case:?}:\n{report}");
-    report.figures
+fn assert_promises(workload: Workload, min_served_share: f64, case: impl std::fmt::Debug) -> Vec<Report> {
+    assert_promises_and_share(
+        &workload.apply_scale(DEFAULT_SCALE).unwrap(),
+        Scheme::Coded,
+        SEED_COUNT,
+        min_served_share,
+        case,
+    )
 }
 
 #[test]
@@ -41,16 +47,17 @@ fn phones_that_decode_at_100_mb_s_are_never_late_under_overload() {
             max_clip_mb: 300.0,
             ..build_options(&["leader-crash@12+8"])
         };
-        let figures = assert_promises(generate_workload(&options).unwrap(), 0.3, slow_decoder_share);
-        assert!(figures.refused_count > 0, "{figures:?}");
+        let reports = assert_promises(generate_workload(&options).unwrap(), 0.3, slow_decoder_share);
+        assert!(reports.iter().all(|report| report.figures.refused_count > 0));
     });
 }
 
 #[test]
 fn playback_starts_within_two_seconds_during_a_cell_outage() {
     ["cell-outage@2", "cell-outage@12", "cell-outage@22"].into_par_iter().for_each(|fault| {
-        let figures = assert_promises(generate_workload(&build_options(&[fault])).unwrap(), 0.8, fault);
-        assert!(figures.startup_p99_s < 2.0, "{fault}: {figures:?}");
+        let reports = assert_promises(generate_workload(&build_options(&[fault])).unwrap(), 0.8, fault);
+        let startup_p99_s = compute_mean(&reports, |report| report.figures.startup_p99_s);
+        assert!(startup_p99_s < 2.0, "{fault}: {startup_p99_s} s");
     });
 }
 
@@ -68,7 +75,10 @@ fn build_crowd_workload(storage_bytes: u64, spread_s: f64) -> Workload {
 
 fn assert_crowds_are_served(quotas_bytes: &[u64]) {
     let cases = quotas_bytes.par_iter().flat_map(|&storage_bytes| [(storage_bytes, 0.5), (storage_bytes, 2.0)]);
-    cases.for_each(|case| _ = assert_promises(build_crowd_workload(case.0, case.1), 0.9, case));
+    cases.for_each(|case| {
+        let workload = build_crowd_workload(case.0, case.1).apply_scale(DEFAULT_SCALE).unwrap();
+        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.9, case);
+    });
 }
 
 /// The sharers' quotas add up to about 0.3, 0.6 and 0.9 copies of the clip.

@@ -1,8 +1,12 @@
 //! Malicious senders in a venue whose origin cannot supply symbol hashes.
 
+mod support;
+
 use rayon::prelude::*;
-use xorcast_sim::{SimulationOptions, simulate_without_files};
+use xorcast_proto::Scheme;
 use xorcast_workload::*;
+
+use self::support::{SEED_COUNT, assert_promises_and_share};
 
 #[test]
 fn every_accepted_request_completes_on_time() {
@@ -21,8 +25,6 @@ fn every_accepted_request_completes_on_time() {
         };
         let mut workload = generate_workload(&options).unwrap();
         workload.scenario.origin_mbit_s = origin_mbit_s;
-        let report =
-            simulate_without_files(&workload.apply_scale(scale).unwrap(), &SimulationOptions::default()).unwrap();
-        assert!(report.has_passed() && report.figures.served_share > 0.7, "seed {seed}:\n{report}");
+        assert_promises_and_share(&workload.apply_scale(scale).unwrap(), Scheme::Coded, SEED_COUNT, 0.7, seed);
     });
 }

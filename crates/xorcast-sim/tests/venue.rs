@@ -1,9 +1,13 @@
 //! The promises in a small overloaded venue, under each fault and traffic mix.
 
+mod support;
+
 use rayon::prelude::*;
 use xorcast_proto::Scheme;
 use xorcast_sim::{SimulationOptions, simulate, simulate_without_files, test_fault_schedule};
 use xorcast_workload::*;
+
+use self::support::{SEED_COUNT, assert_promises_and_share, compute_mean};
 
 /// Three cells of 150 phones, one for each replica, with more demand than the bus can carry.
 fn reduce_preset(preset: Preset) -> GeneratorOptions {
@@ -32,21 +36,9 @@ fn build_faulty_workload(kinds: &[FaultKind]) -> Workload {
     build_workload(&GeneratorOptions { faults, ..reduce_preset(Preset::Reference) })
 }
 
-fn assert_promises(workload: &Workload, scheme: Scheme, case: impl std::fmt::Debug) -> Report {
-    assert_promises_and_share(workload, scheme, if scheme == Scheme::Coded { 0.4 } else { 0.01 }, case)
-}
-
-fn assert_promises_and_share(
-    workload: &Workload,
-    scheme: Scheme,
-    min_served_share: f64,
-    case: impl std::fmt::Debug,
-) -> Report {
-    let report = simulate_without_files(workload, &SimulationOptions { scheme, ..Default::default() }).unwrap();
-    assert!(report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked), "{case:?}:\n{report}");
-    // Refusing every request would keep the promises too.
-    assert!(report.figures.served_share > min_served_share, "{case:?}:\n{report}");
-    report
+/// Refusing every request would keep the promises too. The floor that excludes this is far below every seed's share.
+fn assert_promises(workload: &Workload, scheme: Scheme, case: impl std::fmt::Debug) -> Vec<Report> {
+    assert_promises_and_share(workload, scheme, 1, if scheme == Scheme::Coded { 0.4 } else { 0.01 }, case)
 }
 
 #[test]
@@ -141,16 +133,18 @@ fn overload_is_refused_quickly_and_serves_no_fewer_requests() {
 fn unplaced_clip_is_fetched_about_once_per_cell() {
     let workload = build_workload(&reduce_preset(Preset::Unplaced));
     let clip = workload.clips.iter().find(|clip| clip.published_at_s.is_some()).unwrap();
-    let report = assert_promises(&workload, Scheme::Coded, Preset::Unplaced);
-    let copy_count = report.statistics["origin_bytes_by_clip"][&clip.id].as_f64().unwrap() / clip.size_bytes as f64;
-    assert!(copy_count <= 1.5 * f64::from(workload.scenario.cell_count), "{copy_count} copies");
+    for report in assert_promises(&workload, Scheme::Coded, Preset::Unplaced) {
+        let copy_count = report.statistics["origin_bytes_by_clip"][&clip.id].as_f64().unwrap() / clip.size_bytes as f64;
+        assert!(copy_count <= 1.5 * f64::from(workload.scenario.cell_count), "{copy_count} copies");
+    }
 }
 
 #[test]
 fn demo_preset_is_mostly_served_by_xor() {
-    let report =
-        assert_promises(&build_workload(&GeneratorOptions::from_preset(Preset::Demo)), Scheme::Coded, Preset::Demo);
-    assert!(report.figures.coded_share > 0.5, "{report}");
+    let workload = build_workload(&GeneratorOptions::from_preset(Preset::Demo));
+    let reports = assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.4, Preset::Demo);
+    let coded_share = compute_mean(&reports, |report| report.figures.coded_share);
+    assert!(coded_share > 0.5, "{coded_share}");
 }
 
 #[test]
@@ -211,7 +205,7 @@ fn assert_stored_workloads(cases: &[(&str, f64)]) {
     cases.par_iter().for_each(|&(name, min_served_share)| {
         let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
         let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
-        assert_promises_and_share(&workload, Scheme::Coded, min_served_share, name);
+        assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, min_served_share, name);
     });
 }
 
@@ -227,7 +221,7 @@ fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
             malicious_share: 0.02,
             ..schedule
         };
-        assert_promises_and_share(&build_workload(&options), Scheme::Coded, min_served_share, seed);
+        assert_promises_and_share(&build_workload(&options), Scheme::Coded, 1, min_served_share, seed);
     });
 }
 
@@ -255,8 +249,11 @@ fn planner_that_receives_nothing_does_not_close_the_origin_pool() {
         workload.scenario.origin_mbit_s /= 4.0;
         workload
     });
-    let [expected, actual] =
-        workloads.map(|workload| assert_promises(&workload, Scheme::Coded, "partition").figures.served_share);
+    let [expected, actual] = workloads.map(|workload| {
+        compute_mean(&assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.4, "partition"), |report| {
+            report.figures.served_share
+        })
+    });
     assert!(actual > expected - 0.03, "served {actual} instead of {expected}");
 }
 
