@@ -263,7 +263,8 @@ fn late_completion_breaks_the_deadline() {
 #[test]
 fn own_pause_excuses_a_late_request_which_is_not_served() {
     let mut records = build_valid_records();
-    records.extra_events = "6,phone_pause,1,,,\n7,phone_resume,1,,,\n30,cancel,1,goal,,";
+    records.extra_events =
+        "6,phone_pause,1,,,\n7,phone_resume,1,,,\n21.9,phone_pause,1,,,\n22.401,phone_resume,1,,,\n30,cancel,1,goal,,";
     for outcome in [Outcome::Completed, Outcome::Cancelled] {
         (records.requests[0].outcome, records.requests[0].finished_at_s) = (outcome, Some(30.0));
         let report = check_records(&records);
@@ -273,11 +274,13 @@ fn own_pause_excuses_a_late_request_which_is_not_served() {
 }
 
 #[test]
-fn pause_of_another_phone_or_outside_the_request_excuses_nothing() {
+fn tolerated_stall_and_pause_of_another_phone_or_outside_the_request_excuse_nothing() {
     for events in [
-        "6,phone_pause,3,,,\n7,phone_resume,3,,,",
+        "6.7,phone_pause,1,,,\n8.2,phone_resume,1,,,",
+        "6,phone_pause,1,,,\n6.1,phone_pause,1,,,\n7,phone_resume,1,,,",
+        "6,phone_pause,3,,,\n9,phone_resume,3,,,",
         "0,phone_pause,1,,,\n1.9,phone_resume,1,,,",
-        "22.1,phone_pause,1,,,\n23,phone_resume,1,,,",
+        "22.1,phone_pause,1,,,\n25,phone_resume,1,,,",
     ] {
         assert_violation(Promise::Deadline, "late", |records| {
             (records.extra_events, records.requests[0].finished_at_s) = (events, Some(30.0));

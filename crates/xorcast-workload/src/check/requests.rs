@@ -1,5 +1,6 @@
 //! Promises 1, 2 and 5: compares the clients' records with the publisher's records and the workload.
 
+use std::ops::Range;
 use std::path::Path;
 
 use rustc_hash::FxHashMap;
@@ -10,11 +11,13 @@ use super::envelope::ExcessHistory;
 use super::playback::{compute_playback_start_s, is_progress_valid, read_progress};
 use super::replay::ReplayHistory;
 use super::versions::{check_versions, get_publish_time_s};
-use super::{EVENT_TOLERANCE_S, Findings};
+use super::{EVENT_TOLERANCE_S, Findings, TIME_RESOLUTION_S};
 use crate::timeline::Timeline;
 use crate::{EventKind, Outcome, RequestRecord, Scenario, VersionRecord, Workload, WorkloadError, read_records};
 
 pub(crate) const MAX_REFUSAL_DELAY_S: f64 = 3.0 + EVENT_TOLERANCE_S;
+/// A smaller `tolerated_stall_s` does not loosen the check.
+const MIN_TOLERATED_STALL_S: f64 = 1.5;
 
 /// One request with its record and the checker's classification.
 pub(crate) struct RequestSummary<'a> {
@@ -25,7 +28,7 @@ pub(crate) struct RequestSummary<'a> {
     pub cell: CellId,
     /// The workload cancels the request, or crashes its phone, before the deadline.
     pub is_abandoned: bool,
-    /// The workload pauses the request's own phone before the deadline.
+    /// The workload pauses the request's own phone before the deadline, for more than a tolerated stall in all.
     is_paused: bool,
     /// The time of the first cancel or crash that can end the request.
     abandoned_at_s: Option<f64>,
@@ -60,14 +63,14 @@ pub(super) fn check_requests<'a>(
     let mut end_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
     let mut cells: Vec<_> =
         workload.phones.iter().map(|phone| Timeline::new(phone.cell.unwrap_or(phone.ticket_cell))).collect();
-    let mut pause_times: FxHashMap<_, Vec<f64>> = FxHashMap::default();
+    let pauses = list_pauses(workload);
+    let max_stall_s = workload.scenario.tolerated_stall_s.max(MIN_TOLERATED_STALL_S) + TIME_RESOLUTION_S;
     let mut event_indexes = Vec::new();
     for (index, event) in workload.events.iter().enumerate() {
         match event.kind {
             EventKind::Request { .. } => event_indexes.push(index),
             EventKind::Cancel { phone, clip } => end_times.entry((phone, Some(clip))).or_default().push(event.time_s),
             EventKind::PhoneCrash { phone } => end_times.entry((phone, None)).or_default().push(event.time_s),
-            EventKind::PhonePause { phone } => pause_times.entry(phone).or_default().push(event.time_s),
             EventKind::Move { phone, cell } => cells[phone].push(event.time_s, cell),
             _ => {}
         }
@@ -78,7 +81,8 @@ pub(super) fn check_requests<'a>(
         let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
         let abandoned_at_s = times.copied().filter(|&time_s| time_s >= start_s).reduce(f64::min);
         let is_abandoned = abandoned_at_s.as_ref().is_some_and(is_before_deadline);
-        let is_paused = pause_times.get(&phone).is_some_and(|times| times.iter().any(is_before_deadline));
+        let own_pauses = pauses.get(&phone).into_iter().flatten().filter(|pause| is_before_deadline(&pause.start));
+        let is_paused = own_pauses.map(|pause| pause.end - pause.start).sum::<f64>() > max_stall_s;
         let cell = cells[phone].get_value(start_s);
         let mut summary =
             RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, startup_s: None };
@@ -104,6 +108,28 @@ pub(super) fn check_requests<'a>(
         findings.0[Deadline as usize].envelope_excess = excesses.reduce(|first, other| other.and(first)).flatten();
     }
     Ok(summaries)
+}
+
+/// Returns the periods in which each phone is paused. A crash also ends a pause.
+fn list_pauses(workload: &Workload) -> FxHashMap<usize, Vec<Range<f64>>> {
+    let mut pauses: FxHashMap<_, Vec<Range<f64>>> = FxHashMap::default();
+    for event in &workload.events {
+        match event.kind {
+            EventKind::PhonePause { phone } => {
+                let periods = pauses.entry(phone).or_default();
+                if periods.last().is_none_or(|last| last.end.is_finite()) {
+                    periods.push(event.time_s..f64::INFINITY);
+                }
+            }
+            EventKind::PhoneResume { phone } | EventKind::PhoneCrash { phone } => {
+                if let Some(last) = pauses.get_mut(&phone).and_then(|periods| periods.last_mut()) {
+                    last.end = last.end.min(event.time_s);
+                }
+            }
+            _ => {}
+        }
+    }
+    pauses
 }
 
 /// Returns the startup time if the request was played: the right bytes of a current version, by the deadline.
