@@ -1,7 +1,7 @@
 //! Decides which symbols to check against the origin's hashes while a download is still incomplete.
 //!
 //! A wrong symbol that is found early is replaced over the radio. One that only decoding reveals must often be
-//! replaced by the origin, just before the deadline. journal/lying-senders.md has the measurements.
+//! replaced by the origin, just before the deadline. journal/malicious-senders.md has the measurements.
 
 use rustc_hash::FxHashMap;
 use xorcast_proto::{PhoneId, PieceIndex, StripeIndex};
@@ -9,7 +9,7 @@ use xorcast_proto::{PhoneId, PieceIndex, StripeIndex};
 use crate::symbol_store::{Entry, SymbolStore};
 
 /// One piece of a sender is checked when its piece count reaches this, and whenever the count doubles.
-/// That happens only with seeds, relays and cells with few sharers.
+/// That happens only with offered clips, relays and cells with few sharers.
 const FIRST_SAMPLE_PIECE_COUNT: u32 = 64;
 /// Further suspects of one download are ignored.
 const MAX_SUSPECTS: usize = 4096;

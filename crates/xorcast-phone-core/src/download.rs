@@ -43,7 +43,7 @@ pub(crate) struct Download {
     pub clock: PlaybackClock,
     /// Present from the first seek on.
     pub seek: Option<Box<SeekState>>,
-    pub seed_piece_count: u32,
+    pub offered_piece_count: u32,
     pub source_bytes: SourceBytes,
     pub cache_check: CacheCheck,
     /// A check has passed its timeout, and none has finished since.
@@ -87,7 +87,7 @@ impl Download {
             clip,
             clock: PlaybackClock::new(now, version),
             seek: None,
-            seed_piece_count: version.source_piece_count,
+            offered_piece_count: version.source_piece_count,
             manifest,
             source_bytes: SourceBytes::default(),
             cache_check: CacheCheck::FirstSegment,

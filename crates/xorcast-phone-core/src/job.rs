@@ -12,7 +12,7 @@ use xorcast_proto::{
 use crate::codeword::Codeword;
 use crate::correction::Correction;
 use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
-use crate::seed::RecoveryPieces;
+use crate::offered_clip::RecoveryPieces;
 use crate::seek::Block;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
@@ -22,7 +22,7 @@ use crate::{Buffer, PieceRead, Storage};
 const CHUNK_BYTES: usize = 2 << 20;
 /// One job hashes this much of the whole file, so that it does not delay the first segment of another download.
 const HASHED_BYTES_PER_JOB: u64 = 4 * CHUNK_BYTES as u64;
-/// The duration of a correction as a multiple of that of decoding its symbols. See journal/lying-senders.md.
+/// The duration of a correction as a multiple of that of decoding its symbols. See journal/malicious-senders.md.
 const CORRECTION_COST_FACTOR: usize = 3;
 
 /// Distinguishes the downloads of one phone, so that the result of an abandoned job is ignored.
@@ -42,7 +42,7 @@ pub(crate) enum Task {
         hasher: Box<blake3::Hasher>,
     },
     /// Encodes the given number of pieces of each codeword.
-    EncodeSeed(Vec<(Arc<Codeword>, u32)>),
+    EncodeRecoveryPieces(Vec<(Arc<Codeword>, u32)>),
 }
 
 pub(crate) enum SegmentTask {
@@ -72,7 +72,7 @@ pub(crate) enum TaskOutcome {
         is_correct: bool,
     },
     /// One element per segment.
-    SeedEncoded(Vec<RecoveryPieces>),
+    RecoveryPiecesEncoded(Vec<RecoveryPieces>),
 }
 
 #[derive(Debug)]
@@ -101,7 +101,7 @@ pub(crate) enum SegmentOutcome {
 
 pub(crate) struct JobDescription {
     pub content: ContentId,
-    /// `None` for the job of a seed.
+    /// `None` for the job of an offered clip.
     pub download: Option<DownloadId>,
     pub storage: Arc<dyn Storage>,
     pub task: Task,
@@ -189,11 +189,11 @@ impl Job {
             }
             .map(|outcome| TaskOutcome::Segment(segment, outcome)),
             Task::VerifyClip { manifest, clip, hasher } => workspace.verify_clip(&manifest.payload, &*clip, hasher),
-            Task::EncodeSeed(codewords) => codewords
+            Task::EncodeRecoveryPieces(codewords) => codewords
                 .iter()
                 .map(|(codeword, piece_count)| workspace.encode_recovery_pieces(codeword, &*storage, *piece_count))
                 .collect::<io::Result<_>>()
-                .map(TaskOutcome::SeedEncoded),
+                .map(TaskOutcome::RecoveryPiecesEncoded),
         };
         JobResult { content, download, outcome, rate_sample, duration: started_at.elapsed() }
     }

@@ -4,7 +4,7 @@
 //! stripe does not match its hash, or earlier when a suspected sender has supplied symbols. A wrong symbol costs one
 //! surplus symbol if its sender is guessed, and two otherwise. While corrections fail, the surplus grows. When that
 //! cannot help, some senders are withheld, so that other holders send the same pieces.
-//! journal/lying-senders.md has the measurements.
+//! journal/malicious-senders.md has the measurements.
 
 use std::cmp::Reverse;
 use std::io;

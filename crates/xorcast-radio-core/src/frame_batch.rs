@@ -36,7 +36,7 @@ impl FrameBatch {
         std::iter::successors(self.read_frame(0), |&(_, offset)| self.read_frame(offset)).map(|(frame, _)| frame)
     }
 
-    /// Returns the same frames with wrong payloads. Tests of lying senders use it.
+    /// Returns the same frames with wrong payloads. Tests of malicious senders use it.
     pub fn corrupt_payloads(&self) -> Self {
         let mut builder = FrameBatchBuilder::with_capacity(self.byte_count());
         for frame in self.iter() {

@@ -203,6 +203,9 @@ fn describe_figures(figures: &Figures) -> Vec<Row> {
             Indicator::Progress { part: (1000.0 * share) as u64, total: 1000 },
         )
     });
+    let seek_waits =
+        [("Median wait after a seek", figures.seek_p50_s), ("99th percentile after a seek", figures.seek_p99_s)];
+    let durations = durations.into_iter().chain(seek_waits.into_iter().filter(|_| figures.seek_count > 0));
     let duration_rows = durations.map(|(label, seconds)| Row::new(label, format!("{seconds:.2} s"), Indicator::None));
     share_rows.into_iter().chain(duration_rows).collect()
 }

@@ -25,7 +25,7 @@ impl Phone {
         let (id, content, manifest) = (self.allocate_id(), accepted.acceptance.payload.content, &accepted.manifest);
         let completed_clip = self.retained.find_completed_clip(content, &manifest.payload);
         let mut download = Download::new(now, id, content, manifest.clone(), completed_clip, &*self.storage)?;
-        download.seed_piece_count = accepted.seed_piece_count.min(manifest.payload.code_piece_count);
+        download.offered_piece_count = accepted.seed_piece_count.min(manifest.payload.code_piece_count);
         download.fetch_jitter = self.draw_jitter(MAX_FETCH_JITTER);
         // Damage that is found after the acceptance must not make the request late, even if no peer has the pieces.
         if !self.config.can_origin_supply(download.count_unchecked_bytes(), self.config.deadline / 2) {
@@ -119,7 +119,7 @@ impl Phone {
     }
 
     fn complete_download(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let Download { content, source_bytes, seed_piece_count, ref manifest, ref clip, .. } = self.downloads[index];
+        let Download { content, source_bytes, offered_piece_count, ref manifest, ref clip, .. } = self.downloads[index];
         let (manifest, buffer) = (manifest.clone(), clip.clone());
         let mut source_bytes = source_bytes.scale_to_total(manifest.payload.size_bytes);
         let repeated_bytes = SourceBytes { cache: manifest.payload.size_bytes, ..SourceBytes::default() };
@@ -129,6 +129,6 @@ impl Phone {
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };
         self.close_requests(now, content, build_event, outputs);
-        self.add_seed(content, manifest, buffer, seed_piece_count, outputs);
+        self.offer_clip(content, manifest, buffer, offered_piece_count, outputs);
     }
 }

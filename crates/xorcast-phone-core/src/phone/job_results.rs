@@ -12,7 +12,7 @@ const MAX_RESTARTS: u32 = 2;
 impl Phone {
     pub fn handle_job_result(&mut self, now: Timestamp, result: JobResult, outputs: &mut Vec<Output>) {
         let JobResult { content, download: download_id, outcome, rate_sample, duration } = result;
-        let Some(download_id) = download_id else { return self.finish_seed_encoding(content, outcome, outputs) };
+        let Some(download_id) = download_id else { return self.finish_recovery_encoding(content, outcome, outputs) };
         // A job that fails ends early, so it would overstate the rate.
         let has_failed =
             matches!(outcome, Err(_) | Ok(TaskOutcome::Segment(_, SegmentOutcome::Decoded { mismatch: Some(_), .. })));
@@ -57,7 +57,7 @@ impl Phone {
                 download.replace_clip_buffer(&*self.storage)?;
                 self.report_restart(now, index, outputs);
             }
-            TaskOutcome::SeedEncoded(_) => unreachable!("the job of a seed names no download"),
+            TaskOutcome::RecoveryPiecesEncoded(_) => unreachable!("the job of an offered clip names no download"),
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use xorcast_proto::{
 use super::Phone;
 use crate::download::Download;
 use crate::job::{Task, TaskOutcome};
-use crate::seed::SeedClip;
+use crate::offered_clip::OfferedClip;
 use crate::symbol_store::SymbolStore;
 use crate::{Buffer, Output, PieceRead};
 
@@ -39,12 +39,12 @@ fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]
 /// Each list is in order of age.
 #[derive(Default)]
 pub(super) struct RetainedPieces {
-    seeds: Vec<SeedClip>,
+    offered_clips: Vec<OfferedClip>,
     relay_buffer: RelayBuffer,
     /// Pieces to broadcast for placement. They must not displace those that a request waits for.
     fill_buffer: RelayBuffer,
     stores: Vec<RetainedStore>,
-    /// A download of these versions that ends later does not become a seed.
+    /// A download of these versions that ends later does not become an offered clip.
     retired_contents: Vec<Range<ContentId>>,
 }
 
@@ -86,17 +86,21 @@ impl RetainedPieces {
         pieces.map(|(term, data)| (term.piece, &**data))
     }
 
-    pub fn list_seeds(&self) -> Vec<Seed> {
-        self.seeds.iter().map(|seed| Seed { content: seed.content, piece_count: seed.count_pieces() }).collect()
+    pub fn list_offers(&self) -> Vec<Seed> {
+        self.offered_clips
+            .iter()
+            .map(|offer| Seed { content: offer.content, piece_count: offer.count_pieces() })
+            .collect()
     }
 
     pub fn has_completed_clip(&self, content: ContentId) -> bool {
-        self.seeds.iter().any(|seed| seed.content == content)
+        self.offered_clips.iter().any(|offer| offer.content == content)
     }
 
     pub fn find_completed_clip(&self, content: ContentId, manifest: &Manifest) -> Option<Arc<dyn Buffer>> {
-        let seed = self.seeds.iter().find(|seed| seed.content == content && seed.manifest.payload == *manifest);
-        seed.map(|seed| seed.clip.clone())
+        let offer =
+            self.offered_clips.iter().find(|offer| offer.content == content && offer.manifest.payload == *manifest);
+        offer.map(|offer| offer.clip.clone())
     }
 
     fn read_piece(&self, Term { content, piece }: Term, output: &mut [u8]) -> bool {
@@ -104,9 +108,9 @@ impl RetainedPieces {
             output.copy_from_slice(data);
             return true;
         }
-        let mut seeds = self.seeds.iter().filter(|seed| seed.content == content);
+        let mut offered_clips = self.offered_clips.iter().filter(|offer| offer.content == content);
         let mut stores = self.stores.iter().filter(|retained| retained.content == content);
-        seeds.any(|seed| u32::from(piece) < seed.count_pieces() && seed.read_piece(piece, output).is_ok())
+        offered_clips.any(|offer| u32::from(piece) < offer.count_pieces() && offer.read_piece(piece, output).is_ok())
             || stores.any(|retained| {
                 let (segment, local_piece) = retained.map.locate_piece(piece);
                 retained.stores[segment].read_verified_piece(local_piece, output)
@@ -142,7 +146,7 @@ impl Phone {
             || self.retained.read_piece(term, output)
     }
 
-    /// Deletes the seed and the fetched pieces of a clip version. Accepted requests for it still finish.
+    /// Deletes the offered clip and the fetched pieces of a clip version. Accepted requests for it still finish.
     pub fn remove_clip(&mut self, content: ContentId, outputs: &mut Vec<Output>) {
         self.remove_clips(|other| other == content, outputs);
     }
@@ -158,12 +162,12 @@ impl Phone {
         self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.fill_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.stores.retain(|retained| !is_removed(retained.content));
-        if self.retained.seeds.extract_if(.., |seed| is_removed(seed.content)).count() > 0 {
+        if self.retained.offered_clips.extract_if(.., |offer| is_removed(offer.content)).count() > 0 {
             self.broadcast_status(outputs);
         }
     }
 
-    pub(super) fn add_seed(
+    pub(super) fn offer_clip(
         &mut self,
         content: ContentId,
         manifest: Arc<Signed<Manifest>>,
@@ -174,44 +178,44 @@ impl Phone {
         if self.retained.retired_contents.iter().any(|range| range.contains(&content)) {
             return;
         }
-        let seeds = &mut self.retained.seeds;
-        let previous = seeds.extract_if(.., |seed| seed.content == content).next();
-        let mut seed = previous
-            .filter(|seed| Arc::ptr_eq(&seed.clip, &clip))
-            .unwrap_or_else(|| SeedClip::new(content, manifest, clip));
-        seed.pending_piece_count = (piece_count > seed.count_pieces() && !seed.is_encoding).then_some(piece_count);
-        seeds.push(seed);
-        let has_evicted = evict_excess(seeds, |seed| seed.manifest.payload.source_piece_count);
+        let offered_clips = &mut self.retained.offered_clips;
+        let previous = offered_clips.extract_if(.., |offer| offer.content == content).next();
+        let mut offer = previous
+            .filter(|offer| Arc::ptr_eq(&offer.clip, &clip))
+            .unwrap_or_else(|| OfferedClip::new(content, manifest, clip));
+        offer.pending_piece_count = (piece_count > offer.count_pieces() && !offer.is_encoding).then_some(piece_count);
+        offered_clips.push(offer);
+        let has_evicted = evict_excess(offered_clips, |offer| offer.manifest.payload.source_piece_count);
         // The end of an encoding job sends the status too.
-        if !self.start_seed_encoding(outputs) || has_evicted {
+        if !self.start_recovery_encoding(outputs) || has_evicted {
             self.broadcast_status(outputs);
         }
     }
 
     /// Returns whether a job has started. A phone that does not share spends no energy on encoding.
-    pub(super) fn start_seed_encoding(&mut self, outputs: &mut Vec<Output>) -> bool {
+    pub(super) fn start_recovery_encoding(&mut self, outputs: &mut Vec<Output>) -> bool {
         let output_count = outputs.len();
-        for index in 0..if self.is_sharing() { self.retained.seeds.len() } else { 0 } {
-            let seed = &mut self.retained.seeds[index];
-            let Some(piece_count) = seed.pending_piece_count.take() else { continue };
-            seed.is_encoding = true;
-            let (content, task) = (seed.content, Task::EncodeSeed(seed.divide_pieces(piece_count)));
+        for index in 0..if self.is_sharing() { self.retained.offered_clips.len() } else { 0 } {
+            let offer = &mut self.retained.offered_clips[index];
+            let Some(piece_count) = offer.pending_piece_count.take() else { continue };
+            offer.is_encoding = true;
+            let (content, task) = (offer.content, Task::EncodeRecoveryPieces(offer.divide_pieces(piece_count)));
             outputs.push(self.build_job(content, None, task));
         }
         outputs.len() > output_count
     }
 
-    /// After a failure, such as a full disk, the seed offers the pieces that it had.
-    pub(super) fn finish_seed_encoding(
+    /// After a failure, such as a full disk, the offered clip offers the pieces that it had.
+    pub(super) fn finish_recovery_encoding(
         &mut self,
         content: ContentId,
         outcome: io::Result<TaskOutcome>,
         outputs: &mut Vec<Output>,
     ) {
-        let Some(seed) = self.retained.seeds.iter_mut().find(|seed| seed.content == content) else { return };
-        seed.is_encoding = false;
-        if let Ok(TaskOutcome::SeedEncoded(recovery)) = outcome {
-            seed.recovery = recovery;
+        let Some(offer) = self.retained.offered_clips.iter_mut().find(|offer| offer.content == content) else { return };
+        offer.is_encoding = false;
+        if let Ok(TaskOutcome::RecoveryPiecesEncoded(recovery)) = outcome {
+            offer.recovery = recovery;
         }
         self.broadcast_status(outputs);
     }

@@ -100,7 +100,7 @@ impl Phone {
         self.sharing.is_sharing ^= true;
         self.broadcast_status(outputs);
         if self.is_sharing() {
-            self.start_seed_encoding(outputs);
+            self.start_recovery_encoding(outputs);
         } else {
             let requested: Vec<_> = self.downloads.iter().map(|download| download.content).collect();
             self.cancel_fetches(now, |fetch| !requested.contains(&fetch.content), outputs);

@@ -16,7 +16,7 @@ pub(crate) struct RecoveryPieces {
     pub piece_count: u32,
 }
 
-pub(crate) struct SeedClip {
+pub(crate) struct OfferedClip {
     pub content: ContentId,
     pub manifest: Arc<Signed<Manifest>>,
     pub clip: Arc<dyn Buffer>,
@@ -29,7 +29,7 @@ pub(crate) struct SeedClip {
     pub is_encoding: bool,
 }
 
-impl SeedClip {
+impl OfferedClip {
     pub fn new(content: ContentId, manifest: Arc<Signed<Manifest>>, clip: Arc<dyn Buffer>) -> Self {
         let (map, codewords) = (manifest.payload.build_piece_map(), Codeword::list_all(&manifest.payload, &clip));
         let recovery = Vec::new();
