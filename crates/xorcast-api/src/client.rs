@@ -270,12 +270,6 @@ impl ApiClient {
         }
     }
 
-    /// Asks `replica` for its vote on an origin's cap lease, in one attempt with a timeout of 1 s.
-    pub async fn request_origin_lease(&self, replica: ReplicaIndex, body: &impl Serialize) -> Result<bool, ApiError> {
-        let request = self.build_request(usize::from(replica.0), Method::POST, "/v1/origin-lease").json(body);
-        Ok(send_once(request.timeout(MIN_PROBE_TIMEOUT)).await?.json().await?)
-    }
-
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
         Ok(self.send_with_failover(Method::GET, path, |request| request).await?.json().await?)
     }
