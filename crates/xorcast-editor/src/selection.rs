@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use xorcast_api::Clip;
+use xorcast_api::{Clip, Forecast};
 use xorcast_csv::IdIndex;
 use xorcast_proto::{MediaKind, MediaType};
 
@@ -36,6 +36,8 @@ pub struct NewClips {
     pub drafts: Vec<Draft>,
     /// The files that are in no clip, other than hidden and CSV files.
     pub skipped_files: Vec<PathBuf>,
+    /// The CSV file's rows that have only a weight and name none of the files, as those of an exported forecast can.
+    pub other_weights: Vec<Forecast>,
 }
 
 /// Returns a draft for each clip at or below `paths`, except the posters and low renditions of `selection`.
@@ -75,11 +77,22 @@ pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewC
             indexes.insert_id(&format!("{}.{}", draft.clip_id, extension.display()), index);
         }
     }
-    for (path, values) in sources {
+    let mut other_weights = Vec::new();
+    for (path, mut values) in sources {
+        values.retain(|draft| {
+            let forecast = get_sole_weight(draft).filter(|_| indexes.find_index(&draft.clip_id).is_none());
+            forecast.map(|forecast| other_weights.push(forecast)).is_none()
+        });
         merge_drafts(&mut drafts, &indexes, values)
             .map_err(|clip_ids| EditorError::UnselectedClips { path: path.to_owned(), clip_ids })?;
     }
-    Ok(NewClips { drafts, skipped_files })
+    Ok(NewClips { drafts, skipped_files, other_weights })
+}
+
+fn get_sole_weight(draft: &Draft) -> Option<Forecast> {
+    let (clip_id, forecast_weight) = (draft.clip_id.clone(), draft.forecast_weight?);
+    let weight_only = Draft { clip_id: clip_id.clone(), forecast_weight: Some(forecast_weight), ..Draft::default() };
+    (*draft == weight_only).then_some(Forecast { clip_id, forecast_weight })
 }
 
 /// Returns a draft for each clip of `catalog` that `selection` changes.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
@@ -147,7 +147,7 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
                     "warning: `clip update` changes no weight or duration; `clip forecast` and `clip segment` do"
                 );
             }
-            commit_drafts(editor, drafts, false).await?
+            commit_drafts(editor, drafts, &[], false).await?
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { clip_ids } => {
@@ -179,7 +179,7 @@ async fn publish_files(
     FileOptions { details, duration, allow_type_change }: FileOptions,
 ) -> anyhow::Result<Vec<Clip>> {
     let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
-    let NewClips { drafts, skipped_files } = select_new_clips(paths, &selection)?;
+    let NewClips { drafts, skipped_files, other_weights } = select_new_clips(paths, &selection)?;
     if !skipped_files.is_empty() {
         eprintln!("warning: these files are in no clip: {skipped_files:?}");
     }
@@ -188,12 +188,23 @@ async fn publish_files(
             eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);
         }
     }
-    commit_drafts(editor, drafts, allow_type_change).await
+    commit_drafts(editor, drafts, &other_weights, allow_type_change).await
 }
 
-async fn commit_drafts(editor: &Editor, drafts: Vec<Draft>, allows_type_change: bool) -> anyhow::Result<Vec<Clip>> {
+async fn commit_drafts(
+    editor: &Editor,
+    drafts: Vec<Draft>,
+    other_weights: &[Forecast],
+    allows_type_change: bool,
+) -> anyhow::Result<Vec<Clip>> {
     let batch = editor.check_drafts(drafts, allows_type_change).await?;
     print_warnings(&batch.warnings);
+    // The cluster rejects an ID that it has never had, before any file is uploaded.
+    if !other_weights.is_empty() {
+        let context = "the CSV file names clips that are not among the files to publish";
+        editor.api.set_forecast(other_weights).await.context(context)?;
+        eprintln!("Set the weights of {} clips that are not among the files.", other_weights.len());
+    }
     if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
         eprintln!("These clips get a new version: {replaced_ids:?}");
     }

@@ -25,7 +25,7 @@ pub struct Arguments {
     /// List the matches whose counts are kept.
     #[arg(long, conflicts_with_all = ["previous", "match_number", "export"])]
     list_matches: bool,
-    /// Also write the forecast that follows from the counts, for `xorcast clip forecast`.
+    /// Also write the forecast that follows from the counts, for `xorcast clip forecast` or `clip publish --forecast`.
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
 }

@@ -90,6 +90,19 @@ async fn counts_survive_restarts_and_become_the_next_forecast() -> Result<()> {
     let clips = cluster.operator.api.list_clips().await?;
     let weights: BTreeMap<_, _> = clips.iter().map(|clip| (clip.clip_id.as_str(), clip.forecast_weight)).collect();
     assert_eq!(weights, [(FORMULA_ID, 1.6667), ("advert", 0.33333), ("derby", 100.0)].into());
+
+    // The export also accompanies a publication of other files.
+    std::fs::write(cluster.get_directory().join("removed.bin"), "again")?;
+    run_command(&cluster, &["clip", "publish", "removed.bin", "--forecast", "next.csv"]).await?;
+    run_command(&cluster, &["clip", "publish", "removed.bin", "--id", "save"]).await?;
+    std::fs::write(cluster.get_directory().join("typo.csv"), "clip_id,forecast_weight\nsafe,7\nadvert,7")?;
+    let error = run_command(&cluster, &["clip", "publish", "removed.bin", "--id", "new", "--csv", "typo.csv"])
+        .await
+        .unwrap_err();
+    assert!(error.to_string().contains("clip \"safe\" is not in the catalog"), "{error}");
+    let clips = cluster.operator.api.list_clips().await?;
+    let weights: Vec<_> = clips.iter().map(|clip| clip.forecast_weight).collect();
+    assert_eq!(weights, [1.6667, 0.33333, 100.0, 1.0, 1.0]);
     Ok(())
 }
 
