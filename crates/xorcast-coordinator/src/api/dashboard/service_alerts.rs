@@ -28,7 +28,9 @@ pub fn find_refusal_alert(cells: &[CellView], intervals: &[Interval]) -> Option<
         true => (&recent, recent_count, format!("the last {RECENT_TIME_S} s")),
         false => (&totals, totals.count_settled(), "this match".to_owned()),
     };
-    let percent = (100 * counts.refused_count).checked_div(request_count).filter(|&share| share >= WARNING_PERCENT)?;
+    // The page's share leaves out the open requests, and so is high at the start of every burst.
+    let decision_count = counts.accepted_count + counts.refused_count;
+    let percent = (100 * counts.refused_count).checked_div(decision_count).filter(|&share| share >= WARNING_PERCENT)?;
     let (&reason, _) = counts.refusal_counts.iter().max_by_key(|(_, count)| **count)?;
     let is_critical = is_recent && percent >= CRITICAL_PERCENT && reason != RefusalReason::Closed;
     let share = format_share(counts.refused_count, request_count);
