@@ -58,6 +58,7 @@ pub struct Context {
     pub config: ClusterConfig,
     pub started_at: Timestamp,
     pub latest_config: watch::Sender<Arc<ClusterConfig>>,
+    pub config_adopted_at: Mutex<Timestamp>,
     pub replica_survey: watch::Sender<Survey>,
     pub origin_survey: Mutex<Survey>,
     pub clock_state: watch::Sender<ClockState>,

@@ -139,6 +139,7 @@ impl Coordinator {
             origin_survey: Mutex::default(),
             clock_state: watch::Sender::default(),
             started_at: get_timestamp(),
+            config_adopted_at: Mutex::new(get_timestamp()),
             peers,
             config,
             latest_config,

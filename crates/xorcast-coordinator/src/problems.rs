@@ -1,9 +1,16 @@
 //! The faults of servers that only an operator can repair, each with its remedy.
 
+use std::time::Duration;
+
 use xorcast_api::{Problem, ServerVersion};
-use xorcast_net::{ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey};
+use xorcast_net::{
+    ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey, get_timestamp,
+};
 
 use crate::context::{ClockState, Context};
+
+/// A rollout that nothing holds up takes less than this.
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let own_index = context.peers.own_index;
@@ -22,7 +29,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
     }
-    problems.extend(list_config_problems(&survey, &config));
+    problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
     let ClusterSurvey { replicas, origins } = survey;
     problems.extend(replicas.list_disagreements(&config, ServerRole::Coordinator).into_iter().map(|difference| {
         Problem {
@@ -53,17 +60,22 @@ pub fn describe_unconfirmed_restore() -> Problem {
 }
 
 /// Names the servers that run another configuration than `config`, unless a rollout is about to change that.
-fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig) -> Vec<Problem> {
+fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_age: Duration) -> Vec<Problem> {
     let (revision, mut problems) = (config.revision, Vec::new());
-    if let Some((server, Some(dependency))) = survey.find_next_restart(config)
-        && dependency.is_stall()
-    {
+    if let Some((server, dependency)) = survey.find_next_restart(config) {
         let remedy = match dependency {
-            Dependency::Start(other) | Dependency::Readiness(other) => format!("Repair {other}, or close the match"),
-            _ => "Wait, or close the match".to_owned(),
+            Some(Dependency::Start(other) | Dependency::Readiness(other)) => {
+                Some(format!("Repair {other}, or close the match with `xorcast phase closed`"))
+            }
+            Some(Dependency::NoOpenRequest) => Some("Wait, or close the match with `xorcast phase closed`".to_owned()),
+            None if config_age >= ROLLOUT_TIMEOUT => Some(format!("Read the log of {server}, and restart or stop it")),
+            _ => None,
         };
-        let summary = format!("Configuration {revision} is not in effect: {server} is waiting for {dependency}");
-        problems.push(Problem { summary, remedy: format!("{remedy} with `xorcast phase closed`") });
+        let cause =
+            dependency.map_or("does not restart".to_owned(), |dependency| format!("is waiting for {dependency}"));
+        let effect = if survey.is_admission_paused() { ", and new requests are refused" } else { "" };
+        let summary = format!("Configuration {revision} is not in effect{effect}: {server} {cause}");
+        problems.extend(remedy.map(|remedy| Problem { summary, remedy }));
     }
     let newest_revision = survey.replicas.list_samples().map(|(_, sample)| sample.config.revision).max();
     let later_origins = survey
@@ -77,7 +89,8 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig) -> Vec<P
         .chain(survey.origins.list_disagreements(config, ServerRole::Origin));
     problems.extend(differences.map(|difference| Problem {
         summary: format!("An origin has another configuration: {difference}"),
-        remedy: "Commit the right settings with `xorcast config set`".to_owned(),
+        remedy:
+            "Commit the right settings with `xorcast config set`, or repeat a lost `xorcast keys retire`".to_owned(),
     }));
     problems
 }

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use xorcast_control::{Command, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerId, ServerRole, Surveyor,
+    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerId, ServerRole, Surveyor, get_timestamp,
     measure_system_clock_offset, wait_for_restart_turn,
 };
 
 use crate::admission_pause::control_admission;
 use crate::context::{ClockState, Context};
+use crate::restore::check_manifests;
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -88,14 +89,22 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
         if next.coordinators != current.coordinators {
             tokio::time::sleep(HANDOVER_DELAY).await;
         }
+        *context.config_adopted_at.lock() = get_timestamp();
         context.latest_config.send_replace(next);
     }
 }
 
 /// From a restore until the next change, an origin can have a revision that the replicas have lost.
+/// One that has retired the key of the restored manifests would make every clip unplayable; `xorcast status` reports it.
 fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
     let min_revision = context.venue.read_state().get_min_config_revision();
-    context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)
+    let config =
+        context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
+    let is_usable = config.trust == current.trust || {
+        let state = context.venue.read_state().clone();
+        check_manifests(&state, &config).is_ok()
+    };
+    is_usable.then_some(config)
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.

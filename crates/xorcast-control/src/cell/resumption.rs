@@ -12,6 +12,16 @@ use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, buil
 /// request's airtime, so without this limit a phone could replay an acceptance for unbounded airtime.
 const MAX_RESUMPTION_COUNT: u32 = 8;
 
+/// Returns whether the cluster's previous key has signed `acceptance`, and this replica can sign with the current one.
+/// A late or postponed request then outlasts the retirement of that key.
+fn has_previous_key(context: &Context, acceptance: &Signed<Acceptance>) -> bool {
+    let config = &context.shared.config;
+    let current_key = config.verifying_key.without_previous_key();
+    current_key != config.verifying_key
+        && current_key.accepts_signer(&config.signing_key)
+        && current_key.verify(acceptance).is_err()
+}
+
 impl OpenRequests {
     /// Returns whether the request is new to this planner, and has been taken over.
     pub(super) fn handle_resume(
@@ -31,12 +41,13 @@ impl OpenRequests {
         let is_known = self.planner.has_request(id)
             && self.active_requests.get(&id).is_some_and(|request| {
                 let known = &request.accepted.acceptance;
-                *known == acceptance
+                known.payload == acceptance.payload
                     || (was_suspended
                         && known.payload.content == content
                         && known.payload.deadline > acceptance.payload.deadline)
             });
-        let presented_deadline = acceptance.payload.deadline;
+        let (presented_deadline, has_previous_key) =
+            (acceptance.payload.deadline, has_previous_key(context, &acceptance));
         if self.resumption_counts.get(&id).is_some_and(|resumptions| resumptions.count >= MAX_RESUMPTION_COUNT) {
             return false;
         }
@@ -68,7 +79,7 @@ impl OpenRequests {
             resumptions.count += 1;
             resumptions.expires_at = resumptions.expires_at.max(deadline + ACCEPTANCE_GRACE_PERIOD);
         }
-        if deadline != presented_deadline {
+        if deadline != presented_deadline || has_previous_key {
             *acceptance = context.shared.config.signing_key.sign(Acceptance { deadline, ..acceptance.payload });
             context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(acceptance.clone())));
         }

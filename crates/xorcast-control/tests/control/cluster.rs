@@ -46,6 +46,10 @@ pub struct Cluster {
     outputs: [Vec<Output>; 3],
 }
 
+pub fn create_previous_key() -> SigningKey {
+    SigningKey::from_seed([0xfe; 32])
+}
+
 pub fn create_signing_key() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
@@ -91,8 +95,10 @@ impl Cluster {
             replica,
             replica_count: 3,
             signing_key: create_signing_key(),
-            verifying_key: create_signing_key().verifying_key(),
             report_key: create_signing_key(),
+            verifying_key: create_signing_key()
+                .verifying_key()
+                .with_previous_key(create_previous_key().verifying_key()),
         });
         let cells = (0..6).map(|cell| CellController::new(config.clone(), CellId(cell), self.now)).collect();
         let mut replica = Replica::new(config, self.now);

@@ -30,7 +30,10 @@ impl Phone {
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
             OriginResponse::BlockHashes { hashes, .. } => self.receive_block_hashes(index, hashes),
             OriginResponse::Rejected { reason: FetchRejection::Unavailable | FetchRejection::UnknownClip, .. } => false,
-            OriginResponse::Rejected { reason: FetchRejection::Expired, .. } if purpose == Purpose::Own => {
+            // An acceptance also expires with the retirement of its key.
+            OriginResponse::Rejected { reason: FetchRejection::Expired | FetchRejection::Unauthorized, .. }
+                if purpose == Purpose::Own =>
+            {
                 self.fail_requests(now, content, DownloadError::AcceptanceExpired, outputs);
                 true
             }

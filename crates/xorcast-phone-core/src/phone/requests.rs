@@ -351,6 +351,9 @@ impl Phone {
             request.deadline += delay;
             request.final_fetch_at += delay;
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
+        } else if acceptance.payload == request.acceptance.payload {
+            // The planner has signed it with a new key.
+            request.acceptance = acceptance;
         }
     }
 

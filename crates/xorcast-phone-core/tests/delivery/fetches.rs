@@ -124,12 +124,24 @@ fn accepted_request_finishes_after_an_outage_of_every_server() {
 }
 
 #[test]
-fn expired_acceptance_fails_its_request() {
-    use xorcast_phone_core::{DownloadError::AcceptanceExpired, RequestEvent::Failed};
+fn expired_or_retired_acceptance_fails_its_request() {
+    for reason in [FetchRejection::Expired, FetchRejection::Unauthorized] {
+        use xorcast_phone_core::{DownloadError::AcceptanceExpired, RequestEvent::Failed};
+        let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+        fixture.start_download(1, &clip);
+        fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
+        let id = fixture.take_fetch().id;
+        fixture.send_response(0, OriginResponse::Rejected { id, reason });
+        assert!(matches!(fixture.log.events.last(), Some((1, Failed(AcceptanceExpired)))));
+    }
+}
+
+#[test]
+fn own_fetch_presents_the_acceptance_with_its_new_signature() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     fixture.start_download(1, &clip);
+    let expected = Box::new(xorcast_coding::SigningKey::generate().sign(clip.build_accepted(1).acceptance.payload));
+    fixture.send_message(0, xorcast_proto::CoordinatorMessage::Rescheduled(expected.clone()));
     fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
-    let id = fixture.take_fetch().id;
-    fixture.send_response(0, OriginResponse::Rejected { id, reason: FetchRejection::Expired });
-    assert!(matches!(fixture.log.events.last(), Some((1, Failed(AcceptanceExpired)))));
+    assert_eq!(fixture.take_fetch().authorization, xorcast_proto::FetchAuthorization::Acceptance(expected));
 }

@@ -2,7 +2,7 @@
 
 use super::run_cluster_script;
 
-/// Each of 12 phones plays two clips at a time, which take several seconds each. A line of `outcomes` has the HTTP
+/// Each of 12 phones requests five clips at a time, which is more than the venue can deliver. A line of `outcomes` has the HTTP
 /// status, curl's exit status, the duration and whether the bytes are right.
 const START_LOAD: &str = r#"
     sed -i 's/^phones_per_cell = .*/phones_per_cell = 4/; s/^bus_mbit_s = .*/bus_mbit_s = 0.12/
@@ -19,13 +19,13 @@ const START_LOAD: &str = r#"
     xorcast phase live
     play_clips() {
         local url=$(grep -om1 'http://[^"]*' phone-$1.events) body=body-$1-$2 result
-        for ((clip = $1 * 3 + $2; ; clip += 2)); do
+        for ((clip = $1 * 3 + $2; ; clip += 5)); do
             [[ ! -e stop ]] || return 0
             result=$(curl -s -m 60 -o $body -w '%{http_code} %{exitcode} %{time_total}' $url/clips/$((clip % 40))) || true
             if cmp -s $body clips/$((clip % 40)).bin; then echo $result right; else echo $result wrong; sleep 1; fi
         done >> outcomes
     }
-    for index in {1..12}; do for player in 0 1; do play_clips $index $player & player_pids+=($!); done; done
+    for index in {1..12}; do for player in {0..4}; do play_clips $index $player & player_pids+=($!); done; done
     # Waits until 12 further clips have played, and 5 or more requests are open.
     wait_for_load() {
         local expected=$(($(grep -c right outcomes) + 12))
@@ -53,7 +53,7 @@ async fn run_load_script(script: &str) {
 async fn configuration_changes_make_no_request_late() {
     run_load_script(
         r#"
-        xorcast config set origin_mbit_s=0.6 bus_mbit_s=0.13
+        xorcast config set origin_mbit_s=0.6 bus_mbit_s=0.13 cell_count=4
         for server in coordinator-0 origin-0; do
             wait_for_load
             xorcast config move ${server/-/ } 127.0.0.2
@@ -62,9 +62,10 @@ async fn configuration_changes_make_no_request_late() {
             wait_for_servers
         done
         wait_for_load
+        expect_error 'in the phase live' xorcast config set origin_mbit_s=0.05 bus_mbit_s=0.01
         xorcast phase placement
         wait_for_load
-        xorcast config set origin_mbit_s=0.05 bus_mbit_s=0.01 --timeout 1s || grep -x 'origin_mbit_s = 0.6' cluster.toml
+        expect_error 'waiting for the open requests' xorcast config set origin_mbit_s=0.05 bus_mbit_s=0.01 --timeout 1s
         check_outcomes 20
         "#,
     )
