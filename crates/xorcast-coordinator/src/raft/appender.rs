@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_net::get_timestamp;
 use xorcast_proto::Timestamp;
 
-use super::storage::LogStore;
+use super::storage::{LogStore, Raft};
 use super::types::{Application, Batch};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Appender {
 
     /// After a success, the batch commits unless the leader changes.
     /// An expired batch is committed without its commands, which notifies its proposer.
-    pub async fn append_batch<A: Application>(&self, raft: &super::Raft<A>, offer: BatchOffer) -> io::Result<()> {
+    pub async fn append_batch<A: Application>(&self, raft: &Raft<A>, offer: BatchOffer) -> io::Result<()> {
         let BatchOffer { mut batch, expires_at, applied_index } = offer;
         let key = (batch.proposer_id, batch.serial);
         if raft.is_leader() && self.log_store.has_batch(applied_index, key) {

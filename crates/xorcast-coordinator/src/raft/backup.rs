@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 
-use super::RaftNode;
+use super::node::RaftNode;
 use super::restore_marker::{RestoreMarker, RestoreMarkerFile};
 use super::storage::{ClusterIdentity, LogStore, StateMachine, decode_snapshot, encode_snapshot, restore_application};
 use super::types::{Application, Vote};

@@ -16,11 +16,11 @@ use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::wire::encode_message;
 
-use super::appender::BatchOffer;
+use super::appender::{Appender, BatchOffer};
 use super::network::{PeerClient, Request};
-use super::storage::{FORMAT_VERSION, ResponseSlot};
+use super::storage::{FORMAT_VERSION, Raft, ResponseSlot};
 use super::types::{Application, Batch};
-use super::{Raft, RaftNode};
+use crate::peers::Peers;
 
 /// A batch ends with the command that exceeds this size.
 const MAX_BATCH_BYTES: usize = 240 << 10;
@@ -87,7 +87,7 @@ impl<A: Application> Proposer<A> {
 impl<A: Application> ProposalQueue<A> {
     pub(super) async fn commit_batches(
         mut self,
-        node: &RaftNode<A>,
+        peers: &Peers, appender: &Appender,
         raft: &Raft<A>,
         response_slot: ResponseSlot<A::Response>,
     ) {
@@ -114,11 +114,12 @@ impl<A: Application> ProposalQueue<A> {
                 }
             }
 
-            let (expires_at, applied_index) = (get_timestamp() + BATCH_LIFETIME, node.get_status().applied_log_index);
+            let expires_at = get_timestamp() + BATCH_LIFETIME;
+            let applied_index = raft.metrics().borrow_watched().last_applied.map_or(0, |log_id| log_id.index);
             let (sender, receiver) = oneshot::channel();
             *response_slot.lock() = Some(((proposer_id, serial), sender));
             let responses = tokio::select! {
-                never = replicate_batch(node, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
+                never = replicate_batch(peers, appender, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
                 responses = receiver => responses,
             };
             let mut responses = responses.unwrap_or_default().into_iter();
@@ -130,7 +131,7 @@ impl<A: Application> ProposalQueue<A> {
 
 /// Offers the batch to each leader until that has it, and never returns. A new leader abandons the attempt in progress,
 /// so a paused one delays the batch only until the election.
-async fn replicate_batch<A: Application>(node: &RaftNode<A>, raft: &Raft<A>, offer: BatchOffer) -> Infallible {
+async fn replicate_batch<A: Application>(peers: &Peers, appender: &Appender, raft: &Raft<A>, offer: BatchOffer) -> Infallible {
     let mut server_metrics = raft.server_metrics();
     loop {
         let (leader, vote) = {
@@ -139,7 +140,7 @@ async fn replicate_batch<A: Application>(node: &RaftNode<A>, raft: &Raft<A>, off
         };
         let offer_to_leader = async {
             if let Some(leader) = leader.map(|node_id| ReplicaIndex(node_id as u8)) {
-                while send_offer(node, raft, leader, offer.clone()).await.is_err() {
+                while send_offer(peers, appender, raft, leader, offer.clone()).await.is_err() {
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
             }
@@ -163,14 +164,14 @@ async fn replicate_batch<A: Application>(node: &RaftNode<A>, raft: &Raft<A>, off
 }
 
 async fn send_offer<A: Application>(
-    node: &RaftNode<A>,
+    peers: &Peers, appender: &Appender,
     raft: &Raft<A>,
     leader: ReplicaIndex,
     offer: BatchOffer,
 ) -> io::Result<()> {
-    if leader == node.peers.own_index {
-        node.appender.append_batch(raft, offer).await
+    if leader == peers.own_index {
+        appender.append_batch(raft, offer).await
     } else {
-        PeerClient::new(&node.peers, leader).send_request(Request::Propose(offer)).await
+        PeerClient::new(peers, leader).send_request(Request::Propose(offer)).await
     }
 }

@@ -8,7 +8,7 @@ use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
 use xorcast_net::{MessageReader, MessageWriter};
 
-use super::RaftNode;
+use super::node::RaftNode;
 use super::network::Request;
 use super::types::{Application, Snapshot};
 use crate::peers::receive_from_peer;

@@ -143,5 +143,5 @@ fn own_fetch_presents_the_acceptance_with_its_new_signature() {
     let expected = Box::new(xorcast_coding::SigningKey::generate().sign(clip.build_accepted(1).acceptance.payload));
     fixture.send_message(0, xorcast_proto::CoordinatorMessage::Rescheduled(expected.clone()));
     fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
-    assert_eq!(fixture.take_fetch().authorization, xorcast_proto::FetchAuthorization::Acceptance(expected));
+    assert_eq!(fixture.take_fetch().authorization, xorcast_proto::FetchAuthorization::Acceptance(*expected));
 }

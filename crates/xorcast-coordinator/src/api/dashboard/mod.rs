@@ -16,7 +16,7 @@ use xorcast_dashboard::{VenueView, format_count, get_content_security_policy};
 
 use self::alerts::list_alerts;
 use self::sampler::collect_own_statistics;
-pub use self::sampler::sample_cluster;
+pub use self::sampler::{STATISTICS_PATH, sample_cluster};
 use self::service_alerts::{find_readiness_alert, find_refusal_alert};
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
@@ -25,7 +25,6 @@ use super::ContextState;
 use super::status::{build_status, get_cell_readiness, get_placement_progress};
 use crate::monitor::ReplicaStatistics;
 
-pub const STATISTICS_PATH: &str = "/v1/replica-statistics";
 
 /// Lets a browser present a token as the password of HTTP Basic authentication. It applies to the dashboard only,
 /// because a browser also attaches such credentials to requests that other sites cause.

@@ -15,6 +15,7 @@ use crate::api::status::build_status;
 use crate::context::Context;
 use crate::monitor::{OriginStatistics, PlannerSample, ReplicaStatistics};
 
+pub const STATISTICS_PATH: &str = "/v1/replica-statistics";
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(800);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
@@ -70,7 +71,7 @@ async fn fetch_url(client: &Client, url: String, token: &Token) -> Option<reqwes
 }
 
 async fn sample_replica(client: &Client, address: &Address, token: &Token) -> Option<ReplicaStatistics> {
-    fetch_url(client, address.format_url(super::STATISTICS_PATH), token).await?.json().await.ok()
+    fetch_url(client, address.format_url(STATISTICS_PATH), token).await?.json().await.ok()
 }
 
 async fn sample_origin(client: &Client, address: &Address, token: &Token) -> Option<OriginStatistics> {

@@ -15,7 +15,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::database::DATABASE_FILE;
+use super::format::DATABASE_FILE;
 
 const MARKER_FILE: &str = "start-marker";
 const COMMIT_COUNT_FILE: &str = "commit-count";

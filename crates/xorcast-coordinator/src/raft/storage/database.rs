@@ -13,10 +13,9 @@ use xorcast_proto::Hash;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::continuity::ContinuityTracker;
-use super::{FORMAT_VERSION, check_format_version, describe_error};
+use super::format::{DATABASE_FILE, FORMAT_VERSION, check_format_version, describe_error};
 use crate::raft::types::{Entry, LogId, Vote};
 
-pub const DATABASE_FILE: &str = "log.redb";
 pub const METADATA_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
 pub const ENTRY_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 pub const FORMAT_VERSION_KEY: &str = "format_version";

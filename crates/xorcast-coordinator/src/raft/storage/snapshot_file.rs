@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use xorcast_coding::hash_bytes;
 use xorcast_proto::wire::{decode_message, encode_message};
 
-use super::{FORMAT_VERSION, check_format_version, describe_error};
+use super::format::{FORMAT_VERSION, check_format_version, describe_error};
 use crate::raft::types::{LogId, Snapshot};
 
 const MAGIC: &[u8] = b"XCSNAPSH";

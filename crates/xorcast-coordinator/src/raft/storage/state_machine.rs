@@ -17,8 +17,10 @@ use tokio::task::spawn_blocking;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::snapshot_file::SnapshotFile;
-use super::{FORMAT_VERSION, describe_error};
+use super::format::{FORMAT_VERSION, describe_error};
 use crate::raft::types::{Application, Batch, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
+
+pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
 
 /// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
 const SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;

@@ -10,7 +10,8 @@ use redb::{ReadableDatabase, ReadableTable};
 use tempfile::{TempDir, tempdir};
 use xorcast_coding::hash_bytes;
 
-use super::database::{DATABASE_FILE, ENTRY_TABLE, FORMAT_VERSION_KEY, METADATA_TABLE};
+use super::database::{ENTRY_TABLE, FORMAT_VERSION_KEY, METADATA_TABLE};
+use super::format::DATABASE_FILE;
 use super::*;
 use crate::raft::types::{Application, Batch, Entry, LogId, StateEncoder, TypeConfig, Vote};
 
