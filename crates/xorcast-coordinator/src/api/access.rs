@@ -12,7 +12,7 @@ use xorcast_net::{Claims, Scope, TokenError, authenticate_request};
 
 use super::audit::run_audited_request;
 use super::error::HttpError;
-use super::wait_for_commit;
+use super::handler::wait_for_commit;
 use crate::context::Context;
 use crate::problems::describe_unconfirmed_restore;
 

@@ -11,7 +11,7 @@ use xorcast_proto::{Manifest, Signed};
 
 use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 use crate::context::Context;
 
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {

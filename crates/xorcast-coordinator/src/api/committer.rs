@@ -16,7 +16,7 @@ use xorcast_net::HttpsEndpoint;
 
 use super::audit::{AuditEntry, describe_command};
 use super::error::HttpError;
-use super::{ContextState, wait_for_commit};
+use super::handler::{ContextState, wait_for_commit};
 use crate::context::Context;
 
 /// The base revision of a connection's current or next request.

@@ -13,7 +13,7 @@ use xorcast_proto::{ContentId, Manifest, Signed};
 
 use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, fetch_survey, query_state};
+use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
 use crate::context::Context;
 use crate::restore::check_manifests;
 

@@ -18,7 +18,7 @@ use xorcast_control::{CellCounters, CellStatistics};
 use xorcast_planner::PlannerStatistics;
 use xorcast_proto::{DurationHistogram, MAX_TERMS, RefusalReason, RequestCounts, SourceBytes};
 
-use super::ContextState;
+use super::handler::ContextState;
 use super::status::build_status;
 use crate::context::Context;
 use crate::metrics::Metrics;

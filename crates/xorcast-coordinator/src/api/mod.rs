@@ -8,6 +8,7 @@ mod configuration;
 pub mod dashboard;
 mod error;
 mod exposition;
+mod handler;
 mod operations;
 mod origins;
 mod requests;
@@ -17,26 +18,17 @@ mod tokens;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::DefaultBodyLimit;
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
 use xorcast_api::MAX_BODY_BYTES;
-use xorcast_control::VenueState;
-use xorcast_net::{ClusterConfig, ClusterSampler, ClusterSurvey, HttpsListener, serve_http};
+use xorcast_net::{HttpsListener, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
 use self::committer::{BaseRevision, advance_base_revision};
-use self::error::HttpError;
 use crate::context::Context;
-
-/// A request that needs a majority fails with status 503 after this time.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-
-type ContextState = State<Arc<Context>>;
-type JsonResult<T> = Result<axum::Json<T>, HttpError>;
 
 pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Result<Infallible> {
     let listener = listener.with_revisions(context.venue.write_revision.subscribe());
@@ -96,25 +88,4 @@ fn build_router(context: Arc<Context>) -> Router {
         .layer(map_response(error::convert_to_json))
         .layer(from_fn_with_state(context.clone(), advance_base_revision))
         .with_state(context)
-}
-
-async fn wait_for_commit<T>(commit: impl Future<Output = Option<T>>) -> Result<T, HttpError> {
-    let response = tokio::time::timeout(COMMIT_TIMEOUT, commit).await.ok().flatten();
-    response.ok_or_else(|| HttpError::for_unavailable_service("no majority of the replicas is reachable"))
-}
-
-async fn fetch_survey(config: &ClusterConfig) -> Result<ClusterSurvey, HttpError> {
-    Ok(ClusterSampler::new(config).map_err(HttpError::for_unavailable_service)?.fetch_survey().await)
-}
-
-/// Runs a slow query on a copy of the state and on another thread, so that it delays neither commits nor requests.
-async fn query_state<T: Send + 'static>(
-    context: Arc<Context>,
-    query: impl FnOnce(&Context, &VenueState) -> T + Send + 'static,
-) -> JsonResult<T> {
-    let task = tokio::task::spawn_blocking(move || {
-        let state = context.venue.read_state().clone();
-        query(&context, &state)
-    });
-    task.await.map(axum::Json).map_err(HttpError::for_unavailable_service)
 }

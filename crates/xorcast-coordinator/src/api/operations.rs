@@ -13,7 +13,7 @@ use xorcast_proto::CellId;
 use super::audit::AuditEntry;
 use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 use crate::restore::create_restore_command;
 
 const MAX_SEAT_COUNT: usize = 500_000;

@@ -6,7 +6,7 @@ use xorcast_api::{OriginClip, OriginReport, Problem};
 use xorcast_control::{ReplicaInput, VenueState};
 use xorcast_proto::ContentId;
 
-use super::{ContextState, JsonResult, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 
 const MAX_NAMED_CLIPS: usize = 5;
 

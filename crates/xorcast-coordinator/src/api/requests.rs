@@ -7,7 +7,7 @@ use xorcast_api::{ClipDemand, DemandQuery, MatchSummary};
 use xorcast_proto::RequestCounts;
 
 use super::error::HttpError;
-use super::{ContextState, JsonResult, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 
 pub async fn list_demand(
     State(context): ContextState,

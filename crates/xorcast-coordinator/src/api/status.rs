@@ -10,7 +10,7 @@ use xorcast_proto::PhoneId;
 
 use super::access::require_ready;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, query_state};
+use super::handler::{ContextState, JsonResult, query_state};
 use crate::context::Context;
 use crate::problems::{describe_version, list_origin_versions, list_server_problems};
 

@@ -13,7 +13,7 @@ use xorcast_proto::Timestamp;
 
 use super::committer::Committer;
 use super::error::HttpError;
-use super::{ContextState, JsonResult, fetch_survey};
+use super::handler::{ContextState, JsonResult, fetch_survey};
 
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 

@@ -87,7 +87,8 @@ impl<A: Application> Proposer<A> {
 impl<A: Application> ProposalQueue<A> {
     pub(super) async fn commit_batches(
         mut self,
-        peers: &Peers, appender: &Appender,
+        peers: &Peers,
+        appender: &Appender,
         raft: &Raft<A>,
         response_slot: ResponseSlot<A::Response>,
     ) {
@@ -131,7 +132,12 @@ impl<A: Application> ProposalQueue<A> {
 
 /// Offers the batch to each leader until that has it, and never returns. A new leader abandons the attempt in progress,
 /// so a paused one delays the batch only until the election.
-async fn replicate_batch<A: Application>(peers: &Peers, appender: &Appender, raft: &Raft<A>, offer: BatchOffer) -> Infallible {
+async fn replicate_batch<A: Application>(
+    peers: &Peers,
+    appender: &Appender,
+    raft: &Raft<A>,
+    offer: BatchOffer,
+) -> Infallible {
     let mut server_metrics = raft.server_metrics();
     loop {
         let (leader, vote) = {
@@ -164,7 +170,8 @@ async fn replicate_batch<A: Application>(peers: &Peers, appender: &Appender, raf
 }
 
 async fn send_offer<A: Application>(
-    peers: &Peers, appender: &Appender,
+    peers: &Peers,
+    appender: &Appender,
     raft: &Raft<A>,
     leader: ReplicaIndex,
     offer: BatchOffer,

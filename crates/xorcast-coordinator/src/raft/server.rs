@@ -8,8 +8,8 @@ use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
 use xorcast_net::{MessageReader, MessageWriter};
 
-use super::node::RaftNode;
 use super::network::Request;
+use super::node::RaftNode;
 use super::types::{Application, Snapshot};
 use crate::peers::receive_from_peer;
 

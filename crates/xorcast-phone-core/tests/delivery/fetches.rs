@@ -137,11 +137,13 @@ fn expired_or_retired_acceptance_fails_its_request() {
 }
 
 #[test]
-fn own_fetch_presents_the_acceptance_with_its_new_signature() {
+fn phone_presents_the_acceptance_with_its_new_signature() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     fixture.start_download(1, &clip);
     let expected = Box::new(xorcast_coding::SigningKey::generate().sign(clip.build_accepted(1).acceptance.payload));
     fixture.send_message(0, xorcast_proto::CoordinatorMessage::Rescheduled(expected.clone()));
-    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
-    assert_eq!(fixture.take_fetch().authorization, xorcast_proto::FetchAuthorization::Acceptance(*expected));
+    fixture.now += DEADLINE / 2;
+    fixture.apply_input(|phone, now, outputs| phone.handle_timeout(now, outputs));
+    let is_expected = |message: &_| matches!(message, xorcast_proto::PhoneMessage::Resume { acceptance, .. } if *acceptance == expected);
+    assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
 }

@@ -252,7 +252,6 @@ pub struct OpenFetch {
     pub content: ContentId,
     pub query: FetchQuery,
     pub is_for_seek: bool,
-    pub authorization: FetchAuthorization,
 }
 
 pub fn build_symbol_query(pieces: impl IntoIterator<Item = PieceIndex>) -> FetchQuery {
@@ -379,7 +378,7 @@ impl Fixture {
                 Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
                     let is_for_seek = matches!(*authorization, FetchAuthorization::Seek(_));
                     let content = authorization.get_content();
-                    self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek, authorization: *authorization });
+                    self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek });
                 }
                 Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {
                     self.log.fetches.retain(|fetch| fetch.id != id);

@@ -21,10 +21,9 @@ use self::service_alerts::{find_readiness_alert, find_refusal_alert};
 use self::view::{
     describe_cells, describe_clips, describe_origins, describe_placement, describe_readiness, describe_replicas,
 };
-use super::ContextState;
+use super::handler::ContextState;
 use super::status::{build_status, get_cell_readiness, get_placement_progress};
 use crate::monitor::ReplicaStatistics;
-
 
 /// Lets a browser present a token as the password of HTTP Basic authentication. It applies to the dashboard only,
 /// because a browser also attaches such credentials to requests that other sites cause.

@@ -24,4 +24,3 @@ pub use format::FORMAT_VERSION;
 pub use log_store::{LogPosition, LogStore};
 pub use snapshot_file::{decode_snapshot, encode_snapshot};
 pub use state_machine::{Raft, ResponseSlot, StateMachine, restore_application};
-

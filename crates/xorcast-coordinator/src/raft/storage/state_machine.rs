@@ -16,8 +16,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 use xorcast_proto::wire::{decode_message, encode_message};
 
-use super::snapshot_file::SnapshotFile;
 use super::format::{FORMAT_VERSION, describe_error};
+use super::snapshot_file::SnapshotFile;
 use crate::raft::types::{Application, Batch, LogId, Snapshot, SnapshotMeta, StateEncoder, TypeConfig};
 
 pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
