@@ -39,7 +39,9 @@ Accepting the old key for acceptances during their hour of grace would be faster
 Late and postponed requests outlive their entry in the state, so a planner signs a resumed acceptance again. A phone that
 sleeps through both gets an error that tells it to request again.
 
-Manifests went in one request, which exceeded 64 MiB from about 1,400 clips. They now go in pages of about 8 MB.
+Manifests went in one request, which exceeded 64 MiB from about 1,400 clips. They now go in pages of about 8 MB. With
+10,000 clips and their low renditions, on a busy machine, `keys rotate` took 12 s, `keys retire` 46 s, the backup of 132 MB
+1.5 s and its restore 2.3 s.
 
 ## Restore
 

@@ -96,10 +96,16 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
 }
 
 fn list_incompatible_servers(role: &str, survey: &Survey) -> impl Iterator<Item = Problem> {
-    let indexes = (0..survey.0.len()).filter(|&index| matches!(survey.0[index], Err(SampleError::Incompatible)));
-    indexes.map(move |index| Problem {
-        summary: format!("The release of {role} {index} has another protocol, so it takes no part in the cluster"),
-        remedy: format!("Install the same release on {role} {index} as on the other servers"),
+    survey.0.iter().enumerate().filter_map(move |(index, sample)| match sample.as_ref().err()? {
+        SampleError::Unreachable => None,
+        SampleError::Incompatible => Some(Problem {
+            summary: format!("The release of {role} {index} has another protocol, so it takes no part in the cluster"),
+            remedy: format!("Install the same release on {role} {index} as on the other servers"),
+        }),
+        SampleError::Untrusted => Some(Problem {
+            summary: format!("The keys of {role} {index} have been retired, or are those of another cluster"),
+            remedy: format!("Copy the current cluster.toml and secrets to {role} {index}, and restart it"),
+        }),
     })
 }
 

@@ -12,7 +12,8 @@ use tokio::time::sleep;
 use xorcast_proto::Timestamp;
 
 use crate::{
-    Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, measure_system_clock_offset,
+    Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, is_other_authority,
+    measure_system_clock_offset,
 };
 
 /// The path of a [`NodeReport`]. It needs no token, because a report holds nothing secret.
@@ -98,13 +99,17 @@ pub enum SampleError {
     Unreachable,
     /// The server answers with something other than this release's report.
     Incompatible,
+    /// The server's certificate is from an authority that has been retired, or is of another cluster.
+    Untrusted,
 }
 
 impl NodeSample {
     pub async fn fetch(client: &Client, address: &Address) -> Result<Self, SampleError> {
         let sent_at = get_timestamp();
         let request = client.get(address.format_url(NODE_REPORT_PATH)).timeout(REQUEST_TIMEOUT);
-        let response = request.send().await.map_err(|_| SampleError::Unreachable)?;
+        let response = request.send().await.map_err(|error| {
+            if is_other_authority(&error) { SampleError::Untrusted } else { SampleError::Unreachable }
+        })?;
         let clock_error_s = get_timestamp().seconds_since(sent_at) / 2.0;
         let body = response.bytes().await.map_err(|_| SampleError::Unreachable)?;
         let report: NodeReport = serde_json::from_slice(&body).map_err(|_| SampleError::Incompatible)?;

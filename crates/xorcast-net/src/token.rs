@@ -88,7 +88,7 @@ pub enum TokenError {
     Missing,
     #[error("the token is malformed")]
     Malformed,
-    #[error("the token was not issued by this cluster")]
+    #[error("the token was not issued by this cluster, or its key has been retired")]
     InvalidSignature,
     #[error("the token has expired")]
     Expired,

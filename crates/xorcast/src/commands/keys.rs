@@ -12,7 +12,7 @@ use xorcast_proto::ContentId;
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::ConfigChange;
-use crate::wait_arguments::WaitArguments;
+use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
 /// Holds the new keys until the cluster trusts them, so that an interrupted rotation continues with the same ones.
 const PENDING_DIRECTORY: &str = "pending-keys";
@@ -120,10 +120,13 @@ async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
 /// Signs the stored manifests with the origins' current key, one page at a time.
 async fn replace_signatures(change: &ConfigChange<'_>, setup: &ClusterSetup) -> anyhow::Result<()> {
     let (origin_key, mut first_content) = (setup.config.trust.origin_key, ContentId(0));
+    let (report_wait, mut manifest_count) = (create_wait_reporter(), 0);
     loop {
+        report_wait(&format!("waiting for the stored manifests to get new signatures ({manifest_count} done)"));
         let mut manifests = change.client.list_manifests(first_content).await?;
         let Some((last_content, _)) = manifests.last() else { return Ok(()) };
         first_content = ContentId(last_content.0 + 1);
+        manifest_count += manifests.len();
         manifests.retain(|(_, signed)| origin_key.without_previous_key().verify(signed).is_err());
         for (_, signed) in &mut manifests {
             *signed = setup.origin.signing_key.sign(origin_key.verify(signed)?.clone());

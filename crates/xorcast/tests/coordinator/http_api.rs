@@ -34,7 +34,8 @@ fn assert_rejected<T>(result: Result<T, ApiError>, expected_status: u16, expecte
 /// Reads the rows of the form "| `METHOD /path` | scope | ..." in the documentation.
 fn list_documented_endpoints() -> Vec<(String, &'static str)> {
     let parse_row = |line: &'static str| {
-        let (request_line, remainder) = line.strip_prefix("| `")?.split_once("` | ")?;
+        let (request_line, remainder) = line.strip_prefix("| `")?.split_once('`')?;
+        let remainder = remainder.trim_start_matches('*').strip_prefix(" | ")?;
         let request_line = request_line.replace("{phone_id}", "1").replace("{token_id}", "1");
         request_line.contains(" /").then_some((request_line, remainder.split_once(" |")?.0))
     };
@@ -56,14 +57,16 @@ async fn each_endpoint_admits_only_valid_tokens_of_its_documented_scope() -> Res
         (Some(revoked_token), "revoked"),
     ];
     let included_scopes = [
-        (Scope::Operator, "operator editor viewer"),
+        (Scope::Operator, "operator editor viewer phone-issuer"),
+        (Scope::Recovery, "operator editor viewer phone-issuer"),
+        (Scope::PhoneIssuer, "phone-issuer"),
         (Scope::Editor, "editor viewer"),
         (Scope::Viewer, "viewer"),
         (Scope::Origin, "origin viewer"),
         (Scope::Phone(PhoneId(1)), ""),
     ];
     let endpoints = list_documented_endpoints();
-    assert!(endpoints.len() >= 20);
+    assert!(endpoints.len() >= 35);
     for (request_line, required_scope) in endpoints {
         if required_scope == "none" {
             assert_eq!(send_request(&cluster, None, &request_line, "").await?.0, 200, "{request_line}");

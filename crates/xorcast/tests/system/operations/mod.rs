@@ -198,7 +198,9 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
         expect_error 'a retired one' xorcast origin --secrets first/secrets/origin.toml
         expect_error 'another key than `trust.origin_key`' xorcast restore first.backup --data-directory restored
 
-        # This phone was off during the rotation.
+        # This origin and this phone were off during the rotation.
+        stop_process ${origin_pids[1]}; start_origin 1 --config first/cluster.toml
+        wait_for_status 'Problem: The keys of origin 1 have been retired'
         cp uncached.token offline.token; online_pid=$phone_pid
         phone=offline start_phone --config first/cluster.toml --no-radio
         wait_until 'grep "error.*the configuration is outdated" offline.events'
