@@ -8,14 +8,13 @@ use super::Mp4Error;
 
 /// The children of a container box.
 pub(super) struct Container<'a> {
-    kind: FourCC,
-    body: &'a [u8],
-    children: Vec<(FourCC, &'a [u8])>,
+    pub(super) kind: FourCC,
+    pub(super) children: Vec<(FourCC, &'a [u8])>,
 }
 
 impl<'a> Container<'a> {
-    pub(super) fn parse(kind: FourCC, whole_body: &'a [u8]) -> Result<Self, Mp4Error> {
-        let (mut children, mut body) = (Vec::new(), whole_body);
+    pub(super) fn parse(kind: FourCC, mut body: &'a [u8]) -> Result<Self, Mp4Error> {
+        let mut children = Vec::new();
         // QuickTime can end a container with 4 zero bytes.
         while body.len() >= 8 {
             let header = Header::decode(&mut body).map_err(|cause| Mp4Error::InvalidBox { kind, cause })?;
@@ -24,12 +23,7 @@ impl<'a> Container<'a> {
             children.push((header.kind, child));
             body = rest;
         }
-        Ok(Self { kind, body: whole_body, children })
-    }
-
-    /// Returns the position of a descendant's `body` in this box's body.
-    pub(super) fn locate_descendant(&self, body: &[u8]) -> u64 {
-        (body.as_ptr().addr() - self.body.as_ptr().addr()) as u64
+        Ok(Self { kind, children })
     }
 
     pub(super) fn list_bodies(&self, kind: FourCC) -> impl Iterator<Item = &'a [u8]> {

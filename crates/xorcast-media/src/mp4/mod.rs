@@ -1,10 +1,11 @@
 //! Walks the top-level boxes of an MP4 or MOV file, and records when a player reads each part.
 
 mod boxes;
+mod defragment;
 mod error;
 mod fragment;
-mod fragment_index;
 mod recorder;
+mod sample_table;
 mod track;
 
 use std::collections::BTreeMap;
@@ -12,9 +13,9 @@ use std::io::{Read, Seek};
 use std::time::Duration;
 
 use boxes::{Container, decode_box};
+pub use defragment::Edit;
 pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
-use fragment::{Fragment, read_fragment};
-pub use fragment_index::Edit;
+use fragment::read_fragment;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
 use track::{Track, read_handler};
@@ -30,9 +31,6 @@ const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
 /// Boxes that only fill space. Players seek past them.
 const PADDING_KINDS: [FourCC; 3] = [FourCC::new(b"free"), FourCC::new(b"skip"), FourCC::new(b"wide")];
-/// Boxes that only describe how fragments are stored or were produced. A new index replaces them.
-const SEGMENT_KINDS: [FourCC; 5] =
-    [Sidx::KIND, Mfra::KIND, FourCC::new(b"ssix"), FourCC::new(b"styp"), FourCC::new(b"prft")];
 
 #[derive(Clone, Copy)]
 struct TopLevelBox {
@@ -91,16 +89,15 @@ pub(crate) fn read_movie(
     let mut movie: Option<Movie> = None;
     // A player that opens the file reads every box but the media data. Only an index of all fragments stops it early.
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
-    let (mut fragments, mut essential_end, mut moov_bytes) = (Vec::<Fragment>::new(), 0, 0);
+    let (mut moov_offset, mut moov_body, mut has_unindexed_fragment) = (0, Vec::new(), false);
     while position < size_bytes {
         let allows_trailer = movie.as_ref().is_some_and(|movie| !movie.is_fragmented());
         let current = read_header(file, position, size_bytes, allows_trailer)?;
         let TopLevelBox { kind, start, body_start, end } = current;
         match (kind, &mut movie) {
             (Moov::KIND, None) => {
-                moov_bytes = end - start;
-                let body = read_body(file, current)?;
-                let moov = Container::parse(kind, &body)?;
+                (moov_offset, moov_body) = (start, read_body(file, current)?);
+                let moov = Container::parse(kind, &moov_body)?;
                 // Old QuickTime files compress their tables. They play, but their layout stays unknown.
                 if moov.list_bodies(FourCC::new(b"cmov")).next().is_some() {
                     return Ok(media_type.into());
@@ -111,8 +108,8 @@ pub(crate) fn read_movie(
                 let body = read_body(file, current)?;
                 recorder.earliest_time = Duration::MAX;
                 let moof = Container::parse(kind, &body)?;
-                let fragment = read_fragment(&moof, start..body_start, tracks, fragment_defaults, &mut recorder)?;
-                fragments.push(Fragment { prefix_start: essential_end, ..fragment });
+                read_fragment(&moof, start, tracks, fragment_defaults, &mut recorder)?;
+                has_unindexed_fragment |= !indexed_range.contains(&start);
                 box_time = if recorder.earliest_time == Duration::MAX { box_time } else { recorder.earliest_time };
             }
             (Sidx::KIND, Some(_)) => {
@@ -127,10 +124,6 @@ pub(crate) fn read_movie(
                 }
             }
             _ => {}
-        }
-        if !PADDING_KINDS.contains(&kind) && !SEGMENT_KINDS.contains(&kind) {
-            essential_end = end;
-            fragments.last_mut().into_iter().for_each(|fragment| fragment.end = end);
         }
         let is_skipped = kind == Mdat::KIND || PADDING_KINDS.contains(&kind);
         let time = if indexed_range.contains(&start) { box_time } else { Duration::ZERO };
@@ -153,14 +146,14 @@ pub(crate) fn read_movie(
         Duration::ZERO => Ok(media_type.into()),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
-            let early_bytes = moov_bytes + recorder.order.count_sample_bytes(SLOW_START_DURATION);
+            let early_bytes = moov_body.len() as u64 + recorder.order.count_sample_bytes(SLOW_START_DURATION);
             let (playback, is_in_file_order) = recorder.order.build_playback(geometry, duration);
             let first_bytes = u64::from(playback.segments[0].source_piece_count - 1) * geometry.piece_bytes();
             let is_first_segment_large = first_bytes > SMALL_SEGMENT_BYTES.max(early_bytes);
-            let is_indexed = fragments.first().is_none_or(|first| indexed_range.contains(&first.offset));
-            let plan_index = || fragment_index::plan_index(&movie.tracks, &fragments, size_bytes);
+            let moov = Container::parse(Moov::KIND, &moov_body)?;
+            let plan_edits = || defragment::plan_edits(&moov, moov_offset, &movie.tracks, size_bytes);
             Ok(Media {
-                index_edits: (!is_indexed).then(plan_index).flatten(),
+                index_edits: has_unindexed_fragment.then(plan_edits).flatten(),
                 media_type,
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)

@@ -21,8 +21,16 @@ pub(super) struct Track {
     edited_duration: Option<Duration>,
     /// The sum of the durations of the samples so far, in ticks.
     pub(super) decode_time: u64,
-    /// The end of the last sample that the `moov` box describes.
-    pub(super) table_samples_end: u64,
+    /// The decode time that the file states for the first sample, in ticks.
+    pub(super) first_decode_time: u64,
+    pub(super) fragment_runs: Vec<FragmentRun>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FragmentRun {
+    pub(super) samples: SampleRun,
+    pub(super) is_sync: bool,
+    pub(super) description_index: u32,
 }
 
 /// Samples of equal size and duration that are adjacent in the file and in time.
@@ -55,7 +63,8 @@ impl Track {
             is_delayed: false,
             edited_duration: None,
             decode_time: 0,
-            table_samples_end: 0,
+            first_decode_time: 0,
+            fragment_runs: Vec::new(),
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
             // Players ignore an edit list that they cannot read.
@@ -92,6 +101,23 @@ impl Track {
         Ok(end)
     }
 
+    /// Applies the decode time that a fragment states. After a gap, such as dropped frames, the last sample lasts longer.
+    pub(super) fn set_decode_time(&mut self, ticks: u64) {
+        if self.decode_time == 0 {
+            self.first_decode_time = ticks;
+        }
+        let decode_time = ticks.saturating_sub(self.first_decode_time);
+        let Some(last) = self.fragment_runs.last_mut().filter(|_| decode_time != self.decode_time) else { return };
+        let last_ticks = i128::from(last.samples.sample_ticks) + i128::from(decode_time) - i128::from(self.decode_time);
+        let Ok(sample_ticks) = u32::try_from(last_ticks) else { return };
+        last.samples.count -= 1;
+        let offset = last.samples.offset + u64::from(last.samples.count) * u64::from(last.samples.sample_bytes);
+        let extended = FragmentRun { samples: SampleRun { offset, count: 1, sample_ticks, ..last.samples }, ..*last };
+        self.fragment_runs.pop_if(|last| last.samples.count == 0);
+        self.fragment_runs.push(extended);
+        self.decode_time = decode_time;
+    }
+
     fn apply_edits(&mut self, edits: &Elst, movie_timescale: u32) {
         let mut movie_ticks = 0_u64;
         // A delay at the start is ignored, so that the first segment holds the start of every track.
@@ -124,10 +150,7 @@ impl Track {
     }
 
     fn read_sample_tables(&mut self, stbl: &Container, recorder: &mut SampleRecorder) -> Result<(), Mp4Error> {
-        let chunk_offsets = match stbl.find_box::<Co64>()? {
-            Some(table) => table.entries,
-            None => stbl.require_box::<Stco>()?.entries.into_iter().map(u64::from).collect(),
-        };
+        let chunk_offsets = read_chunk_offsets(stbl)?;
         let (chunks, durations) = (stbl.require_box::<Stsc>()?.entries, stbl.require_box::<Stts>()?.entries);
         let composition_offsets = stbl.find_box::<Ctts>()?.unwrap_or_default().entries;
         let composition_offset = composition_offsets.iter().map(|entry| entry.sample_offset).min().unwrap_or(0);
@@ -148,7 +171,6 @@ impl Track {
                 let count = remaining_count.min(size_count).min(duration_count);
                 let run = SampleRun { offset, count, sample_bytes, sample_ticks, composition_offset };
                 offset = self.append_samples(run, recorder)?;
-                self.table_samples_end = self.table_samples_end.max(offset);
                 sizes.consume_values(count);
                 durations.consume_values(count);
                 remaining_count -= count;
@@ -159,6 +181,13 @@ impl Track {
             None => Ok(()),
         }
     }
+}
+
+pub(super) fn read_chunk_offsets(stbl: &Container) -> Result<Vec<u64>, Mp4Error> {
+    Ok(match stbl.find_box::<Co64>()? {
+        Some(table) => table.entries,
+        None => stbl.require_box::<Stco>()?.entries.into_iter().map(u64::from).collect(),
+    })
 }
 
 /// Returns a track's kind. The rest of the `hdlr` box is a name, whose encoding varies.

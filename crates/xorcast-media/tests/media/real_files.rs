@@ -167,7 +167,9 @@ fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
         "-movflags empty_moov+separate_moof+skip_trailer -frag_duration 500000",
         "-movflags dash -frag_duration 500000",
         "-movflags empty_moov+frag_every_frame",
-        "-f ismv",
+        "-f ismv -frag_duration 500000",
+        "-movflags cmaf+delay_moov -frag_duration 500000",
+        "-movflags empty_moov+frag_discont -frag_duration 500000 -output_ts_offset 1000",
     ] {
         run_program("ffmpeg", directory, &format!("-y -i source.mp4 -c copy {options} plain.mp4"));
         let mut bytes = std::fs::read(directory.join("plain.mp4")).unwrap();
@@ -177,27 +179,33 @@ fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
         std::fs::write(directory.join("indexed.mp4"), &bytes).unwrap();
         let media = probe_bytes(&bytes).unwrap();
         assert_eq!((media.index_edits, media.has_slow_start), (None, false), "{options}");
-        for seek in ["-ss 0", "-ss 3.9 -t 1", "-ss 13.3 -t 1"] {
-            let [plain, indexed] = ["plain", "indexed"].map(|name| {
-                let options = format!("{seek} -i {name}.mp4 -c copy -f framecrc -");
-                let frames = run_program("ffmpeg", directory, &options);
-                // How many audio packets precede the target differs, and so can the duration of a fragment's last one.
-                let remove_duration = |line: &str| {
-                    Vec::from_iter(line.split(',').enumerate().filter(|(index, _)| *index != 3).map(|(_, field)| field))
-                        .concat()
-                };
-                frames
-                    .lines()
-                    .filter(|line| !(line.starts_with("1,") && line.contains(" -")))
-                    .map(remove_duration)
-                    .collect::<Vec<_>>()
-            });
-            assert!(plain.len() > 60 && plain == indexed, "{options} {seek}");
+        let [plain, indexed] = ["plain", "indexed"].map(|name| {
+            let options = format!("-show_entries packet=stream_index,pts_time,size,pos,flags -of csv=p=0 {name}.mp4");
+            let text = run_program("ffprobe", directory, &options);
+            let mut packets: Vec<Vec<_>> =
+                text.lines().filter(|line| !line.is_empty()).map(|line| line.split(',').collect()).collect();
+            packets.sort_by_key(|fields| fields[3].parse::<u64>().unwrap());
+            let start_s: f64 = packets[0][1].parse().unwrap();
+            let convert_packet = |fields: &Vec<&str>| {
+                (
+                    fields[1].parse::<f64>().unwrap() - start_s,
+                    [fields[0], fields[2], fields[3], &fields[4][..1]].join(","),
+                )
+            };
+            packets.iter().map(convert_packet).collect::<Vec<_>>()
+        });
+        assert!(plain.len() > 1300 && plain.len() == indexed.len(), "{options}");
+        // In fragments, ffmpeg delays a track with negative composition offsets by the lowest one, here 2 frames.
+        let max_error_s = if options.contains("ismv") || options.contains("cmaf") { 0.082 } else { 0.002 };
+        for (plain, indexed) in plain.iter().zip(&indexed) {
+            assert!(
+                (plain.0 - indexed.0).abs() < max_error_s && plain.1 == indexed.1,
+                "{options}: {plain:?}, {indexed:?}"
+            );
         }
         let manifest = build_manifest(&bytes);
-        // The fragments of the ismv file last 4 s.
-        let max_bytes = manifest.size_bytes / if options == "-f ismv" { 5 } else { 10 };
-        assert!(manifest.get_segment_range(0).end < max_bytes, "{options}");
+        assert!((manifest.playback.as_ref().unwrap().duration.as_secs_f64() - 20.0).abs() < 0.15, "{options}");
+        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 10, "{options}");
         assert_ffmpeg_starts(directory, "indexed.mp4", bytes, &manifest);
     }
 }
