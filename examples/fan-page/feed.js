@@ -1,157 +1,206 @@
 // A video feed on a phone's gateway. The app allows this page's origin, and opens it with #gateway=GATEWAY_URL.
 
+import { playClip } from "./player.js";
+
 /**
  * @typedef {object} CatalogClip
  * @property {string} clip_id
+ * @property {number} publication_index
  * @property {string | null} title
  * @property {number | null} duration_s
- * @property {number} size_bytes
  * @property {string} media_type
  * @property {string | null} poster_url
  */
 
-/**
- * @typedef {{event: "accepted", url: string, rendition: "original" | "low", size_bytes: number}
- *   | {event: "readable", stream_bytes: number}
- *   | {event: "completed", sources: Record<keyof typeof SOURCE_NAMES, number>}
- *   | {event: "failed", message: string}} StreamEvent
- */
+/** @typedef {{element: HTMLButtonElement, clip: CatalogClip, isNew: boolean}} Card */
 
-const SOURCE_NAMES = {
-  cache: "this phone's cache",
-  xor: "XORs of peers",
-  plain: "peers, uncoded",
-  origin: "the server",
-};
-const PLAYABLE_TYPES = ["video/mp4", "video/quicktime", "video/webm", "video/matroska"];
+const RETRY_DELAY_MS = 2000;
+const HLS_TYPE = "application/vnd.apple.mpegurl";
 
-const gatewayUrl = new URLSearchParams(location.hash.slice(1)).get("gateway");
-const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
-const [feed, statusLine, sourcesLine] = ["feed", "status", "sources"].map(
+const gatewayUrl = new URLSearchParams(location.hash.slice(1)).get("gateway") ?? "";
+const [feed, feedStatus, nextButton, showNewButton] = ["feed", "feed-status", "next", "show-new"].map(
   (id) => /** @type {HTMLElement} */ (document.getElementById(id)),
 );
-// Aborting a stream releases its version, and cancels its download.
-let currentStream = new AbortController();
+/** @type {Map<string, Card>} By clip ID. A card keeps its element, and with it the focus and the scroll position. */
+const cards = new Map();
+/** @type {Card | undefined} */
+let currentCard;
+// The clips of the first synchronized listing are not marked as new.
+let hasFirstListing = false;
 
 /**
- * @param {Response} response
- * @returns {AsyncGenerator<StreamEvent>}
- */
-async function* readEvents(response) {
-  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
-  let pendingText = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = (pendingText + chunk.value).split("\n");
-    pendingText = lines.pop() ?? "";
-    yield* lines.map((line) => JSON.parse(line));
-  }
-}
-
-/**
- * @param {number} share
+ * @param {number} durationS
  * @returns {string}
  */
-function formatPercent(share) {
-  return `${Math.round(100 * share)}%`;
+function formatDuration(durationS) {
+  const seconds = Math.round(durationS);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }
 
 /**
- * @param {CatalogClip} clip
- * @param {AbortSignal} signal
- * @returns {Promise<void>}
+ * @param {string} tagName
+ * @param {object} properties
+ * @returns {HTMLElement}
  */
-async function playClip(clip, signal) {
-  const [tappedAt, title] = [performance.now(), clip.title ?? clip.clip_id];
-  video.removeAttribute("src");
-  video.load();
-  statusLine.textContent = `${title}: requested`;
-  sourcesLine.textContent = "";
-  const url = `${gatewayUrl}/streams/${encodeURIComponent(clip.clip_id)}?allows_low_rendition=true`;
-  const response = await fetch(url, { signal });
-  if (!response.ok) {
-    const retryAfter = response.headers.get("Retry-After");
-    throw new Error(`${(await response.text()).trim()}${retryAfter ? `; try again in ${retryAfter} s` : ""}`);
-  }
-  let sizeBytes = 0;
-  for await (const event of readEvents(response)) {
-    if (event.event === "accepted") {
-      sizeBytes = event.size_bytes;
-      const showStartupTime = () => {
-        const startupMs = Math.round(performance.now() - tappedAt);
-        statusLine.textContent = `${title}: started in ${startupMs} ms, ${event.rendition} rendition`;
-      };
-      video.addEventListener("playing", showStartupTime, { once: true, signal });
-      video.src = event.url;
-      video.autoplay = true;
-    } else if (event.event === "readable") {
-      sourcesLine.textContent = `${formatPercent(event.stream_bytes / sizeBytes)} verified`;
-    } else if (event.event === "completed") {
-      const parts = Object.entries(event.sources).map(([source, byteCount]) => {
-        return `${formatPercent(byteCount / sizeBytes)} from ${SOURCE_NAMES[/** @type {"xor"} */ (source)]}`;
-      });
-      sourcesLine.textContent = parts.join(" · ");
-    } else {
-      throw new Error(event.message);
-    }
-  }
+function createElement(tagName, properties) {
+  return Object.assign(document.createElement(tagName), properties);
 }
 
 /**
- * @param {CatalogClip} clip
- * @returns {HTMLButtonElement}
+ * @param {string | null} url
+ * @returns {HTMLElement}
  */
-function createCard(clip) {
-  const card = document.createElement("button");
-  const poster = clip.poster_url
-    ? Object.assign(new Image(), { loading: "lazy", alt: "", src: clip.poster_url })
-    : Object.assign(document.createElement("span"), { className: "placeholder" });
-  const details = document.createElement("small");
-  const duration = clip.duration_s ? `${Math.round(clip.duration_s)} s · ` : "";
-  details.textContent = `${duration}${(clip.size_bytes / 1e6).toFixed(1)} MB`;
-  card.dataset.clipId = clip.clip_id;
-  card.append(poster, clip.title ?? clip.clip_id, details);
-  card.addEventListener("click", () => {
-    currentStream.abort();
-    currentStream = new AbortController();
-    playClip(clip, currentStream.signal).catch(showError);
+function createPoster(url) {
+  const placeholder = createElement("span", { className: "placeholder" });
+  if (!url) {
+    return placeholder;
+  }
+  const image = createElement("img", { loading: "lazy", alt: "", src: url });
+  // A poster that is not stored on the phone is unavailable while the phone is offline.
+  image.addEventListener("error", () => {
+    image.replaceWith(placeholder);
+    setTimeout(() => placeholder.isConnected && placeholder.replaceWith(createPoster(url)), 5 * RETRY_DELAY_MS);
   });
+  return image;
+}
+
+/**
+ * @param {Card} card
+ * @returns {void}
+ */
+function renderCard({ element, clip, isNew }) {
+  const title = createElement("span", { className: "card-title", textContent: clip.title ?? clip.clip_id });
+  title.prepend(isNew ? createElement("mark", { textContent: "New" }) : "");
+  const duration = createElement("small", { textContent: clip.duration_s ? formatDuration(clip.duration_s) : "" });
+  element.replaceChildren(createPoster(clip.poster_url), title, duration);
+}
+
+/**
+ * @param {Card | undefined} card
+ * @returns {Card | undefined}
+ */
+function findNextCard(card) {
+  const element = card?.element.isConnected ? card.element.nextElementSibling : feed.firstElementChild;
+  return [...cards.values()].find((other) => other.element === element);
+}
+
+/**
+ * @param {Card} card
+ * @returns {void}
+ */
+function selectCard(card) {
+  currentCard?.element.removeAttribute("aria-current");
+  currentCard = card;
+  card.isNew = false;
+  card.element.querySelector("mark")?.remove();
+  card.element.setAttribute("aria-current", "true");
+  playClip(gatewayUrl, card.clip);
+  nextButton.hidden = !findNextCard(card);
+  card.element.scrollIntoView({ block: "nearest" });
+}
+
+/**
+ * @param {CatalogClip} clip
+ * @returns {Card}
+ */
+function updateCard(clip) {
+  const previous = cards.get(clip.clip_id);
+  if (previous && JSON.stringify(describeCard(previous.clip)) === JSON.stringify(describeCard(clip))) {
+    return previous;
+  }
+  const card = previous ?? { element: document.createElement("button"), clip, isNew: hasFirstListing };
+  if (!previous) {
+    cards.set(clip.clip_id, card);
+    card.element.dataset.clipId = clip.clip_id;
+    card.element.addEventListener("click", () => selectCard(card));
+    showNewButton.hidden &&= !card.isNew || feed.scrollTop === 0;
+  }
+  card.clip = clip;
+  renderCard(card);
   return card;
 }
 
-/** @returns {Promise<void>} */
-async function renderFeed() {
-  /** @type {{clips: CatalogClip[]}} */
-  const { clips } = await (await fetch(`${gatewayUrl}/catalog`)).json();
-  feed.replaceChildren(...clips.filter((clip) => PLAYABLE_TYPES.includes(clip.media_type)).map(createCard));
+/**
+ * @param {CatalogClip} clip
+ * @returns {unknown[]}
+ */
+function describeCard(clip) {
+  return [clip.title, clip.duration_s, clip.poster_url];
 }
 
 /**
- * @param {Error} error
- * @returns {void}
+ * A new clip goes to the top. Any other keeps its position, also when it is replaced.
+ * @returns {Promise<void>}
  */
-function showError(error) {
-  if (error.name !== "AbortError") {
-    statusLine.textContent = error.message;
+async function renderFeed() {
+  /** @type {{is_synchronized: boolean, clips: CatalogClip[]}} */
+  const listing = await (await fetch(`${gatewayUrl}/catalog`)).json();
+  const clips = listing.clips.filter((clip) => clip.media_type.startsWith("video/") || clip.media_type === HLS_TYPE);
+  const clipIds = new Set(clips.map((clip) => clip.clip_id));
+  for (const [clipId, card] of cards) {
+    if (!clipIds.has(clipId)) {
+      cards.delete(clipId);
+      card.element.remove();
+    }
+  }
+  for (const clip of clips.sort((left, right) => left.publication_index - right.publication_index)) {
+    const { element } = updateCard(clip);
+    if (!element.isConnected) {
+      feed.prepend(element);
+    }
+  }
+  hasFirstListing ||= listing.is_synchronized;
+  nextButton.hidden = !findNextCard(currentCard);
+  const emptyText = listing.is_synchronized ? "There are no clips yet." : "Connecting to the stadium…";
+  feedStatus.textContent = clips.length > 0 ? "" : emptyText;
+  if (!listing.is_synchronized) {
+    setTimeout(queueRender, RETRY_DELAY_MS);
   }
 }
 
-video.addEventListener("error", () => showError(new Error(`cannot play the clip: ${video.error?.message}`)));
-if (gatewayUrl) {
-  // Renders run one at a time, and the events that arrive during one share the next.
-  let [lastRender, isRenderQueued] = [Promise.resolve(), false];
-  const queueRender = () => {
-    if (!isRenderQueued) {
-      isRenderQueued = true;
-      lastRender = lastRender.then(() => {
-        isRenderQueued = false;
-        return renderFeed().catch(showError);
+let [lastRender, isRenderQueued] = [Promise.resolve(), false];
+
+/**
+ * Renders run one at a time, and the events that arrive during one share the next.
+ * @returns {void}
+ */
+function queueRender() {
+  if (!isRenderQueued) {
+    isRenderQueued = true;
+    lastRender = lastRender.then(() => {
+      isRenderQueued = false;
+      return renderFeed().catch(() => {
+        feedStatus.textContent = "The clips cannot be updated. Trying again…";
       });
-    }
-  };
-  const catalogEvents = new EventSource(`${gatewayUrl}/catalog/events`);
-  for (const name of ["open", "error", "message"]) {
-    catalogEvents.addEventListener(name, queueRender);
+    });
   }
+}
+
+/** @returns {void} */
+function followCatalog() {
+  const events = new EventSource(`${gatewayUrl}/catalog/events`);
+  events.addEventListener("open", queueRender);
+  events.addEventListener("message", queueRender);
+  // After some errors, an EventSource does not reconnect by itself.
+  events.addEventListener("error", () => {
+    events.close();
+    queueRender();
+    setTimeout(followCatalog, RETRY_DELAY_MS);
+  });
+}
+
+nextButton.addEventListener("click", () => {
+  const card = findNextCard(currentCard);
+  if (card) {
+    selectCard(card);
+  }
+});
+showNewButton.addEventListener("click", () => feed.scrollTo({ top: 0, behavior: "smooth" }));
+feed.addEventListener("scroll", () => {
+  showNewButton.hidden ||= feed.scrollTop === 0;
+});
+if (gatewayUrl) {
+  followCatalog();
 } else {
-  showError(new Error("the page's URL has no gateway; expected #gateway=GATEWAY_URL"));
+  feedStatus.textContent = "Open this page from the app. Its URL needs #gateway=GATEWAY_URL.";
 }

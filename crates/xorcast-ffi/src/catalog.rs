@@ -29,9 +29,12 @@ pub struct CatalogClip {
     pub starts_from_cache: bool,
     /// The original, then any low rendition.
     pub renditions: Vec<CatalogRendition>,
-    /// The gateway's URL of the current version's original.
+    /// The gateway's URL of exactly this version's original. Its first read is a request, and later reads are not.
     pub url: String,
     pub poster_url: Option<String>,
+    /// Greater for a clip that was published or replaced later.
+    #[uniffi(default = 0)]
+    pub publication_index: u32,
 }
 
 #[derive(uniffi::Record)]
@@ -129,6 +132,7 @@ impl From<xorcast_phone::CatalogClip> for CatalogClip {
             renditions: clip.renditions.into_iter().map(convert_rendition).collect(),
             url: clip.url,
             poster_url: clip.poster_url,
+            publication_index: clip.publication_index,
         }
     }
 }

@@ -7,13 +7,19 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
+use axum::serve::Listener;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use xorcast_net::serve_http;
+use xorcast_net::{HttpsListener, TlsIdentity, serve_http};
 use xorcast_phone::Phone;
 
 const DOCUMENT: &str = include_str!("../../../examples/fan-page/index.html");
-const SCRIPT: &str = include_str!("../../../examples/fan-page/feed.js");
+/// Each file's path, media type and content.
+const ASSETS: [(&str, &str, &str); 3] = [
+    ("/feed.js", "text/javascript", include_str!("../../../examples/fan-page/feed.js")),
+    ("/player.js", "text/javascript", include_str!("../../../examples/fan-page/player.js")),
+    ("/style.css", "text/css", include_str!("../../../examples/fan-page/style.css")),
+];
 
 /// Dropping it stops the server.
 pub struct FanPage {
@@ -25,11 +31,22 @@ pub struct FanPage {
 impl FanPage {
     pub async fn start(phone: &Phone) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let origin = format!("http://{}", listener.local_addr()?);
-        phone.allow_web_origin(&origin)?;
-        let router = Router::new()
-            .route("/", get(Html(DOCUMENT)))
-            .route("/feed.js", get(([(CONTENT_TYPE, "text/javascript")], SCRIPT)));
+        Self::serve(phone, &format!("http://{}", listener.local_addr()?), listener)
+    }
+
+    /// Serves the page over HTTPS, as Android's web view does.
+    pub async fn start_https(phone: &Phone, identity: &TlsIdentity) -> Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let origin = format!("https://{}", listener.local_addr()?);
+        Self::serve(phone, &origin, HttpsListener::new(listener, identity)?)
+    }
+
+    fn serve(phone: &Phone, origin: &str, listener: impl Listener) -> Result<Self> {
+        phone.allow_web_origin(origin)?;
+        let mut router = Router::new().route("/", get(Html(DOCUMENT)));
+        for (path, media_type, content) in ASSETS {
+            router = router.route(path, get(([(CONTENT_TYPE, media_type)], content)));
+        }
         let url = format!("{origin}/#gateway={}", phone.get_gateway_url());
         Ok(Self { url, _server: JoinSet::from_iter([serve_http(listener, router, drop, std::future::pending())]) })
     }

@@ -11,6 +11,8 @@ use xorcast_proto::{MediaType, Rendition};
 pub struct CatalogClip {
     pub clip_id: String,
     pub version: u32,
+    /// Greater for a clip that was published or replaced later.
+    pub publication_index: u32,
     pub title: Option<String>,
     #[serde(rename = "duration_s", serialize_with = "serialize_seconds")]
     pub duration: Option<Duration>,

@@ -31,18 +31,18 @@ pub(super) fn start_response(status: StatusCode, content_type: &'static str) -> 
 pub(super) struct HttpError {
     status: StatusCode,
     message: String,
-    header: Option<(HeaderName, String)>,
+    headers: Vec<(HeaderName, String)>,
 }
 
 impl HttpError {
     pub fn new(status: StatusCode, message: impl ToString) -> Self {
         let header = (status == StatusCode::METHOD_NOT_ALLOWED).then(|| (header::ALLOW, ALLOWED_METHODS.to_owned()));
-        Self { status, message: message.to_string(), header }
+        Self { status, message: message.to_string(), headers: Vec::from_iter(header) }
     }
 
     pub fn into_response(self) -> Response {
         let mut builder = start_response(self.status, "text/plain; charset=utf-8");
-        if let Some((name, value)) = self.header {
+        for (name, value) in self.headers {
             builder = builder.header(name, value);
         }
         builder.body(build_full_body(self.message + "\n")).expect(VALID_HEADERS)
@@ -60,8 +60,11 @@ impl From<RequestError> for HttpError {
             RequestError::Failed(DownloadError::Storage(_)) => (StatusCode::INSUFFICIENT_STORAGE, None),
             RequestError::Failed(_) | RequestError::Unauthorized(_) => (StatusCode::BAD_GATEWAY, None),
         };
-        let header = retry_after_s.map(|seconds| (header::RETRY_AFTER, seconds.to_string()));
-        Self { header, ..Self::new(status, error) }
+        let mut headers = Vec::from_iter(retry_after_s.map(|seconds| (header::RETRY_AFTER, seconds.to_string())));
+        if let RequestError::Refused { reason, .. } = error {
+            headers.push((HeaderName::from_static("xorcast-refusal"), reason.as_str().to_owned()));
+        }
+        Self { headers, ..Self::new(status, error) }
     }
 }
 
@@ -135,7 +138,7 @@ fn select_range(request: &Parts, size_bytes: u64, entity_tag: &str) -> Result<Op
     match HttpRange::parse_bytes(value.as_bytes(), size_bytes).as_deref() {
         Ok(&[HttpRange { start, length: length @ 1.. }]) => Ok(Some(start..start + length)),
         Ok([_]) | Err(HttpRangeParseError::NoOverlap) => Err(HttpError {
-            header: Some((header::CONTENT_RANGE, format!("bytes */{size_bytes}"))),
+            headers: vec![(header::CONTENT_RANGE, format!("bytes */{size_bytes}"))],
             ..HttpError::new(
                 StatusCode::RANGE_NOT_SATISFIABLE,
                 format!("the range is outside the clip's {size_bytes} bytes"),

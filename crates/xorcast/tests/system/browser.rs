@@ -24,6 +24,10 @@ pub struct Browser {
 impl Browser {
     /// Starts a browser that emulates a touch screen `width` pixels wide.
     pub async fn start(width: u32) -> Result<Self> {
+        Self::start_with_size(width, 800).await
+    }
+
+    pub async fn start_with_size(width: u32, height: u32) -> Result<Self> {
         // With port 0, chromedriver takes a free IPv6 port, and exits if that port is in use on IPv4.
         let address = reserve_loopback_address()?;
         let mut command = Command::new("chromedriver");
@@ -43,8 +47,12 @@ impl Browser {
         ];
         // Chromium's sandbox does not support the root user.
         arguments.extend((profile_directory.path().metadata()?.uid() == 0).then(|| "--no-sandbox".to_owned()));
-        let emulation = json!({ "deviceMetrics": { "width": width, "height": 800, "touch": true } });
-        let options = json!({ "goog:chromeOptions": { "args": arguments, "mobileEmulation": emulation } });
+        let emulation = json!({ "deviceMetrics": { "width": width, "height": height, "touch": true } });
+        let options = json!({
+            // A test's HTTPS page has a certificate of its cluster's own CA.
+            "acceptInsecureCerts": true,
+            "goog:chromeOptions": { "args": arguments, "mobileEmulation": emulation },
+        });
         let mut browser =
             Self { driver, client: build_loopback_client(), base_url, _profile_directory: profile_directory };
         let session = browser.send_command("", json!({ "capabilities": { "alwaysMatch": options } })).await?;

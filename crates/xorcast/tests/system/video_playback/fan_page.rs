@@ -2,10 +2,14 @@
 
 use std::time::Instant;
 
+use xorcast_harness::ProcessKind;
+
 use super::*;
 
 const TITLE: &str = "<b>Goal</b> & 進球";
 const CLIP_BYTES: u64 = 3_000_000;
+const VIDEO: &str = "document.querySelector('video')";
+const STATUS: &str = "document.getElementById('status').textContent";
 
 async fn publish_video(directory: &Path, clip_id: &str, seed: usize) -> Result<()> {
     let [original, low] = ["mp4", "low.mp4"].map(|extension| format!("videos/{clip_id}.{extension}"));
@@ -33,13 +37,26 @@ async fn wait_for_posters(browser: &Browser, poster_count: usize) -> Result<()> 
     .await
 }
 
-/// Returns the status line once the clip plays or has failed.
-async fn tap_clip(browser: &Browser, clip_id: &str) -> Result<String> {
-    let status = "document.getElementById('status').textContent";
-    let previous_status = browser.evaluate_expression(status).await?;
+/// Returns the status line once the clip plays.
+async fn play_clip(browser: &Browser, clip_id: &str) -> Result<String> {
     browser.tap_element(&format!("[data-clip-id={clip_id}]")).await?;
-    wait_for_condition(browser, &format!("!{status}.endsWith('requested') && {status} != {previous_status}")).await?;
-    Ok(browser.evaluate_expression(status).await?.as_str().context("no status")?.to_owned())
+    wait_for_condition(browser, &format!("{VIDEO}.currentTime > 0 && {STATUS}.startsWith('Started')")).await?;
+    Ok(browser.evaluate_expression(STATUS).await?.as_str().context("no status")?.to_owned())
+}
+
+/// A venue whose origin alone serves a phone without a cache at `origin_mbit_s`.
+async fn start_origin_venue(origin_mbit_s: f64) -> Result<(LocalCluster, Phone)> {
+    let venue = VenueParameters {
+        cell_count: 1,
+        origin_mbit_s,
+        tolerated_cell_outages: 0,
+        tolerated_moving_share: 0.0,
+        ..VenueParameters::reference(50)
+    };
+    let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
+    let phone = Phone::start(cluster.build_app_options(PhoneId(1), 0)).await?;
+    cluster.operator.start_match().await?;
+    Ok((cluster, phone))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -58,9 +75,10 @@ async fn page_lists_plays_seeks_shows_a_highlight_and_falls_back_to_the_low_rend
     browser.open_url(&page.url).await?;
     wait_for_posters(&browser, 2).await?;
     println!("the feed had its posters after {:.2?}", opened_at.elapsed());
-    let status = tap_clip(&browser, "goal").await?;
+    let status = play_clip(&browser, "goal").await?;
     println!("{status}");
-    assert!(status.starts_with(&format!("{TITLE}: started in ")) && status.ends_with("original rendition"), "{status}");
+    assert!(status.ends_with("original quality"), "{status}");
+    assert_eq!(browser.evaluate_expression("document.getElementById('title').textContent").await?, TITLE);
     browser.evaluate_expression("(window.video = document.querySelector('video')).currentTime = 40").await?;
     wait_for_condition(&browser, "!video.seeking && video.currentTime > 40.5").await?;
     wait_for_condition(&browser, "document.getElementById('sources').textContent.includes('from XORs')").await?;
@@ -69,10 +87,101 @@ async fn page_lists_plays_seeks_shows_a_highlight_and_falls_back_to_the_low_rend
     wait_for_posters(&browser, 3).await?;
 
     // No cache holds the highlight, and the origin can serve only the low rendition in time.
-    let status = tap_clip(&browser, "highlight").await?;
+    let status = play_clip(&browser, "highlight").await?;
     println!("{status}");
-    assert!(status.ends_with("low rendition"), "{status}");
+    assert!(status.ends_with("low quality"), "{status}");
     let result = phones[0].request_clip("highlight").wait_for_acceptance().await;
     assert!(matches!(result, Err(xorcast_phone::RequestError::Refused { .. })), "{result:?}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn https_page_plays_eight_pinned_streams_and_its_feed_follows_the_catalog() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, phone) = start_origin_venue(200.0).await?;
+    let directory = cluster.get_directory();
+    for index in 0..9 {
+        encode_video(directory, &format!("clips/clip-{index}.mp4"), index, 50_000, 4, "").await?;
+    }
+    let posters = "-i clips/clip-0.mp4 -frames:v 1 clips/clip-8.png -frames:v 1 -s 32x18 other.png";
+    run_program(directory, "ffmpeg", posters).await?;
+    run_program(directory, XORCAST, "clip publish clips --poster clips").await?;
+    let page = FanPage::start_https(&phone, &cluster.setup.radio.tls).await?;
+    let browser = Browser::start_with_size(320, 568).await?;
+    browser.open_url(&page.url).await?;
+    wait_for_posters(&browser, 1).await?;
+
+    let open_streams = format!(
+        "(async () => {{
+          window.streams = [];
+          for (let index = 0; index < 8; index++) {{
+            const reader = (await fetch('{}/streams/clip-' + index)).body.getReader();
+            const line = new TextDecoder().decode((await reader.read()).value).split('\\n')[0];
+            streams.push({{ reader, url: JSON.parse(line).url }});
+          }}
+        }})()",
+        phone.get_gateway_url()
+    );
+    browser.evaluate_expression(&open_streams).await?;
+    play_clip(&browser, "clip-8").await?;
+    run_program(directory, XORCAST, "clip take-down clip-0").await?;
+    wait_for_condition(&browser, "!document.querySelector('[data-clip-id=clip-0]')").await?;
+    let load_videos = "Promise.all(streams.map(({ url }) => new Promise((oncanplay, onerror) => \
+        Object.assign(document.createElement('video'), { oncanplay, onerror, preload: 'auto', src: url })))).then(() => 0)";
+    browser.evaluate_expression(load_videos).await?;
+
+    // Each card that the keyboard reaches is completely visible below the player.
+    let player_bottom = "document.getElementById('player').getBoundingClientRect().bottom";
+    assert!(browser.evaluate_expression(player_bottom).await?.as_f64().unwrap() < 0.42 * 568.0);
+    for _ in 0..7 {
+        browser.press_keys("\u{e004}").await?;
+        let bounds = "document.activeElement.getBoundingClientRect()";
+        wait_for_condition(&browser, &format!("{bounds}.top >= {player_bottom} && {bounds}.bottom <= 569")).await?;
+    }
+    let describe_focus = "[document.activeElement.dataset.clipId, document.activeElement.getBoundingClientRect().top]";
+    let focus = browser.evaluate_expression(describe_focus).await?;
+    assert_eq!(focus[0], "clip-1");
+    run_program(directory, XORCAST, "clip publish clips/clip-0.mp4 --id z-highlight").await?;
+    wait_for_condition(&browser, "document.querySelector('#feed button').textContent.startsWith('Newz-highlight')")
+        .await?;
+    assert_eq!(browser.evaluate_expression(describe_focus).await?, focus);
+    browser.tap_element("#show-new").await?;
+    wait_for_condition(&browser, "document.getElementById('show-new').hidden").await?;
+    run_program(directory, XORCAST, "clip update clip-8 --poster other.png").await?;
+    wait_for_condition(&browser, "document.images[0].naturalWidth == 32").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_explains_each_failure_and_recovers_by_itself() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (mut cluster, phone) = start_origin_venue(2.0).await?;
+    let directory = &cluster.get_directory().to_owned();
+    encode_video(directory, "clips/goal.mp4", 0, 1_500_000, 8, "").await?;
+    encode_video(directory, "clips/save.mp4", 1, 100_000, 8, "").await?;
+    run_program(directory, "ffmpeg", "-i clips/save.mp4 -t 1 -c:v mpeg2video clips/unsupported.mp4").await?;
+    run_program(directory, XORCAST, "clip publish clips").await?;
+    let page = FanPage::start(&phone).await?;
+    let browser = open_page(&page).await?;
+    browser.wait_for_texts(&["unsupported"]).await?;
+    browser.tap_element("[data-clip-id=unsupported]").await?;
+    browser.wait_for_texts(&["This phone cannot play this clip."]).await?;
+
+    // The servers stop during a download, and then before a request.
+    let servers = [ProcessKind::Origin, ProcessKind::Coordinator].map(|kind| cluster.list_nodes(kind)).concat();
+    play_clip(&browser, "goal").await?;
+    servers.iter().for_each(|&server| cluster.pause_node(server));
+    browser.wait_for_texts(&["The network is slow."]).await?;
+    browser.tap_element("[data-clip-id=save]").await?;
+    browser.wait_for_texts(&["The stadium's network does not answer. Trying again"]).await?;
+    for server in servers {
+        cluster.recover_node(server).await?;
+    }
+    browser.wait_for_texts(&["save", "Started in"]).await?;
+
+    run_program(directory, XORCAST, "phase closed").await?;
+    browser.tap_element("[data-clip-id=goal]").await?;
+    browser.wait_for_texts(&["The match is over"]).await?;
+    phone.stop().await?;
+    browser.tap_element("[data-clip-id=save]").await?;
+    browser.wait_for_texts(&["The connection was lost. Trying again", "The clips cannot be updated."]).await
 }
