@@ -1,6 +1,6 @@
 // A video feed on a phone's gateway. The app allows this page's origin, and opens it with #gateway=GATEWAY_URL.
 
-import { playClip } from "./player.js";
+import { playClip, sendHint } from "./player.js";
 
 /**
  * @typedef {object} CatalogClip
@@ -27,6 +27,7 @@ const cards = new Map();
 let currentCard;
 // The clips of the first synchronized listing are not marked as new.
 let hasFirstListing = false;
+let prefetchedIndex = -1;
 
 /**
  * @param {number} durationS
@@ -85,6 +86,19 @@ function findNextCard(card) {
 }
 
 /**
+ * Prefetches the start of the clip after the current one, or of the first clip before any tap.
+ * @returns {void}
+ */
+function prepareNextCard() {
+  const clip = findNextCard(currentCard)?.clip;
+  nextButton.hidden = !clip;
+  if (clip && clip.publication_index !== prefetchedIndex) {
+    prefetchedIndex = clip.publication_index;
+    sendHint(`${gatewayUrl}/prefetch/${encodeURIComponent(clip.clip_id)}`, "POST");
+  }
+}
+
+/**
  * @param {Card} card
  * @returns {void}
  */
@@ -95,7 +109,7 @@ function selectCard(card) {
   card.element.querySelector("mark")?.remove();
   card.element.setAttribute("aria-current", "true");
   playClip(gatewayUrl, card.clip);
-  nextButton.hidden = !findNextCard(card);
+  prepareNextCard();
   card.element.scrollIntoView({ block: "nearest" });
 }
 
@@ -106,7 +120,7 @@ function selectCard(card) {
 function updateCard(clip) {
   const previous = cards.get(clip.clip_id);
   if (previous && JSON.stringify(describeCard(previous.clip)) === JSON.stringify(describeCard(clip))) {
-    return previous;
+    return Object.assign(previous, { clip });
   }
   const card = previous ?? { element: document.createElement("button"), clip, isNew: hasFirstListing };
   if (!previous) {
@@ -150,7 +164,7 @@ async function renderFeed() {
     }
   }
   hasFirstListing ||= listing.is_synchronized;
-  nextButton.hidden = !findNextCard(currentCard);
+  prepareNextCard();
   const emptyText = listing.is_synchronized ? "There are no clips yet." : "Connecting to the stadium…";
   feedStatus.textContent = clips.length > 0 ? "" : emptyText;
   if (!listing.is_synchronized) {

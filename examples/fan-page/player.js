@@ -44,6 +44,16 @@ function showStatus(text, isProblem) {
 }
 
 /**
+ * Sends a request whose failure does not affect playback.
+ * @param {string} url
+ * @param {"POST" | "DELETE"} method
+ * @returns {void}
+ */
+export function sendHint(url, method) {
+  fetch(url, { method }).catch(() => {});
+}
+
+/**
  * @param {Response} response
  * @returns {AsyncGenerator<StreamEvent>}
  */
@@ -141,10 +151,16 @@ async function playStream(url, state, signal) {
           return `Started in ${state.startupMs} ms, ${event.rendition} quality`;
         }, signal);
         // The gateway takes over the pin when the page has more streams than connections for them.
-        signal.addEventListener("abort", () => fetch(event.url, { method: "DELETE" }).catch(() => {}));
+        signal.addEventListener("abort", () => sendHint(event.url, "DELETE"));
+        // A jump inside the player's own buffer causes no range request, from which the phone could learn of it.
+        video.addEventListener("seeking", () => sendHint(`${event.url}?position_s=${video.currentTime}`, "POST"), {
+          signal,
+        });
         video.src = event.url;
         video.currentTime = state.version === event.version ? state.timeS : 0;
         state.version = event.version;
+        // Unlike autoplay, this does not wait for a full buffer. Failures also fire the error event.
+        video.play().catch(() => {});
       } else if (event.event === "readable") {
         sourcesLine.textContent = `${formatShare(event.stream_bytes)} verified`;
       } else if (event.event === "completed") {

@@ -46,6 +46,8 @@ pub struct ClusterOptions {
     pub trace_frames: bool,
     pub radio_seed: u64,
     pub loss_burst_frames: f64,
+    /// Makes [`LocalCluster::supervise_nodes`] record a server's exit and continue.
+    pub tolerates_exits: bool,
 }
 
 impl ClusterOptions {
@@ -64,6 +66,7 @@ impl ClusterOptions {
             trace_frames: false,
             radio_seed: 1,
             loss_burst_frames: 8.0,
+            tolerates_exits: false,
         }
     }
 }
@@ -85,6 +88,8 @@ pub struct LocalCluster {
     nodes: BTreeMap<NodeId, Node>,
     network: Option<ProxyNetwork>,
     pub(crate) supervisor: Arc<Supervisor>,
+    /// See [`ClusterOptions::tolerates_exits`].
+    pub(crate) tolerated_exits: Vec<anyhow::Error>,
 }
 
 impl LocalCluster {
@@ -142,7 +147,17 @@ impl LocalCluster {
             supervisor: supervisor.clone(),
         });
         let operator = Operator::new(&setup)?;
-        let mut cluster = Self { setup, operator, phone_launcher, options, log_directory, nodes, network, supervisor };
+        let mut cluster = Self {
+            setup,
+            operator,
+            phone_launcher,
+            options,
+            log_directory,
+            nodes,
+            network,
+            supervisor,
+            tolerated_exits: Vec::new(),
+        };
         for kind in ProcessKind::ALL {
             cluster.recover_nodes(kind, false).await?;
         }
@@ -186,10 +201,18 @@ impl LocalCluster {
 
     /// Returns the result of `future`, or an error if a server exits first.
     pub async fn supervise_nodes<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
-        tokio::select! {
-            biased;
-            error = self.wait_for_exit() => Err(error),
-            result = future => result,
+        let mut future = std::pin::pin!(future);
+        loop {
+            let error = tokio::select! {
+                biased;
+                error = self.wait_for_exit() => error,
+                result = &mut future => return result,
+            };
+            if !self.options.tolerates_exits {
+                return Err(error);
+            }
+            tracing::warn!("{error:#}");
+            self.tolerated_exits.push(error);
         }
     }
 

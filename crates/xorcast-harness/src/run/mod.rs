@@ -63,6 +63,8 @@ pub struct RunOptions {
     pub host: Option<HostOptions>,
     /// On several hosts, the cluster configuration sets this instead.
     pub replicas_per_phone: Option<usize>,
+    /// A process that exits before the replay is then handled like one that exits during it: the run continues.
+    pub tolerates_exits: bool,
     pub progress: watch::Sender<Progress>,
 }
 
@@ -77,6 +79,7 @@ impl RunOptions {
             log_filter: None,
             host: None,
             replicas_per_phone: None,
+            tolerates_exits: false,
             progress: watch::Sender::default(),
         }
     }
@@ -135,6 +138,7 @@ impl Run {
             log_filter: options.log_filter.clone(),
             enable_partitions: preflight::has_partitions(&workload),
             trace_frames: options.trace_frames,
+            tolerates_exits: options.tolerates_exits,
             radio_seed: scenario.seed,
             loss_burst_frames: scenario.bus_loss_burst_frames,
             ..ClusterOptions::new(&options.executable, workload.get_venue_parameters(options.scheme))
@@ -161,7 +165,8 @@ impl Run {
             }
         };
         statistics.end_stage(Stage::Startup, &cluster);
-        let (phone_pool, workload, versions) = (PhonePool::default(), Arc::new(workload), Vec::new());
+        let (phone_pool, workload, versions) =
+            (PhonePool::new(options.tolerates_exits), Arc::new(workload), Vec::new());
         Ok(Self { phone_pool, cluster, workload, options, assignment, versions, statistics })
     }
 
@@ -179,6 +184,7 @@ impl Run {
         let stalls = stall_monitor.into_records();
         self.statistics.end_stage(Stage::Halftime, &self.cluster);
         let report = self.write_results(clock, &stalls, &mut exits).await?;
+        exits.splice(..0, self.cluster.tolerated_exits.drain(..));
         if let Some(report) = &report {
             show_report(report);
         }
@@ -233,7 +239,9 @@ impl Run {
             let (mut last_state, mut last_progress_at) = ((0, 0), get_timestamp());
             loop {
                 phone_pool.check_phones()?;
-                let completed_count = phone_pool.count_phones(|phone| phone.is_filled && phone.is_connected);
+                // A phone counts as connected only while all of its replicas run.
+                let completed_count =
+                    phone_pool.count_phones(|phone| phone.is_filled && (phone.is_connected || options.tolerates_exits));
                 options.progress.send_replace(Progress { stage: Stage::Placement, completed_count, total_count });
                 if completed_count == total_count {
                     return Ok(());
@@ -288,12 +296,14 @@ impl Run {
         let wait_for_requests = async {
             loop {
                 phone_pool.check_phones()?;
+                let is_replayed = phone_pool.count_phones(|phone| !phone.has_replayed_all_events) == 0;
                 let completed_count = phone_pool
                     .map_observations(|phone| phone.requests.len() - phone.list_open_requests().count())
                     .sum();
                 options.progress.send_replace(Progress { stage: Stage::Halftime, completed_count, total_count });
-                let is_over = clock.get_time_s() > end_s || (options.host.is_none() && completed_count == total_count);
-                if is_over && phone_pool.count_phones(|phone| !phone.has_replayed_all_events) == 0 {
+                let has_open_requests =
+                    phone_pool.count_phones(|phone| phone.list_open_requests().next().is_some()) > 0;
+                if is_replayed && (clock.get_time_s() > end_s || (options.host.is_none() && !has_open_requests)) {
                     return Ok(());
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -20,9 +20,15 @@ pub struct PhonePool {
     observations: Vec<SharedObservations>,
     tasks: JoinSet<Result<()>>,
     clock: watch::Sender<Option<MatchClock>>,
+    tolerates_exits: bool,
 }
 
 impl PhonePool {
+    /// With `tolerates_exits`, a phone that exits during placement stays out of the run, and does not fail it.
+    pub fn new(tolerates_exits: bool) -> Self {
+        Self { tolerates_exits, ..Self::default() }
+    }
+
     /// Starts the phones, which enrol and fill their caches.
     pub fn start_phones(&mut self, workload: Arc<Workload>, launcher: Arc<PhoneLauncher>, assignment: &HostAssignment) {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -31,8 +37,19 @@ impl PhonePool {
         let context = Arc::new(ReplayContext { host, workload, launcher, fill_permits, clock });
         for (&phone_index, event_indexes) in &assignment.phones {
             let observations = SharedObservations::default();
-            self.tasks
-                .spawn(PhoneReplay::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone()));
+            let replay =
+                PhoneReplay::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone());
+            let tolerant_observations = self.tolerates_exits.then(|| observations.clone());
+            self.tasks.spawn(async move {
+                let (error, observations) = match (replay.await, tolerant_observations) {
+                    (Err(error), Some(observations)) => (error, observations),
+                    (result, _) => return result,
+                };
+                let phone = &mut *observations.lock();
+                (phone.is_filled, phone.has_replayed_all_events) = (true, true);
+                (phone.gateway_url, phone.unexpected_exit) = (None, Some(error));
+                Ok(())
+            });
             self.observations.push(observations);
         }
     }

@@ -16,7 +16,7 @@ use super::body::{Body, VersionReader, build_full_body};
 use crate::{ClipVersion, RequestError};
 
 pub(super) const VALID_HEADERS: &str = "the header values are ASCII";
-pub(super) const ALLOWED_METHODS: &str = "GET, HEAD, DELETE";
+pub(super) const ALLOWED_METHODS: &str = "GET, HEAD, POST, DELETE";
 
 pub(super) type Response = hyper::Response<Body>;
 

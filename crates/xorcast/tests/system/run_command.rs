@@ -6,14 +6,15 @@ use std::path::Path;
 use std::process::{Output, Stdio};
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
 use tokio::process::Command;
-use xorcast_harness::wait_until;
+use xorcast_harness::{Run, RunOptions, wait_until};
 use xorcast_net::{ClusterConfig, ClusterSetup, RadioConfig, Topology, reserve_loopback_address};
 use xorcast_proto::VenueParameters;
 use xorcast_workload::{
-    Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset, ReplayRecord,
-    Workload, check_results, generate_workload, read_records,
+    DEFAULT_SCALE, Event, EventKind, FrameRecord, GeneratorOptions, PlacementStateRecord, PlaybackRecord, Preset,
+    ReplayRecord, Workload, check_results, generate_workload, read_records,
 };
 
 use crate::{XORCAST, acquire_cluster_permit};
@@ -262,4 +263,35 @@ async fn phones_that_are_killed_during_placement_over_the_radio_store_what_the_s
     }
     let frames = read_records::<FrameRecord>(&directory.path().join("results")).unwrap();
     assert!(frames.iter().filter(|frame| frame.time_s < 0.0).count() as u64 > *full_count / 2);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn tolerant_run_reaches_halftime_after_a_replica_and_a_phone_have_died_during_placement() {
+    /// Returns whether it has found a process of `run` with the subcommand `role`.
+    fn kill_process(run_directory: &Path, role: &str) -> bool {
+        let is_selected = |entry: &std::fs::DirEntry| {
+            let text = std::fs::read_to_string(entry.path().join("cmdline")).unwrap_or_default();
+            text.split('\0').nth(1) == Some(role) && text.contains(run_directory.to_str().unwrap())
+        };
+        let entry = std::fs::read_dir("/proc").unwrap().flatten().find(is_selected);
+        let pid = entry.and_then(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+        pid.is_some_and(|pid| rustix::process::kill_process(pid, Signal::KILL).is_ok())
+    }
+
+    let _permit = acquire_cluster_permit().await;
+    let directory = create_workload(|options| options.deadline_s = 10.0);
+    let workload = Workload::load(&directory.path().join("workload"), &[], DEFAULT_SCALE).unwrap();
+    let options = RunOptions { tolerates_exits: true, ..RunOptions::new(XORCAST) };
+    let mut run = Run::start(workload, options).await.unwrap();
+    let (run_directory, mut has_report) = (run.cluster.get_directory().to_owned(), false);
+    assert!(kill_process(&run_directory, "coordinator"));
+    let kill_phone = async {
+        while !kill_process(&run_directory, "phone") {
+            tokio::task::yield_now().await;
+        }
+    };
+    let (result, ()) = tokio::join!(run.execute_and_show(|_| has_report = true), kill_phone);
+    let message = format!("{:#}", result.unwrap_err());
+    assert!(has_report && message.contains("2 error(s)") && message.contains("exited unexpectedly"), "{message}");
 }

@@ -9,19 +9,22 @@ use xorcast_harness::{Run, RunOptions};
 use xorcast_proto::Scheme;
 use xorcast_workload::{DEFAULT_SCALE, GeneratorOptions, Preset, Workload, generate_workload};
 
-use self::feed::Videos;
+use self::feed::{Feed, Videos};
 use crate::harness_command::{HarnessArguments, run_with_progress};
 use crate::replay_command::require_pass;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Keep the venue running after halftime, even after a failure, until Ctrl-C, and print a curl command to try.
+    /// Keep the venue running until Ctrl-C, even if a process exits or a check fails, and print a curl command to try.
     #[arg(long)]
     keep_running: bool,
     /// Publish this directory's videos, print the URL of a page that plays them, and keep the cell loaded until Ctrl-C.
     /// An image that is named like a video is its poster.
     #[arg(long, value_name = "DIRECTORY")]
     clips: Option<PathBuf>,
+    /// A directory of low renditions, named like the videos of --clips [default: their subdirectory `low`, if it exists]
+    #[arg(long, value_name = "DIRECTORY", requires = "clips")]
+    low_rendition: Option<PathBuf>,
     /// Placement and delivery scheme: origin, unicast, multicast, grouped, random or coded.
     #[arg(long, default_value_t)]
     scheme: Scheme,
@@ -35,11 +38,13 @@ pub struct Arguments {
     harness: HarnessArguments,
 }
 
-pub fn run(Arguments { keep_running, clips, scheme, seed, output, harness }: Arguments) -> anyhow::Result<()> {
-    let videos = clips.as_deref().map(Videos::select).transpose()?;
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { keep_running, clips, low_rendition, scheme, seed, output, harness } = arguments;
+    let videos = clips.map(|directory| Videos::select(&directory, low_rendition)).transpose()?;
+    let keeps_running = keep_running || videos.is_some();
     let mut generator_options = GeneratorOptions { seed, ..GeneratorOptions::from_preset(Preset::Demo) };
     if let Some(videos) = &videos {
-        generator_options = videos.fit_venue(generator_options);
+        generator_options = videos.fit_venue(generator_options)?;
     }
     let workload = generate_workload(&generator_options)?;
     if let Some(directory) = &output {
@@ -48,7 +53,8 @@ pub fn run(Arguments { keep_running, clips, scheme, seed, output, harness }: Arg
     let workload = workload.apply_scale(DEFAULT_SCALE)?;
     print_venue(&workload, &generator_options);
     let clip_id = workload.clips[0].id.clone();
-    let options = RunOptions { scheme, trace_frames: true, ..harness.build_options(output)? };
+    let options =
+        RunOptions { scheme, trace_frames: true, tolerates_exits: keeps_running, ..harness.build_options(output)? };
     run_with_progress(options.progress.subscribe(), async {
         let mut run = Run::start(workload.clone(), options).await?;
         let dashboard = xorcast_api::DashboardProxy::start(run.cluster.operator.api.clone(), 0).await?;
@@ -57,31 +63,25 @@ pub fn run(Arguments { keep_running, clips, scheme, seed, output, harness }: Arg
             Some(videos) => Some(videos.start_feed(&run.cluster, &workload).await?),
             None => None,
         };
-        let print_page_url = || feed.iter().for_each(|feed| println!("Fan page: {}\n", feed.page.url));
-        print_page_url();
+        let print_instructions = || feed.iter().for_each(Feed::print_instructions);
+        print_instructions();
         let result = run.execute_and_show(|report| println!("\n{report}")).await;
         let result = result.and_then(|report| require_pass(&report.context("a run on one host returns a report")?));
-        if keep_running || feed.is_some() {
+        if keeps_running {
             let shutdown = xorcast_net::wait_for_shutdown_signal();
             if let Err(error) = &result {
                 eprintln!("error: {error:#}");
             }
             println!("\nThe venue keeps running until Ctrl-C.");
-            print_page_url();
+            print_instructions();
             if let Some(gateway_url) = run.find_gateway_url() {
                 println!(
                     "Request a clip through one phone:\n\n  curl --fail --output clip.bin {gateway_url}/clips/{clip_id}"
                 );
             }
-            let repeat_requests = async {
-                if feed.is_some() {
-                    run.repeat_requests().await;
-                }
-                std::future::pending().await
-            };
             tokio::select! {
                 () = shutdown => {}
-                () = repeat_requests => {}
+                never = run.keep_running(feed.is_some()) => match never {},
             }
         }
         result
