@@ -48,6 +48,9 @@ async fn counts_survive_restarts_and_become_the_next_forecast() -> Result<()> {
         for clip_id in requests {
             phone.request_clip(clip_id).await?;
         }
+        // The phase `placement` would wait for the expiry of a request that a kill leaves open.
+        let is_idle = async || Ok(cluster.operator.api.get_status().await?.open_request_count == 0);
+        wait_until("the end of the requests", Duration::from_secs(60), is_idle).await?;
         phones.push(phone);
     }
     let list_counts = async |cluster: &LocalCluster| -> Result<Vec<(String, u64, u64)>> {
