@@ -29,6 +29,50 @@ the version for as long as its connection is open. It writes the console's event
 
 `<video src>` sends no `Origin`, so an allowed page is recognized by its `Referer` there.
 
+## URLs that pin a version
+
+The catalog handed out `/clips/{id}`. A looping ffmpeg then decoded version 2 with the index of version 1, and 189 of 300
+range requests for a downloaded clip were refused by the phone's rate limit, under the name of another limit.
+
+| Option for the catalog's URL | Result |
+| --- | --- |
+| The stream's URL, admitting on demand | A player's retry after `release()` would start a new download. Rejected. |
+| Bind to whichever version is current at the first read | After an eviction the same URL would give other bytes. Rejected. |
+| `/catalog/versions/{hash}-{content}/…`, admitted at the first read and then pinned by the gateway | Chosen. The content ID separates one file under two IDs. An outdated, unread URL is 404. |
+
+The gateway cannot see the fan leave, so its downloads have no idle timeout: an HLS player pauses 10 s between files. The
+limit of 2 idle downloads bounds what swiping wastes. A takedown releases the pin, because otherwise a removed clip would
+play for another 30 minutes.
+
+Two requests for one version share a URL, and a response was bound to one of them, so cancelling that one truncated the
+other's player. A reader now looks the version up again after an error.
+
+`HEAD` is answered from the listing, which can lag by 4 s. An admission that is cancelled at once would be current, but counts
+as demand and can be refused; it remains only for a clip that the listing lacks.
+
+| Option for more than 5 streams in a page | Result |
+| --- | --- |
+| WebSockets, or explicit pins only | Existing pages still block at the sixth connection |
+| Redirect to further ports | The redirected request has `Origin: null` |
+| End the response at `completed` | 8 open downloads still block, and a disconnect no longer releases |
+| End the oldest response beyond 3, and keep its pin | Chosen. Pages with few streams are unaffected. |
+
+From an HTTPS page, Chromium sends no `Referer` to `http://127.0.0.1`. A media element without one is therefore authorized by the
+secret alone, once the app has allowed any origin; its page cannot read the response.
+
+## The demo's venue
+
+The demo grew its generated clips to the largest video's size, with the reference's ratio of bus to demand (1:3). 40 phones have too few
+concurrent requests for XORs, so the cell was simply overloaded. One run each, largest video 40 MB:
+
+| Generated clips; phones | Bus; origin (Mbit/s) | Halftime served; coded | The 40 MB video |
+| --- | --- | --- | --- |
+| 37 MB; 40 | 48; 7.4 | 60%; 0% | refused |
+| 9.3 MB; 72 | 62; 30 | 100%; 15% | starts in 0.6 s |
+| 9.3 MB; 72 (chosen: the bus has the requests' rate) | 67; 36 | 100%; 0% | starts in 0.5 s; 20 of 20 requests accepted |
+
+The margin costs most of the coding gain that the demo shows. A slower bus would bring back refusals of the largest video.
+
 ## Network changes and sleep
 
 - Netlink would announce changes, but Android denies it to apps. Connecting a UDP socket reveals the source address
