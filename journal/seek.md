@@ -45,3 +45,23 @@ The first version fetched only the original's first segment. In the real cell, h
 no prefetch: p50 0.117 s, against 0.132 s without any (on a machine with a load average above 100). The low rendition adds an eighth of
 the bytes, so both are fetched.
 
+## Results
+
+Reference preset with `--seek-share 0.1`, on the planner of release 0.2.0. Real runs shared a 32-core machine with other work.
+
+| Run | Served without, with seeks | Wait after a seek, p50 and p99 |
+| --- | --- | --- |
+| Simulated, 4 cells, seed 9001 | 88.1%, 87.6% | 0.07 s, 0.11 s |
+| Simulated, 8 cells, seeds 9002 and 9003 | 87.8%, 87.2%; 87.5%, 86.8% | 0.05 s, 0.08 s |
+| Simulated, 1 cell at `--scale 1`, seed 9001 | 89.1%, 88.3% | 0.13 s, 0.24 s |
+| Real, 1 cell at `--scale 100`, seed 9001 | not run, 88.8% | 0.26 s, 0.34 s |
+| `workload stress --preset random --count 300`, every viewer seeking | 86.6%, 85.4%; none late | |
+
+Chromium, with range requests alone, resumed MP4, MKV and HLS clips of 8 MB after 0.15 to 1.1 s (7 seeks in a small loaded cell).
+
+One further phone in that real cell, with low renditions, made 20 requests from 30 s on, cancelled each after 2 s, and prefetched
+the next clip 0.1 s after each request. Playback could start after 0.056 s (p50; at most 0.074 s) and 11 got the original. Without
+prefetches: 0.132 s, and 10.
+
+A seek gets only what rescue grants leave. That planner kept the origin busy with them for a phone without a radio whose clip took 9 s of
+the whole cap, and a seek waited 8.4 s. With rescue grants only at the pace that the deadline needs, it waits 1.7 s.
