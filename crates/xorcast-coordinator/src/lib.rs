@@ -17,6 +17,7 @@ mod catalog_feed;
 mod cell_driver;
 mod context;
 mod coordinator;
+mod heartbeats;
 mod leadership;
 mod mailbox;
 mod metrics;

@@ -1,27 +1,20 @@
-//! Accepts the connections of other replicas, and carries heartbeats in both directions.
+//! Accepts the connections of other replicas.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use xorcast_control::Heartbeat;
-use xorcast_net::{ReplicaAcceptor, accept_connection, get_timestamp};
-use xorcast_proto::ReplicaIndex;
+use xorcast_net::{ReplicaAcceptor, accept_connection};
 use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 
 use crate::context::Context;
-use crate::leadership::count_working_links;
-use crate::peers::{Channel, Connection, Greeting, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
-
-/// A connection that does not confirm a heartbeat within this time is replaced. After a partition, TCP's
-/// retransmission backoff would otherwise keep it silent for many seconds.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::heartbeats::{HeartbeatReceiver, send_heartbeats};
+use crate::peers::{Channel, Greeting, MAX_PEER_MESSAGE_BYTES, receive_from_peer};
 
 /// Moves Raft connections to `raft_runtime`, and serves heartbeat connections on the current one.
 pub async fn serve_peers(
@@ -41,6 +34,10 @@ pub async fn serve_peers(
             }
         });
     }
+    let heartbeats = Arc::new(HeartbeatReceiver::new(context.clone(), heartbeats));
+    if let (Ok(address), heartbeats) = (listener.local_addr(), heartbeats.clone()) {
+        tokio::spawn(async move { heartbeats.receive_datagrams(address).await });
+    }
     let server = Arc::new(PeerServer { context, acceptor, raft_runtime, heartbeats, last_refusal: Mutex::default() });
     loop {
         let (server, (stream, address)) = (server.clone(), accept_connection(&listener).await);
@@ -55,7 +52,7 @@ struct PeerServer {
     context: Arc<Context>,
     acceptor: ReplicaAcceptor,
     raft_runtime: Handle,
-    heartbeats: mpsc::Sender<Heartbeat>,
+    heartbeats: Arc<HeartbeatReceiver>,
     /// A refused replica connects again many times a second. Only a new reason is logged.
     last_refusal: Mutex<Option<String>>,
 }
@@ -86,54 +83,8 @@ impl PeerServer {
             }
             Channel::Heartbeat => tokio::select! {
                 error = wait_until_moved => Err(error),
-                result = self.receive_heartbeats(greeting.source, (reader, writer)) => result,
+                result = self.heartbeats.serve_connection(greeting.source, (reader, writer)) => result,
             },
         }
-    }
-
-    async fn receive_heartbeats(
-        &self,
-        source: ReplicaIndex,
-        (mut reader, mut writer): Connection,
-    ) -> io::Result<Infallible> {
-        let link = self.context.links.get(usize::from(source.0)).ok_or(io::ErrorKind::InvalidData)?;
-        loop {
-            if let Some(heartbeat) = receive_from_peer(&mut reader).await? {
-                // The queue is full only while this replica is not ready.
-                drop(self.heartbeats.try_send(heartbeat));
-            }
-            link.activity.lock().received_at = get_timestamp();
-            let is_ready = self.context.replica_view.borrow().is_ready;
-            writer.send(&if is_ready { count_working_links(&self.context) } else { 0 }).await?;
-        }
-    }
-}
-
-/// Sends `None` while this replica is not ready, so that the state of the link is known.
-async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Result<Infallible> {
-    let link = &context.links[usize::from(replica.0)];
-    let mut heartbeats = link.heartbeat.subscribe();
-    let wait_until_moved = context.peers.wait_until_moved(replica);
-    let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
-    let write_heartbeats = async {
-        loop {
-            writer.enqueue(&*heartbeats.borrow_and_update());
-            writer.flush().await?;
-            drop(timeout(2 * REPLICA_HEARTBEAT_INTERVAL, heartbeats.changed()).await);
-        }
-    };
-    let read_receipts = async {
-        loop {
-            let peer_link_count = timeout(RECEIPT_TIMEOUT, receive_from_peer(&mut reader)).await??;
-            let mut activity = link.activity.lock();
-            (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), peer_link_count);
-        }
-    };
-    // Waiting for each receipt would add round trips to the failure detector's delay on a congested link, and TCP
-    // would notice a lost segment only by its retransmission timeout.
-    tokio::select! {
-        error = wait_until_moved => Err(error),
-        result = write_heartbeats => result,
-        result = read_receipts => result,
     }
 }

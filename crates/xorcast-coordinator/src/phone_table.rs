@@ -2,18 +2,14 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use xorcast_control::SessionId;
-use xorcast_net::{Claims, DatagramPath, MAX_DATAGRAM_BYTES, MessageSender, bind_datagram_socket, read_channel_id};
+use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
-
-const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct Connection {
     pub session: SessionId,
@@ -40,15 +36,14 @@ struct Connections {
 #[derive(Default)]
 pub struct PhoneTable {
     connections: RwLock<Connections>,
-    socket: OnceLock<UdpSocket>,
+    datagrams: DatagramServer,
 }
 
 impl PhoneTable {
     /// Sends or queues `message`, or drops it if `phone` is not connected.
     pub fn send_message(&self, phone: PhoneId, message: &CoordinatorMessage) -> Transport {
         if let Some(connection) = self.connections.read().by_phone.get(&phone) {
-            let socket = self.socket.get().filter(|_| message.tolerates_loss());
-            if socket.is_some_and(|socket| connection.path.send_message(socket, message)) {
+            if message.tolerates_loss() && connection.path.send_message(&self.datagrams, message) {
                 return Transport::Datagram;
             }
             connection.sender.send(message);
@@ -86,26 +81,15 @@ impl PhoneTable {
 
     /// Receives the datagrams of all phones on the UDP port of `address`.
     pub async fn receive_datagrams(&self, address: SocketAddr) -> Infallible {
-        let socket = loop {
-            match bind_datagram_socket(address) {
-                Ok(socket) => break self.socket.get_or_init(|| socket),
-                Err(error) => tracing::warn!(%address, %error, "cannot open the UDP port; orders use TCP"),
+        let forward_datagram = |channel_id, source, datagram: &mut [u8]| {
+            let Connections { by_phone, phones_by_channel } = &*self.connections.read();
+            if let Some(connection) = phones_by_channel.get(&channel_id).map(|phone| &by_phone[phone])
+                && let Some(message) = connection.path.receive_datagram(&self.datagrams, source, datagram)
+                && PhoneMessage::tolerates_loss(&message)
+            {
+                drop(connection.datagram_messages.try_send(Box::new(message)));
             }
-            tokio::time::sleep(BIND_RETRY_INTERVAL).await;
         };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        loop {
-            if let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await {
-                self.forward_datagram(socket, source, &mut buffer[..byte_count]);
-            }
-        }
-    }
-
-    fn forward_datagram(&self, socket: &UdpSocket, source: SocketAddr, datagram: &mut [u8]) -> Option<()> {
-        let connections = self.connections.read();
-        let connection = &connections.by_phone[connections.phones_by_channel.get(&read_channel_id(datagram)?)?];
-        let message =
-            connection.path.receive_datagram(socket, source, datagram).filter(PhoneMessage::tolerates_loss)?;
-        connection.datagram_messages.try_send(Box::new(message)).ok()
+        self.datagrams.receive_datagrams(address, forward_datagram).await
     }
 }

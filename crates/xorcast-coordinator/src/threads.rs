@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-const URGENT_NICENESS: i32 = -10;
+const URGENT_NICENESS_OFFSET: i32 = -10;
 
 /// Joins a thread when dropped. The owner first drops whatever keeps the thread running.
 pub struct JoinOnDrop(Option<JoinHandle<()>>);
@@ -34,23 +34,22 @@ pub struct RuntimeThread {
 impl RuntimeThread {
     pub fn spawn(name: &str, worker_count: usize) -> io::Result<Self> {
         let mut builder = if worker_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-        Self::start_runtime(name, builder.worker_threads(worker_count), || {})
+        Self::start_runtime(name, builder.worker_threads(worker_count), None)
     }
 
     /// Starts one thread that preempts the others, if the process may raise a priority. Its blocking tasks do not.
     pub fn spawn_urgent(name: &str) -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        Self::start_runtime(name, builder.on_thread_start(|| set_thread_niceness(0)), || {
-            set_thread_niceness(URGENT_NICENESS)
-        })
+        let (mut builder, niceness) = (Builder::new_current_thread(), rustix::process::getpriority_process(None)?);
+        builder.on_thread_start(move || set_thread_niceness(niceness));
+        Self::start_runtime(name, &mut builder, Some(niceness + URGENT_NICENESS_OFFSET))
     }
 
-    fn start_runtime(name: &str, builder: &mut Builder, prepare_thread: fn()) -> io::Result<Self> {
+    fn start_runtime(name: &str, builder: &mut Builder, niceness: Option<i32>) -> io::Result<Self> {
         let runtime = builder.enable_all().thread_name(format!("{name}-worker")).build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = JoinOnDrop::spawn(name, move || {
-            prepare_thread();
+            niceness.into_iter().for_each(set_thread_niceness);
             _ = runtime.block_on(stop_receiver);
         })?;
         Ok(Self { handle, _stop_sender: stop_sender, _thread: thread })

@@ -2,20 +2,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{DatagramClient, DatagramPath, MAX_DATAGRAM_BYTES, bind_datagram_socket};
+use xorcast_net::{DatagramClient, DatagramPath, DatagramServer, MAX_DATAGRAM_BYTES};
 
 #[tokio::test]
 async fn path_carries_messages_only_between_its_handshake_and_its_closure() {
-    let socket = bind_datagram_socket(([127, 0, 0, 1], 0).into()).unwrap();
+    let local_address = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (socket, (datagram_sender, mut datagrams)) = (Arc::new(DatagramServer::default()), mpsc::unbounded_channel());
+    let forward_datagram = move |_, source, bytes: &mut [u8]| datagram_sender.send((source, bytes.to_vec())).unwrap();
+    let running_server = socket.clone();
+    tokio::spawn(async move { running_server.receive_datagrams(local_address, forward_datagram).await });
     let ((path, key), client) = (DatagramPath::generate(), Arc::new(DatagramClient::new(Duration::from_millis(4))));
     client.set_key(&key);
-    let (address, (sender, mut messages)) = (socket.local_addr().unwrap().into(), mpsc::unbounded_channel::<u8>());
+    let (address, (sender, mut messages)) = (local_address.into(), mpsc::unbounded_channel::<u8>());
     let running_client = client.clone();
     tokio::spawn(async move { running_client.run(&address, |message| sender.send(message).unwrap()).await });
-    let receive_message = async || {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let (byte_count, source) = socket.recv_from(&mut buffer).await.unwrap();
-        path.receive_datagram::<u8>(&socket, source, &mut buffer[..byte_count])
+    let mut receive_message = async || {
+        let (source, mut datagram) = datagrams.recv().await.unwrap();
+        path.receive_datagram::<u8>(&socket, source, &mut datagram)
     };
 
     assert!(!client.send_message(&1_u8));

@@ -123,6 +123,8 @@ impl MetricWriter<'_> {
         self.write_family("planner_decisions", "Admission decisions of the planners", "decision", decisions)?;
         let takeovers = sum_counters(|counters| counters.takeover_count);
         self.write_metric("takeovers", "Cells that the replica began to plan", &takeovers)?;
+        let shed_share = ConstGauge::new(cells.iter().map(|cell| cell.shed_share).fold(0.0, f64::max));
+        self.write_metric("load_shedding", "How strongly overload restricts originals, from 0 to 1", &shed_share)?;
         let transmissions = (0..MAX_TERMS).map(|index| {
             (index + 1, ConstCounter::new(sum_cells(&|cell| cell.planner_totals.transmission_counts[index])))
         });

@@ -30,7 +30,7 @@ pub(super) enum Side {
 }
 
 /// Returns the [`DatagramKey::channel_id`] that `datagram` claims.
-pub fn read_channel_id(datagram: &[u8]) -> Option<u64> {
+pub(super) fn read_channel_id(datagram: &[u8]) -> Option<u64> {
     datagram.first_chunk().copied().map(u64::from_le_bytes)
 }
 

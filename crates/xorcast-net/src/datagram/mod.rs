@@ -8,6 +8,6 @@ mod cipher;
 mod client;
 mod server;
 
-pub use cipher::{DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_BYTES, read_channel_id};
+pub use cipher::{DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_BYTES};
 pub use client::DatagramClient;
-pub use server::{DatagramPath, bind_datagram_socket};
+pub use server::{DatagramPath, DatagramServer};
