@@ -56,6 +56,9 @@ pub async fn drive_cell(
                     controller.record_round_delay(delay);
                 }
             }
+            if is_lagging {
+                controller.record_round_delay(now - polled_at);
+            }
             context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
             (now, is_lagging)
         };

@@ -16,6 +16,8 @@ use crate::restore::{check_geometry, finish_restore};
 
 /// The thread polls its sockets after at most this much time on queued inputs.
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
+/// A commit waits for every reader of the state, including planners that get no CPU. Heartbeats wait only this long.
+const STATE_TIMEOUT: Duration = Duration::from_millis(5);
 /// A replica that cannot compare its clock within this time becomes ready without the comparison.
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,28 +39,33 @@ pub async fn drive_replica(
     tokio::spawn(rebalance_leadership(context.clone()));
 
     let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
-    let mut outputs = Vec::new();
+    let (mut next_input, mut outputs) = (None, Vec::new());
     loop {
         tokio::select! {
             biased;
             Some(heartbeat) = heartbeats.recv() => replica.handle_heartbeat(get_timestamp(), heartbeat, &mut outputs),
             () = sleep_until(replica.next_timeout()) => {}
-            Some((first_input, _)) = inputs.recv() => {
-                let state = context.venue.read_state();
-                let now = get_timestamp();
-                replica.handle_input(now, &state, first_input, &mut outputs);
-                while get_timestamp() - now < INPUT_TIME_SLICE && let Ok((input, _)) = inputs.try_recv() {
-                    replica.handle_input(now, &state, input, &mut outputs);
-                }
+            () = std::future::ready(()), if next_input.is_some() => {}
+            Some((input, _)) = inputs.recv(), if next_input.is_none() => next_input = Some(input),
+        }
+        if next_input.is_some()
+            && let Some(state) = context.venue.try_read_state(STATE_TIMEOUT)
+        {
+            let now = get_timestamp();
+            let queued =
+                std::iter::from_fn(|| (get_timestamp() - now < INPUT_TIME_SLICE).then(|| inputs.try_recv().ok())?);
+            for input in next_input.take().into_iter().chain(queued.map(|(input, _)| input)) {
+                replica.handle_input(now, &state, input, &mut outputs);
             }
         }
         if get_timestamp() >= replica.next_timeout() {
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
             replica.set_origin_count(context.config.origins.len() as u8);
             replica.set_available(context.is_available());
-            let state = context.venue.read_state();
-            replica.handle_timeout(get_timestamp(), &state, &mut outputs);
-            drop(state);
+            match context.venue.try_read_state(STATE_TIMEOUT) {
+                Some(state) => replica.handle_timeout(get_timestamp(), &state, &mut outputs),
+                None => replica.send_heartbeats(get_timestamp(), &mut outputs),
+            }
             publish_view(&context, &replica);
         }
         outputs.drain(..).for_each(|output| context.deliver_output(output));

@@ -26,6 +26,11 @@ impl SharedVenue {
         self.state.read()
     }
 
+    /// Returns `None` if a commit holds or awaits the state for longer than `timeout`.
+    pub fn try_read_state(&self, timeout: std::time::Duration) -> Option<RwLockReadGuard<'_, VenueState>> {
+        self.state.try_read_for(timeout)
+    }
+
     /// Returns at once unless a restore awaits its confirmation.
     pub async fn wait_for_restore_confirmation(&self) {
         let mut writes = self.write_revision.subscribe();

@@ -3,6 +3,7 @@
 //! Rounds are issued open loop at the estimated rate, slightly ahead of the bus. The last few orders of each round
 //! report back. Late or dropped samples lower the rate, timely ones raise it up to the configured rate, and missing
 //! ones reveal crashed senders. The earliest sample of a round counts, so one slow phone cannot slow the cell.
+//! A late sample that the radio has not delayed shows a slow control path instead, and leaves the rate alone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -58,6 +59,8 @@ pub struct BusClock {
     stripe_count: f64,
     turnaround_s: f64,
     one_way_delay: Duration,
+    /// What queues of the network and the hosts add to the round trip.
+    control_delay: Duration,
     /// Estimated rate as a share of the configured rate.
     speed: f64,
     /// Recent orders per transmission: the share of transmissions that pay a turnaround.
@@ -76,6 +79,7 @@ impl BusClock {
             stripe_count: parameters.geometry.stripe_count.into(),
             turnaround_s: parameters.bus_turnaround_us * 1e-6,
             one_way_delay: parameters.control_rtt() / 2,
+            control_delay: Duration::ZERO,
             speed: 1.0,
             turnaround_share: 0.5,
             free_at: now,
@@ -140,7 +144,7 @@ impl BusClock {
         self.turnaround_share += 0.05 * (turnaround_share - self.turnaround_share);
         self.rounds.push_back(Round {
             index: self.next_index,
-            due_at: self.free_at + self.one_way_delay,
+            due_at: self.free_at + self.one_way_delay + self.control_delay,
             speed: self.speed,
             sample_count: sampled.len(),
             unanswered: sampled,
@@ -178,12 +182,12 @@ impl BusClock {
             return;
         }
         match outcome {
-            OrderOutcome::Sent => {
+            OrderOutcome::Sent | OrderOutcome::Delayed => {
                 round.confirmed_at = Some(now);
 
                 let is_overtaken = self.rounds.range(position + 1..).any(|later| later.confirmed_at.is_some());
                 if !is_overtaken {
-                    self.adjust_speed(now, position);
+                    self.adjust_speed(now, position, outcome == OrderOutcome::Delayed);
                 }
             }
             // A frame is dropped only after its lifetime, so an earlier claim is false.
@@ -197,11 +201,16 @@ impl BusClock {
     }
 
     /// Compares the first sample of the round at `position` with its prediction.
-    fn adjust_speed(&mut self, now: Timestamp, position: usize) {
+    fn adjust_speed(&mut self, now: Timestamp, position: usize, has_radio_delay: bool) {
         let Round { due_at, speed: round_speed, .. } = self.rounds[position];
+        self.control_delay = self.control_delay.saturating_sub((due_at - now) / 4);
         if let Some(excess) = (now - due_at).checked_sub(DELAY_TOLERANCE) {
-            self.free_at += excess;
             self.rounds.range_mut(position..).for_each(|round| round.due_at += excess);
+            if !has_radio_delay {
+                self.control_delay += excess;
+                return;
+            }
+            self.free_at += excess;
             // One late round can be a stalled host. Consecutive late rounds measure the bus.
             if now - self.congested_at < FRAME_LIFETIME {
                 let measured_speed = round_speed * ROUND_DURATION.div_duration_f64(ROUND_DURATION + excess);

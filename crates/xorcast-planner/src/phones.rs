@@ -3,6 +3,8 @@
 //! A phone is in [`PhoneTable::sharers`] only while it consents, its lease runs and it is not quarantined.
 //! Every sender is drawn from that set. A cell without requests renews no leases, and counts its phones without them.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use xorcast_proto::timing::LEASE_DURATION;
@@ -42,6 +44,8 @@ pub struct PhoneTable {
     /// Counts the insertions into and removals from `sharers`.
     change_count: u64,
     are_leases_required: bool,
+    /// Smoothed over the latest renewals.
+    round_trip: Duration,
 }
 
 impl Default for PhoneTable {
@@ -55,6 +59,7 @@ impl Default for PhoneTable {
             report_counts: FxHashMap::default(),
             change_count: 0,
             are_leases_required: false,
+            round_trip: Duration::ZERO,
         }
     }
 }
@@ -149,11 +154,20 @@ impl PhoneTable {
 
     /// The lease runs from `requested_at`, the planner's time that the phone has echoed.
     pub fn renew_lease(&mut self, now: Timestamp, slot: PhoneSlot, requested_at: Timestamp) {
+        if now - requested_at < LEASE_DURATION {
+            // No single answer can raise it by much.
+            let sample = (now - requested_at).min(2 * self.round_trip + Duration::from_millis(100));
+            self.round_trip = (7 * self.round_trip + sample) / 8;
+        }
         let phone = &mut self.phones[slot];
         if phone.is_consenting {
             phone.lease_expires_at = phone.lease_expires_at.max(requested_at.min(now) + LEASE_DURATION);
             self.update_sharer(now, slot);
         }
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// Ends the lease of `slot` at `expires_at` unless the phone renews it first.

@@ -41,9 +41,11 @@ impl Prober {
             (self.history, self.started_at) = (0, now);
             self.unprobed = bits::iterate(phones.sharers()).map(|slot| phones[slot].id).collect();
         }
+        // An overloaded replica must not lose its sharers to its own delay.
+        let round_trip = control_rtt + 2 * phones.get_round_trip().saturating_sub(control_rtt);
         let batch = self.unprobed.drain(self.unprobed.len().saturating_sub(PROBES_PER_ROUND)..);
         let suspended = samples.silent.into_iter().map(|phone| (phone, now));
-        for (phone, expires_at) in suspended.chain(batch.map(|phone| (phone, now + control_rtt + PROBE_TIMEOUT))) {
+        for (phone, expires_at) in suspended.chain(batch.map(|phone| (phone, now + round_trip + PROBE_TIMEOUT))) {
             if let Some(slot) = phones.find_slot(phone).filter(|&slot| phones.is_sharer(slot)) {
                 phones.shorten_lease(slot, expires_at);
                 outputs.push(PlannerOutput::Send {

@@ -345,10 +345,12 @@ pub struct Transmission {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OrderOutcome {
-    /// The order's last frame has just left the radio.
+    /// The order's last frame has just left the radio, within [`crate::timing::MAX_RADIO_DELAY`] of the order's arrival.
     Sent,
     /// The radio dropped a frame for lack of airtime.
     Dropped,
     /// The phone does not consent, or holds none of the transmissions.
     Declined,
+    /// Like `Sent`, but after a longer time.
+    Delayed,
 }

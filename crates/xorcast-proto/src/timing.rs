@@ -26,6 +26,8 @@ pub const DECISION_TIMEOUT: Duration = Duration::from_millis(2800);
 pub const REPLICA_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A standby takes over the cells of a replica whose last heartbeat is older than this.
 pub const REPLICA_TIMEOUT: Duration = Duration::from_millis(350);
+/// A bus that keeps up with its planner sends an order within this time.
+pub const MAX_RADIO_DELAY: Duration = Duration::from_millis(200);
 /// The radio drops a frame that has waited this long for airtime.
 pub const FRAME_LIFETIME: Duration = Duration::from_millis(500);
 /// An origin sends a phone with a queued fetch some message at least this often.

@@ -57,7 +57,7 @@ impl LoadControl {
         self.round_trips.push(round_trip);
     }
 
-    pub(super) fn handle_tick(&mut self, now: Timestamp) {
+    pub(super) fn update_shed_share(&mut self, now: Timestamp) {
         if now < self.window_end {
             return;
         }
@@ -92,7 +92,7 @@ mod tests {
             for time_ms in [round_trip_ms, round_trip_ms, 3000] {
                 control.record_round_trip(Duration::from_millis(time_ms));
             }
-            control.handle_tick(start + Duration::from_millis(50 * index));
+            control.update_shed_share(start + Duration::from_millis(50 * index));
         }
     }
 

@@ -37,7 +37,9 @@ impl RadioMonitor {
         match message {
             PhoneMessage::Status(status) if status.has_radio => _ = self.linked_phones.insert(phone),
             PhoneMessage::Status(_) => self.remove_phone(phone),
-            PhoneMessage::OrderResult { outcome: OrderOutcome::Sent, .. } => self.clear_orders(),
+            PhoneMessage::OrderResult { outcome: OrderOutcome::Sent | OrderOutcome::Delayed, .. } => {
+                self.clear_orders()
+            }
             _ => {}
         }
     }

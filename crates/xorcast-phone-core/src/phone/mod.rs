@@ -86,7 +86,7 @@ impl Phone {
         match event {
             RadioEvent::Frame { sender, frame } => self.receive_frame(now, sender, frame, outputs),
             RadioEvent::Cell(cell) => self.change_cell(now, cell, outputs),
-            RadioEvent::Confirmation { id, outcome } => self.confirm_order(id, outcome, outputs),
+            RadioEvent::Confirmation { id, outcome } => self.confirm_order(now, id, outcome, outputs),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Consent, its lease, and the execution of orders. The phone alone decides whether it transmits.
 
 use xorcast_coding::xor_into;
+use xorcast_proto::timing::MAX_RADIO_DELAY;
 use xorcast_proto::{
     FrameHeader, Order, OrderOutcome, PhoneMessage, ReplicaIndex, RoundTag, Terms, Timestamp, Transmission,
 };
@@ -20,6 +21,7 @@ struct UnconfirmedOrder {
     id: ConfirmationId,
     issuer: ReplicaIndex,
     round: RoundTag,
+    received_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -144,7 +146,7 @@ impl Phone {
             if self.sharing.unconfirmed_orders.len() == MAX_UNCONFIRMED_ORDERS {
                 self.sharing.unconfirmed_orders.remove(0);
             }
-            self.sharing.unconfirmed_orders.push(UnconfirmedOrder { id, issuer, round });
+            self.sharing.unconfirmed_orders.push(UnconfirmedOrder { id, issuer, round, received_at: now });
         }
         outputs.push(Output::Radio(RadioCommand::Transmit { frames: last_batch.build(), confirmation }));
         self.update_sharing(now, outputs);
@@ -190,8 +192,16 @@ impl Phone {
         batch
     }
 
-    pub(super) fn confirm_order(&mut self, id: ConfirmationId, outcome: TransmitOutcome, outputs: &mut Vec<Output>) {
+    pub(super) fn confirm_order(
+        &mut self,
+        now: Timestamp,
+        id: ConfirmationId,
+        outcome: TransmitOutcome,
+        outputs: &mut Vec<Output>,
+    ) {
+        let is_delayed = |order: &UnconfirmedOrder| order.id == id && now - order.received_at > MAX_RADIO_DELAY;
         let outcome = match outcome {
+            TransmitOutcome::Sent if self.sharing.unconfirmed_orders.iter().any(is_delayed) => OrderOutcome::Delayed,
             TransmitOutcome::Sent => OrderOutcome::Sent,
             TransmitOutcome::Dropped => OrderOutcome::Dropped,
         };
