@@ -115,7 +115,7 @@ pub struct PlannerSummary {
     pub epoch: Epoch,
     pub phone_count: u32,
     pub has_open_requests: bool,
-    /// Phones have just answered the planner, so both directions work, however slowly.
+    /// Phones have just answered the planner, or overload explains why they have not.
     pub is_answered: bool,
     /// The replica is unavailable, and waits for a successor.
     pub is_leaving: bool,

@@ -9,8 +9,9 @@ use xorcast_proto::Timestamp;
 
 /// The search effort falls after a round that ends this long after it was due, and rises below half of this.
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
-/// Below this effort, the search has no more time to give up.
-const MIN_USEFUL_EFFORT: f64 = 0.05;
+/// The effort stays below this while about a sixth of the rounds are late. Shedding must start before all are,
+/// because it does not reduce the work of the requests that have been accepted.
+const MIN_USEFUL_EFFORT: f64 = 0.4;
 /// Limit on the median round trip above its minimum.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const MIN_ROUND_TRIP_COUNT: usize = 5;
@@ -18,15 +19,14 @@ const MIN_ROUND_TRIP_COUNT: usize = 5;
 const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_millis(2);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// The changes of the shed share after a window with and without overload.
-const SHEDDING_STEPS: (f64, f64) = (0.2, -0.1);
+const SHEDDING_STEPS: (f64, f64) = (0.2, -0.05);
 
 pub(super) struct LoadControl {
     pub(super) search_effort: f64,
     /// See [`xorcast_planner::Planner::set_load_shedding`].
     pub(super) shed_share: f64,
     window_end: Timestamp,
-    /// The window's late rounds less its timely ones.
-    late_round_excess: i32,
+    has_late_round: bool,
     round_trips: Vec<Duration>,
     base_round_trip: Duration,
 }
@@ -37,7 +37,7 @@ impl LoadControl {
             search_effort: 1.0,
             shed_share: 0.0,
             window_end: Timestamp(0),
-            late_round_excess: 0,
+            has_late_round: false,
             round_trips: Vec::new(),
             base_round_trip: Duration::MAX,
         }
@@ -45,7 +45,7 @@ impl LoadControl {
 
     /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
     pub(super) fn record_round_delay(&mut self, delay: Duration) {
-        self.late_round_excess += if delay > MAX_ROUND_DELAY { 1 } else { -1 };
+        self.has_late_round |= delay > MAX_ROUND_DELAY;
         if delay > MAX_ROUND_DELAY {
             self.search_effort *= 0.8;
         } else if delay < MAX_ROUND_DELAY / 2 {
@@ -62,7 +62,7 @@ impl LoadControl {
             return;
         }
         self.window_end = now + WINDOW_DURATION;
-        let lacks_cpu = std::mem::take(&mut self.late_round_excess) > 0 && self.search_effort < MIN_USEFUL_EFFORT;
+        let lacks_cpu = std::mem::take(&mut self.has_late_round) && self.search_effort < MIN_USEFUL_EFFORT;
         let is_overloaded = self.take_queue_delay() > MAX_QUEUE_DELAY || lacks_cpu;
         let step = if is_overloaded { SHEDDING_STEPS.0 } else { SHEDDING_STEPS.1 };
         self.shed_share = (self.shed_share + step).clamp(0.0, 1.0);
@@ -99,12 +99,12 @@ mod tests {
     #[test]
     fn cpu_shortage_reduces_the_search_before_it_sheds_originals() {
         let mut control = LoadControl::new();
-        run_rounds(&mut control, 40, |effort| (4 * MAX_ROUND_DELAY).mul_f64(effort));
-        assert!((0.125..=0.25).contains(&control.search_effort), "{}", control.search_effort);
+        run_rounds(&mut control, 40, |effort| (2 * MAX_ROUND_DELAY).mul_f64(effort));
+        assert!((0.25..=0.5).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.shed_share, 0.0);
         run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
         assert!(control.shed_share > 0.9);
-        (0..2).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
+        (0..4).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
         assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
     }
 

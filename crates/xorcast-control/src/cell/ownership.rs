@@ -62,7 +62,12 @@ struct Reports {
 impl Reports {
     fn insert(&mut self, now: Timestamp, phone: PhoneId) {
         self.remove_expired(now);
-        self.intervals.entry(phone).or_insert((now, now)).1 = now;
+        let (first, last) = self.intervals.entry(phone).or_insert((now, now));
+        // After such a gap, the phone has had a reply in between.
+        if now - *last >= PLANNER_TIMEOUT {
+            *first = now;
+        }
+        *last = now;
     }
 
     fn remove_expired(&mut self, now: Timestamp) {

@@ -504,6 +504,9 @@ impl MockCell {
                 );
             }
         }
+        if outcome == OrderOutcome::Sent && end_s - arrival_s > xorcast_proto::timing::MAX_RADIO_DELAY.as_secs_f64() {
+            outcome = OrderOutcome::Delayed;
+        }
         if order.is_result_requested {
             self.send_message(
                 START + Duration::from_secs_f64(end_s),
