@@ -166,11 +166,11 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
     }
 }
 
-/// Publishes each tick one interval later, when the tasks that were runnable at that tick have run.
+/// The runtime polls its sockets before its timers, so their tasks run before this one does.
 async fn record_poll_times(context: Arc<Context>) {
     loop {
-        let tick_time = get_timestamp();
-        tokio::time::sleep(POLL_TIME_INTERVAL).await;
+        let tick_time = get_timestamp() + POLL_TIME_INTERVAL;
+        xorcast_net::sleep_until(tick_time).await;
         *context.phones_polled_at.lock() = tick_time;
     }
 }

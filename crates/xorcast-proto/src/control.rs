@@ -161,8 +161,8 @@ pub enum CoordinatorMessage {
     CheckConnection {
         replica: crate::ReplicaIndex,
     },
-    /// Until the next `Announce`, the phone may use [`crate::timing::MAX_PROGRESS_INTERVAL`].
-    PermitSlowProgress,
+    /// Applies until the next `Announce` or epoch.
+    SetProgressPace(ProgressPace),
 }
 
 impl PhoneMessage {
@@ -182,6 +182,18 @@ impl CoordinatorMessage {
     pub fn selects_transport(&self) -> bool {
         matches!(self, Self::Order(_) | Self::RequestLease { .. } | Self::Announce { .. })
     }
+}
+
+/// When a phone reports at [`crate::timing::MAX_PROGRESS_INTERVAL`]. It never does shortly before its final fetch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProgressPace {
+    /// Never.
+    #[default]
+    Normal,
+    /// While no player needs an incomplete segment soon.
+    Relaxed,
+    /// Always, because the planner is overloaded.
+    Minimal,
 }
 
 /// Protects the datagrams that accompany one connection.

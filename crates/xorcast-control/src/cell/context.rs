@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, Timestamp};
 
+use super::load_control::LoadControl;
 use super::statistics::CellCounters;
 use crate::{Command, ControlConfig, Output, ProposalId, VenueState};
 
@@ -16,6 +17,7 @@ pub(super) struct Shared {
     pub(super) config: Arc<ControlConfig>,
     pub(super) cell: CellId,
     pub(super) counters: CellCounters,
+    pub(super) load_control: LoadControl,
     pub(super) last_proposal_serial: u64,
     pub(super) random: fastrand::Rng,
 }

@@ -1,4 +1,5 @@
-//! Reduces a planner's work while its replica is short of CPU or network: first the search, then new originals.
+//! Reduces a planner's work while its replica is short of CPU or network: first the search, then new originals and
+//! progress reports, and last all new requests.
 //!
 //! Late rounds show a shortage of CPU. Lease renewals echo the planner's time, so their delay shows the queues of the
 //! whole path to the phones. A median keeps a few slow or lying phones from deciding.
@@ -12,6 +13,8 @@ const MAX_ROUND_DELAY: Duration = Duration::from_millis(30);
 /// The effort stays below this while about a sixth of the rounds are late. Shedding must start before all are,
 /// because it does not reduce the work of the requests that have been accepted.
 const MIN_USEFUL_EFFORT: f64 = 0.4;
+/// A round that is this late leaves the bus idle.
+const IDLING_ROUND_DELAY: Duration = Duration::from_millis(90);
 /// Limit on the median round trip above its minimum.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 const MIN_ROUND_TRIP_COUNT: usize = 5;
@@ -25,8 +28,10 @@ pub(super) struct LoadControl {
     pub(super) search_effort: f64,
     /// See [`xorcast_planner::Planner::set_load_shedding`].
     pub(super) shed_share: f64,
+    /// The share of new requests that are refused without an admission.
+    pub(super) refused_share: f64,
     window_end: Timestamp,
-    has_late_round: bool,
+    max_round_delay: Duration,
     round_trips: Vec<Duration>,
     base_round_trip: Duration,
 }
@@ -36,8 +41,9 @@ impl LoadControl {
         Self {
             search_effort: 1.0,
             shed_share: 0.0,
+            refused_share: 0.0,
             window_end: Timestamp(0),
-            has_late_round: false,
+            max_round_delay: Duration::ZERO,
             round_trips: Vec::new(),
             base_round_trip: Duration::MAX,
         }
@@ -45,7 +51,7 @@ impl LoadControl {
 
     /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
     pub(super) fn record_round_delay(&mut self, delay: Duration) {
-        self.has_late_round |= delay > MAX_ROUND_DELAY;
+        self.max_round_delay = self.max_round_delay.max(delay);
         if delay > MAX_ROUND_DELAY {
             self.search_effort *= 0.8;
         } else if delay < MAX_ROUND_DELAY / 2 {
@@ -62,10 +68,14 @@ impl LoadControl {
             return;
         }
         self.window_end = now + WINDOW_DURATION;
-        let lacks_cpu = std::mem::take(&mut self.has_late_round) && self.search_effort < MIN_USEFUL_EFFORT;
-        let is_overloaded = self.take_queue_delay() > MAX_QUEUE_DELAY || lacks_cpu;
-        let step = if is_overloaded { SHEDDING_STEPS.0 } else { SHEDDING_STEPS.1 };
-        self.shed_share = (self.shed_share + step).clamp(0.0, 1.0);
+        let (round_delay, queue_delay) = (std::mem::take(&mut self.max_round_delay), self.take_queue_delay());
+        let lacks_cpu = round_delay > MAX_ROUND_DELAY && self.search_effort < MIN_USEFUL_EFFORT;
+        let is_saturated =
+            self.shed_share == 1.0 && (round_delay > IDLING_ROUND_DELAY || queue_delay > 2 * MAX_QUEUE_DELAY);
+        let (increase, decrease) = SHEDDING_STEPS;
+        self.refused_share = (self.refused_share + if is_saturated { increase } else { -increase }).clamp(0.0, 1.0);
+        let is_overloaded = lacks_cpu || queue_delay > MAX_QUEUE_DELAY || self.refused_share > 0.0;
+        self.shed_share = (self.shed_share + if is_overloaded { increase } else { decrease }).clamp(0.0, 1.0);
     }
 
     fn take_queue_delay(&mut self) -> Duration {
@@ -97,15 +107,17 @@ mod tests {
     }
 
     #[test]
-    fn cpu_shortage_reduces_the_search_before_it_sheds_originals() {
+    fn cpu_shortage_reduces_the_search_then_sheds_originals_then_refuses() {
         let mut control = LoadControl::new();
         run_rounds(&mut control, 40, |effort| (2 * MAX_ROUND_DELAY).mul_f64(effort));
         assert!((0.25..=0.5).contains(&control.search_effort), "{}", control.search_effort);
         assert_eq!(control.shed_share, 0.0);
         run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
-        assert!(control.shed_share > 0.9);
-        (0..4).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
-        assert_eq!((control.search_effort, control.shed_share), (1.0, 0.0));
+        assert_eq!((control.shed_share, control.refused_share), (1.0, 0.0));
+        run_rounds(&mut control, 40, |_| 2 * IDLING_ROUND_DELAY);
+        assert_eq!(control.refused_share, 1.0);
+        (0..5).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
+        assert_eq!((control.search_effort, control.shed_share, control.refused_share), (1.0, 0.0, 0.0));
     }
 
     #[test]

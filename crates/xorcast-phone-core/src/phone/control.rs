@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{FALLBACK_TIMEOUT, PLANNER_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus, ReplicaIndex,
-    RequestSerial, Timestamp,
+    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneMessage, PhoneStatus, ProgressPace,
+    ReplicaIndex, RequestSerial, Timestamp,
 };
 
 use super::Phone;
@@ -29,7 +29,7 @@ pub(super) struct PlannerLink {
     connected_replicas: Vec<ReplicaIndex>,
     /// The highest epoch seen for the phone's cell.
     epoch: Option<Epoch>,
-    pub may_report_slowly: bool,
+    pub progress_pace: ProgressPace,
     silence: Option<Silence>,
     recent_closes: Vec<RecentClose>,
 }
@@ -145,7 +145,7 @@ impl Phone {
             CoordinatorMessage::RequestsRecorded { sequence } => return self.reporter.handle_recorded(now, sequence),
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::CheckConnection { replica } => return self.send_status(replica, outputs),
-            CoordinatorMessage::PermitSlowProgress => self.link.may_report_slowly = true,
+            CoordinatorMessage::SetProgressPace(pace) => self.link.progress_pace = pace,
             CoordinatorMessage::RequestLease { sent_at, .. } => return self.renew_lease(replica, sent_at, outputs),
             CoordinatorMessage::Announce { cell, epoch, sent_at } => {
                 if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
@@ -193,7 +193,7 @@ impl Phone {
             // The new planner knows nothing of these grants, and would grant the same pieces again.
             self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
         }
-        (self.link.epoch, self.link.may_report_slowly) = (Some(epoch), false);
+        (self.link.epoch, self.link.progress_pace) = (Some(epoch), ProgressPace::Normal);
         self.send_status(replica, outputs);
         lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
         self.synchronize_planner(now, outputs);

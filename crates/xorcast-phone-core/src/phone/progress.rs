@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
-use xorcast_proto::{ContentId, PhoneMessage, Progress, RequestSerial, RoundTag, SegmentProgress, Timestamp};
+use xorcast_proto::{
+    ContentId, PhoneMessage, Progress, ProgressPace, RequestSerial, RoundTag, SegmentProgress, Timestamp,
+};
 
 use super::{AcceptedRequest, Phone};
 use crate::Output;
@@ -146,6 +148,24 @@ impl Phone {
         }
     }
 
+    fn select_report_interval(&self, now: Timestamp, request: &AcceptedRequest) -> Duration {
+        let (download, horizon) = (self.get_download(request.content), now + SLOW_REPORT_MARGIN);
+        let is_ending = request.get_final_fetch_start() <= horizon + MAX_PROGRESS_INTERVAL;
+        match self.link.progress_pace {
+            ProgressPace::Minimal if is_ending => PROGRESS_INTERVAL,
+            ProgressPace::Minimal => MAX_PROGRESS_INTERVAL,
+            _ if download.has_urgent_deficit(now) => URGENT_PROGRESS_INTERVAL,
+            ProgressPace::Relaxed
+                if !is_ending
+                    && !download.has_urgent_deficit(horizon - URGENCY_LEAD_TIME)
+                    && request.progress.unacknowledged_since.is_none_or(|since| since == now) =>
+            {
+                MAX_PROGRESS_INTERVAL
+            }
+            _ => PROGRESS_INTERVAL,
+        }
+    }
+
     /// Also schedules the next report.
     fn build_progress(&mut self, now: Timestamp, index: usize) -> Progress {
         let request = &self.accepted_requests[index];
@@ -164,19 +184,7 @@ impl Phone {
             latest_round: request.progress.frames.latest_round,
             pieces: request.progress.is_piece_set_requested.then(list_pieces),
         };
-        let horizon = now + SLOW_REPORT_MARGIN;
-        let is_due_soon = download.has_urgent_deficit(horizon - URGENCY_LEAD_TIME)
-            || request.get_final_fetch_start() <= horizon + MAX_PROGRESS_INTERVAL;
-        let interval = if download.has_urgent_deficit(now) {
-            URGENT_PROGRESS_INTERVAL
-        } else if self.link.may_report_slowly
-            && !is_due_soon
-            && request.progress.unacknowledged_since.is_none_or(|since| since == now)
-        {
-            MAX_PROGRESS_INTERVAL
-        } else {
-            PROGRESS_INTERVAL
-        };
+        let interval = self.select_report_interval(now, request);
         let state = &mut self.accepted_requests[index].progress;
         (state.next_report_at, state.is_piece_set_requested) = (now + interval, false);
         progress
