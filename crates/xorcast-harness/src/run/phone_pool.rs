@@ -24,7 +24,7 @@ pub struct PhonePool {
 }
 
 impl PhonePool {
-    /// With `tolerates_exits`, a phone that exits during placement stays out of the run, and does not fail it.
+    /// With `tolerates_exits`, a phone that exits during placement counts as crashed, and does not end the run.
     pub fn new(tolerates_exits: bool) -> Self {
         Self { tolerates_exits, ..Self::default() }
     }
@@ -34,22 +34,18 @@ impl PhonePool {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let fill_permits = Semaphore::new(CONCURRENT_FILLS_PER_CORE * core_count);
         let (host, clock) = (assignment.host.clone(), self.clock.subscribe());
-        let context = Arc::new(ReplayContext { host, workload, launcher, fill_permits, clock });
+        let context = Arc::new(ReplayContext {
+            host,
+            workload,
+            launcher,
+            fill_permits,
+            clock,
+            tolerates_exits: self.tolerates_exits,
+        });
         for (&phone_index, event_indexes) in &assignment.phones {
             let observations = SharedObservations::default();
-            let replay =
-                PhoneReplay::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone());
-            let tolerant_observations = self.tolerates_exits.then(|| observations.clone());
-            self.tasks.spawn(async move {
-                let (error, observations) = match (replay.await, tolerant_observations) {
-                    (Err(error), Some(observations)) => (error, observations),
-                    (result, _) => return result,
-                };
-                let phone = &mut *observations.lock();
-                (phone.is_filled, phone.has_replayed_all_events) = (true, true);
-                (phone.gateway_url, phone.unexpected_exit) = (None, Some(error));
-                Ok(())
-            });
+            self.tasks
+                .spawn(PhoneReplay::new(context.clone(), phone_index, observations.clone()).run(event_indexes.clone()));
             self.observations.push(observations);
         }
     }

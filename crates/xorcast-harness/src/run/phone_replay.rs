@@ -27,6 +27,8 @@ pub struct ReplayContext {
     pub fill_permits: Semaphore,
     /// Set when placement has ended.
     pub clock: watch::Receiver<Option<MatchClock>>,
+    /// See [`super::RunOptions::tolerates_exits`].
+    pub tolerates_exits: bool,
 }
 
 /// What the client of one phone has observed.
@@ -45,7 +47,7 @@ pub struct Observations {
     pub is_filled: bool,
     pub is_connected: bool,
     pub last_error: Option<String>,
-    /// The phone exited by itself during the replay.
+    /// The phone exited by itself.
     pub unexpected_exit: Option<anyhow::Error>,
     pub gateway_url: Option<String>,
     pub has_replayed_all_events: bool,
@@ -161,7 +163,10 @@ impl PhoneReplay {
     pub async fn run(mut self, event_indexes: Vec<usize>) -> Result<()> {
         let context = self.context.clone();
         let permit = context.fill_permits.acquire().await?;
-        self.process = Some(context.launcher.start_phone(self.options).await?);
+        match context.launcher.start_phone(self.options).await {
+            Ok(process) => self.process = Some(process),
+            Err(error) => self.record_exit(error)?,
+        }
         while !self.observations.lock().is_filled {
             self.observe_next_event().await?;
         }
@@ -347,14 +352,22 @@ impl PhoneReplay {
                 self.record_event(time, event.clone());
                 self.update_players(event);
             }
-            Err(error) if self.context.clock.borrow().is_none() => return Err(error),
-            Err(error) => {
-                (self.process, self.is_crashed) = (None, true);
-                let mut observations = self.observations.lock();
-                observations.close_all_requests(Outcome::Unfinished, self.to_time_s(get_timestamp()));
-                observations.unexpected_exit = Some(error);
-            }
+            Err(error) => self.record_exit(error)?,
         }
+        Ok(())
+    }
+
+    /// Returns `error` if the exit ends the run.
+    fn record_exit(&mut self, error: anyhow::Error) -> Result<()> {
+        if self.context.clock.borrow().is_none() && !self.context.tolerates_exits {
+            return Err(error);
+        }
+        (self.process, self.is_crashed) = (None, true);
+        let mut observations = self.observations.lock();
+        observations.close_all_requests(Outcome::Unfinished, self.to_time_s(get_timestamp()));
+        // The placement does not wait for this phone.
+        (observations.is_filled, observations.gateway_url) = (true, None);
+        observations.unexpected_exit = Some(error);
         Ok(())
     }
 

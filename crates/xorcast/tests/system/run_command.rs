@@ -284,14 +284,15 @@ async fn tolerant_run_reaches_halftime_after_a_replica_and_a_phone_have_died_dur
     let workload = Workload::load(&directory.path().join("workload"), &[], DEFAULT_SCALE).unwrap();
     let options = RunOptions { tolerates_exits: true, ..RunOptions::new(XORCAST) };
     let mut run = Run::start(workload, options).await.unwrap();
-    let (run_directory, mut has_report) = (run.cluster.get_directory().to_owned(), false);
+    let (run_directory, mut report_text) = (run.cluster.get_directory().to_owned(), String::new());
     assert!(kill_process(&run_directory, "coordinator"));
     let kill_phone = async {
         while !kill_process(&run_directory, "phone") {
             tokio::task::yield_now().await;
         }
     };
-    let (result, ()) = tokio::join!(run.execute_and_show(|_| has_report = true), kill_phone);
+    let (result, ()) = tokio::join!(run.execute_and_show(|report| report_text = report.to_string()), kill_phone);
     let message = format!("{:#}", result.unwrap_err());
-    assert!(has_report && message.contains("2 error(s)") && message.contains("exited unexpectedly"), "{message}");
+    assert!(report_text.contains("pass") && !report_text.contains("FAIL"), "{report_text}");
+    assert!(message.contains("2 error(s)") && message.contains("exited unexpectedly"), "{message}");
 }
