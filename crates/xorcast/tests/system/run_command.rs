@@ -191,6 +191,7 @@ async fn results_of_two_hosts_merge_and_pass_the_check() {
     let _permit = acquire_cluster_permit().await;
     let directory = create_workload(|options| {
         (options.segmented_delivery, options.low_rendition_ratio, options.seek_share) = (true, 0.125, 0.5);
+        options.faults.push("total-opt-out@20+1".parse().unwrap());
     });
     rewrite_ids(&directory);
     let mut topology = Topology::allocate_loopback(3, 2, 1).unwrap();
