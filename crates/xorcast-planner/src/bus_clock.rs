@@ -27,8 +27,6 @@ const SETTLING_TIME: Duration = Duration::from_millis(60);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(8);
 /// Lower limit on `speed`. It keeps a few samples flowing during an outage.
 const MIN_SPEED: f64 = 0.02;
-/// Header bytes of a frame, and of each of its terms, for indexes below 16,384.
-const HEADER_BYTES: (f64, f64) = (4.0, 4.0);
 
 /// Counts rounds. Its low 16 bits are the [`RoundTag`].
 pub type RoundIndex = u64;
@@ -100,8 +98,7 @@ impl BusClock {
 
     /// Returns the airtime of one transmission, without turnaround.
     pub fn get_airtime_s(&self, term_count: usize) -> f64 {
-        self.stripe_count * (self.symbol_bytes + HEADER_BYTES.0 + HEADER_BYTES.1 * term_count as f64)
-            / self.bytes_per_s()
+        self.stripe_count * (self.symbol_bytes + xorcast_proto::estimate_header_bytes(term_count)) / self.bytes_per_s()
     }
 
     /// Returns plain transmissions per second.

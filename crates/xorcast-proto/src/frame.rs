@@ -19,6 +19,11 @@ pub const MAX_FRAME_BYTES: usize = 1400;
 pub const MAX_TERMS: usize = 6;
 const FRAME_VERSION: u8 = 1;
 
+/// Returns the bytes of a header with `term_count` terms, for indexes below 16,384.
+pub fn estimate_header_bytes(term_count: usize) -> f64 {
+    (4 + 4 * term_count) as f64
+}
+
 /// One operand of an XOR.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Term {

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use xorcast_proto::timing::FRAME_LIFETIME;
-use xorcast_proto::{OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters, to_bytes_per_second};
+use xorcast_proto::{
+    OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters, estimate_header_bytes, to_bytes_per_second,
+};
 
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(20);
 /// A report is overdue this long after one round trip and its round's airtime.
@@ -21,8 +23,6 @@ const RATE_SHARE_INCREMENT: f64 = 0.01;
 const RATE_SHARE_FACTOR: f64 = 0.8;
 /// On a bus with `RATE_SHARE_FACTOR` of the paced rate, each round's delay exceeds the previous one's by this much.
 const MIN_DELAY_GROWTH_S: f64 = ROUND_INTERVAL.as_secs_f64() * (1.0 / RATE_SHARE_FACTOR - 1.0);
-/// The longest header of a frame with one term.
-const FRAME_HEADER_BYTES: u32 = 14;
 
 /// Counts the rounds from 1.
 pub(super) type RoundIndex = u64;
@@ -57,7 +57,8 @@ fn to_tag(index: RoundIndex) -> RoundTag {
 impl Pacer {
     pub fn new(parameters: &VenueParameters) -> Self {
         let geometry = parameters.geometry;
-        let piece_bytes = f64::from(geometry.symbol_bytes + FRAME_HEADER_BYTES) * f64::from(geometry.stripe_count);
+        let piece_bytes =
+            (f64::from(geometry.symbol_bytes) + estimate_header_bytes(1)) * f64::from(geometry.stripe_count);
         Self {
             piece_airtime_s: (piece_bytes / to_bytes_per_second(parameters.bus_mbit_s)).min(3600.0),
             turnaround_s: parameters.bus_turnaround_us / 1e6,
