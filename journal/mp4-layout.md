@@ -49,6 +49,31 @@ tried. The first segment of a 20 s clip at 2.8 Mbit/s:
 Blocks cost small files most: the same figure is 10 to 12% for 1 MB and 25 s, and 62% with fragments of 10 s.
 AVPlayer and ExoPlayer were not tried.
 
+## Fragments without an index
+
+With fragments of 0.5 s at 2 Mbit/s, the `moof` boxes and the gaps between them put the whole file into the first segment. Smaller
+blocks cannot help, since players read through short gaps. Serving the file without ranges would stop the scan, but also every seek.
+So the editor changes the file, if that at least halves the first segment and the file is not stored already.
+
+| Attempt | Result |
+| --- | --- |
+| `sidx` boxes with one reference per group of pictures | ffmpeg skipped the fragments without a reference after a seek, and decoded garbage |
+| One reference per fragment, those without a sync sample timed like the next sync sample | Right for `empty_moov`. With one `moof` per track, a stale audio packet; with `styp` or old `sidx` boxes between fragments, other frames after a seek to 0. Both could be fixed, the second by deleting those boxes. |
+| The same, with samples in `moov` | ffmpeg stopped at the first `sidx` box; a trailer that only the last box covers fixed that. It then gave one audio packet a duration of 29 s, and Chromium stalled at 0.5 s for 16 s. An index after the first fragment only moved that packet. |
+| Ordinary sample tables (chosen): the old `moov` box and the fragments become one `mdat` box, and a new `moov` box follows | No sample moves, and players see the common layout. Nine fragmented forms have the same packets in ffprobe, and play and seek in Chromium. Under an origin cap that needs 9.4 s for the file, ffmpeg starts after 0.4 s. |
+
+The wrong guess was that the smaller change to the file was the safer one. Encrypted files and edit lists of several parts stay as they are.
+
+The advice to remux compared the first segment with the mean bit rate, so a busy opening got it, even after remuxing. It now compares
+with the bytes of the first 6 s of samples. Chapter tracks and delayed tracks no longer cause it.
+
+## Matroska and MPEG-TS
+
+`mkv-element` and `mpeg2ts-reader` were chosen because they decode single headers at a known offset; no others were tried. Matroska is walked flat,
+block by block, so a live recording without sizes or a duration works. Its cues and tags are in the first segment. A transport stream
+is timed by its video's decode times less 1 s, the skew that the standard allows, and its last 250 kB are in the first segment,
+because ffmpeg reads them to find the duration.
+
 ## Damage
 
 A box or sample that ends beyond the file is an error, as is a missing table. Bytes after a complete unfragmented movie are
