@@ -72,7 +72,8 @@ with the bytes of the first 6 s of samples. Chapter tracks and delayed tracks no
 `mkv-element` and `mpeg2ts-reader` were chosen because they decode single headers at a known offset; no others were tried. Matroska is walked flat,
 block by block, so a live recording without sizes or a duration works. Its cues and tags are in the first segment. A transport stream
 is timed by its video's decode times less 1 s, the skew that the standard allows, and its last 250 kB are in the first segment,
-because ffmpeg reads them to find the duration.
+because ffmpeg reads them to find the duration. So are its first 6 s, up to 5.5 MB: ffmpeg showed no frame with 5.0 s of a file,
+and did with 5.2 s. The first test missed that.
 
 ## Damage
 

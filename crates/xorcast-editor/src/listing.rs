@@ -80,7 +80,7 @@ pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
             "" => get_directory_name(&files[name])?,
             directory => directory.to_owned(),
         };
-        directory_ids.insert(split_directory(name).0, clip_id);
+        directory_ids.entry(split_directory(name).0).or_insert((name, clip_id));
     }
     let mut listing = Listing::default();
     for (name, file) in files {
@@ -88,8 +88,13 @@ pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
         let stem = Path::new(&name).with_extension("").to_string_lossy().into_owned();
         let mut ancestors = Path::new(directory).ancestors();
         if playlists.contains(&name) {
-            listing.clips.push((directory_ids.get(directory).cloned().unwrap_or(stem), file));
-        } else if let Some(clip_id) = ancestors.find_map(|ancestor| directory_ids.get(ancestor.to_str()?)) {
+            let clip_id = match directory_ids.get(directory) {
+                Some((owner, clip_id)) if **owner == name => clip_id.clone(),
+                Some((_, clip_id)) => format!("{clip_id}/{}", split_directory(&stem).1),
+                None => stem,
+            };
+            listing.clips.push((clip_id, file));
+        } else if let Some((_, clip_id)) = ancestors.find_map(|ancestor| directory_ids.get(ancestor.to_str()?)) {
             listing.companions.push((clip_id.clone(), file));
         } else if has_extension(file_name, "mpd") && playlists.iter().all(|other| split_directory(other).0 != directory)
         {
@@ -140,7 +145,7 @@ fn remove_playlist_members(files: &mut BTreeMap<String, PathBuf>) -> BTreeSet<St
     &playlists - &members
 }
 
-/// A directory is one video if it has one main playlist, with a generic name or without other videos beside it.
+/// A directory is one video if it has a main playlist with a generic name, or one without other videos.
 fn has_own_directory(playlist: &str, playlists: &BTreeSet<String>, files: &BTreeMap<String, PathBuf>) -> bool {
     let (directory, file_name) = split_directory(playlist);
     let is_whole_video = |name: &&String| {
@@ -150,14 +155,12 @@ fn has_own_directory(playlist: &str, playlists: &BTreeSet<String>, files: &BTree
     };
     let mut neighbors =
         files.range(directory.to_owned()..).map(|(name, _)| name).take_while(|name| name.starts_with(directory));
-    let has_other_playlist = playlists.iter().any(|other| other != playlist && split_directory(other).0 == directory);
-    !has_other_playlist
-        && (is_generic(file_name.rsplit_once('.').map_or(file_name, |(stem, _)| stem))
-            || !neighbors.any(|name| {
-                Path::new(name).starts_with(directory)
-                    && name != playlist
-                    && (is_whole_video(&name) || playlists.contains(name))
-            }))
+    let is_other_video = |name: &String| {
+        Path::new(name).starts_with(directory)
+            && name != playlist
+            && (is_whole_video(&name) || playlists.contains(name))
+    };
+    is_generic(file_name.rsplit_once('.').map_or(file_name, |(stem, _)| stem)) || !neighbors.any(is_other_video)
 }
 
 fn is_playlist(path: &Path) -> bool {
@@ -186,4 +189,28 @@ fn get_directory_name(file: &Path) -> Result<String, EditorError> {
 
 fn convert_name<'a>(path: &Path, name: Option<&'a std::ffi::OsStr>) -> Result<&'a str, EditorError> {
     name.and_then(|name| name.to_str()).ok_or_else(|| EditorError::InvalidName(path.to_owned()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn playlist_takes_the_name_of_a_directory_that_is_its_own() {
+        for (names, expected_ids) in [
+            ("index.m3u8 source.mp4", "goal"),
+            ("720p.m3u8 poster.jpg", "goal"),
+            ("index.m3u8 index_vtt.m3u8", "goal goal/index_vtt"),
+            ("first.m3u8 second.mp4", "first second"),
+            ("first.m3u8 half/second.m3u8 half-time/index.m3u8", "first half-time half"),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            for path in names.split(' ').map(|name| root.path().join("goal").join(name)) {
+                std::fs::create_dir_all(path.with_file_name("")).unwrap();
+                std::fs::write(path, "#EXTM3U\n#EXT-X-ENDLIST\n").unwrap();
+            }
+            let clips = list_path(&root.path().join("goal")).unwrap().clips;
+            assert_eq!(Vec::from_iter(clips.into_iter().map(|(clip_id, _)| clip_id)).join(" "), expected_ids);
+        }
+    }
 }

@@ -12,6 +12,9 @@ use crate::{MAX_DURATION, ReadOrder};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
 const DURATION_PROBE_BYTES: u64 = 250_000;
+/// Before that, it analyzes this much playback time or payload, to find every program. The bytes allow for headers.
+const ANALYSIS_DURATION: Duration = Duration::from_secs(5);
+const ANALYSIS_BYTES: u64 = 5_500_000;
 /// ISO 13818-1 lets a multiplexer send one stream this much earlier than another.
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
@@ -57,7 +60,9 @@ pub(crate) fn read_playback(
     let (mut order, mut start) = (ReadOrder::new(size_bytes), 0);
     let ends = timeline.points.iter().skip(1).map(|&(offset, _)| offset).chain([size_bytes]);
     for (&(_, ticks), end) in timeline.points.iter().zip(ends) {
-        order.record_samples(start..end, |_| convert_ticks(ticks).saturating_sub(MAX_STREAM_SKEW));
+        let time = convert_ticks(ticks).saturating_sub(MAX_STREAM_SKEW);
+        let is_analyzed = time <= ANALYSIS_DURATION && start < ANALYSIS_BYTES;
+        order.record_samples(start..end, |_| if is_analyzed { Duration::ZERO } else { time });
         start = end;
     }
     order.record_header(size_bytes.saturating_sub(DURATION_PROBE_BYTES)..size_bytes, Duration::ZERO);

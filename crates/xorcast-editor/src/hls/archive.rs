@@ -108,7 +108,9 @@ impl Builder<'_> {
             }
             let range = segment.byte_range.as_ref().map(|range| (range.offset.unwrap_or(range_end), range.length));
             range_end = self.record_read(&resolve_uri(base, &segment.uri)?, range, time)?;
-            start_time = start_time.saturating_add(Duration::try_from_secs_f32(segment.duration).unwrap_or_default());
+            // The parser's 32-bit number has no more digits.
+            let duration = Duration::from_micros((f64::from(segment.duration) * 1e5).round() as u64).saturating_mul(10);
+            start_time = start_time.saturating_add(duration);
         }
         self.duration = self.duration.max(start_time);
         Ok(())

@@ -139,7 +139,9 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
         assert_eq!(probe_bytes(&bytes[..bytes.len() * 9 / 10]).is_ok(), is_recording, "{name}");
         let manifest = build_manifest(&bytes);
         assert_samples_are_in_time(&manifest, &list_packets(directory, name));
-        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 5, "{name}");
+        // ffmpeg analyzes 5 s of a transport stream.
+        let max_bytes = manifest.size_bytes / if expected_type == MediaType::MpegTs { 3 } else { 5 };
+        assert!(manifest.get_segment_range(0).end < max_bytes, "{name}");
 
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..300 {
@@ -151,6 +153,9 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
         }
         assert_ffmpeg_starts(directory, name, bytes, &manifest);
     }
+    run_program("ffmpeg", directory, "-f lavfi -i testsrc2=d=20:s=320x180 -f lavfi -i sine=d=20 -b:v 2M even.ts");
+    let bytes = std::fs::read(directory.join("even.ts")).unwrap();
+    assert_ffmpeg_starts(directory, "even.ts", bytes.clone(), &build_manifest(&bytes));
     let joined = std::fs::read(directory.join("plain.ts")).unwrap().repeat(2);
     assert_eq!(probe_bytes(&joined).unwrap().playback.unwrap().duration, Duration::from_secs(40));
 }
