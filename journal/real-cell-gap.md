@@ -68,3 +68,11 @@ share is 0.5 points lower on these seeds than in 0.2.0, and 1.9 lower on seed 90
 On 4 shared cores with 1,000 phones, the harness used 3 s of the run's 207 s of CPU time. It is late only when it waits for a core, so
 it now raises its priority and the radios' when it may. A higher niceness for the phones needs no privilege, but would also put them
 behind every other program on the machine.
+
+| The whole cell, with its servers, on | Longest replay delay | With the priority |
+| --- | --- | --- |
+| 2 shared cores, scale 100 | 8 ms; 55.4% served | 6 ms; 53.0% served |
+| 1 shared core, scale 200, twice | 81 and 123 ms | 11 and 30 ms |
+
+The delays of 1.3 s on virtual machines were not reproduced. On one core, 78 to 107 requests were late in all four runs, while the longest
+stall was 0.1 s: the scheduler favors a thread that mostly sleeps. The statistics therefore also have each kind of process's wait for a core.

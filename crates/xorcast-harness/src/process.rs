@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, kill_process_group, waitpgid};
 use tokio::process::{Child, Command};
 
-use crate::usage::{ProcessKind, Usage, read_cpu_seconds};
+use crate::usage::{ProcessKind, ThreadWaits, Usage, read_cpu_seconds};
 
 /// Runs when its standard input closes, which happens only if the parent dies without dropping the [`Supervisor`].
 const WATCHDOG_SCRIPT: &str = r#"read _; kill -s KILL -- "-$1"; sleep 1; rm -rf -- "$2""#;
@@ -33,6 +33,7 @@ pub(crate) struct Supervisor {
 struct Ledger {
     running: BTreeMap<u32, ProcessKind>,
     exited_cpu_s: BTreeMap<ProcessKind, f64>,
+    thread_waits: BTreeMap<ProcessKind, ThreadWaits>,
 }
 
 impl Supervisor {
@@ -70,10 +71,17 @@ impl Supervisor {
 
     /// Returns the CPU time so far, and the memory of the running processes.
     pub fn measure_usage(&self) -> BTreeMap<ProcessKind, Usage> {
-        let ledger = self.lock_ledger();
+        let Ledger { running, exited_cpu_s, thread_waits } = &mut *self.lock_ledger();
         let measure_kind = |kind: ProcessKind| {
-            let ids = ledger.running.iter().filter(|(_, other)| **other == kind).map(|(id, _)| *id);
-            (kind, Usage::measure(ids, ledger.exited_cpu_s.get(&kind).copied().unwrap_or(0.0)))
+            let ids = running.iter().filter(|(_, other)| **other == kind).map(|(id, _)| *id);
+            (
+                kind,
+                Usage::measure(
+                    ids,
+                    exited_cpu_s.get(&kind).copied().unwrap_or(0.0),
+                    thread_waits.entry(kind).or_default(),
+                ),
+            )
         };
         ProcessKind::ALL.map(measure_kind).into()
     }

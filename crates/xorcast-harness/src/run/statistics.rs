@@ -50,6 +50,7 @@ impl Statistics {
         let mut processes = cluster.measure_usage();
         for (kind, usage) in &mut processes {
             usage.cpu_s -= self.stages.values().map(|earlier| earlier.processes[kind].cpu_s).sum::<f64>();
+            usage.cpu_wait_s -= self.stages.values().map(|earlier| earlier.processes[kind].cpu_wait_s).sum::<f64>();
         }
         let cpu_s = processes.values().map(|usage| usage.cpu_s).sum::<f64>() - processes[&ProcessKind::Harness].cpu_s;
         let wall_s = std::mem::replace(&mut self.stage_start, Instant::now()).elapsed().as_secs_f64();
