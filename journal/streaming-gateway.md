@@ -73,6 +73,10 @@ concurrent requests for XORs, so the cell was simply overloaded. One run each, l
 
 The margin costs most of the coding gain that the demo shows. A slower bus would bring back refusals of the largest video.
 
+Chromium plays MPEG-TS only as HLS. A playlist in a `data:` or `blob:` URL is rejected. One from a server with the whole file as its only
+segment started after the whole download (8.1 s). With byte ranges of 1 s that ignore key frames, it started in 0.3 s, and seeks worked, so the
+gateway generates such a playlist.
+
 ## Network changes and sleep
 
 - Netlink would announce changes, but Android denies it to apps. Connecting a UDP socket reveals the source address

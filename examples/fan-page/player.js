@@ -156,7 +156,8 @@ async function playStream(url, state, signal) {
         video.addEventListener("seeking", () => sendHint(`${event.url}?position_s=${video.currentTime}`, "POST"), {
           signal,
         });
-        video.src = event.url;
+        // A browser plays MPEG-TS only through a playlist.
+        video.src = event.url.replace(/clip\.ts$/, "xorcast.m3u8");
         video.currentTime = state.version === event.version ? state.timeS : 0;
         state.version = event.version;
         // Unlike autoplay, this does not wait for a full buffer. Failures also fire the error event.

@@ -24,6 +24,7 @@ mod response;
 mod router;
 mod source;
 mod streams;
+mod transport_stream;
 mod versions;
 
 use std::convert::Infallible;

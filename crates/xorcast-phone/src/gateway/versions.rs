@@ -6,10 +6,10 @@ use xorcast_proto::{MediaType, hls_archive};
 
 use super::body::VersionReader;
 use super::hints::{build_empty_response, seek_version};
-use super::hls;
 use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
+use super::{hls, transport_stream};
 use crate::urls::VersionKey;
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
@@ -27,6 +27,11 @@ pub(super) async fn serve_version(
         return Ok(build_empty_response());
     } else if request.method == Method::POST {
         return seek_version(context, request, key);
+    }
+    if let Some(catalog) = context.source.get_catalog().filter(|_| file_path == hls_archive::ENTRY_NAME)
+        && let Some(response) = transport_stream::serve_playlist(catalog, key)
+    {
+        return Ok(response);
     }
     let stream_pin = || context.pins.find_pin(PinKind::Stream, key).filter(|_| !is_catalog_url);
     let reader = match context.pins.find_pin(PinKind::Version, key).or_else(stream_pin) {

@@ -185,3 +185,24 @@ async fn page_explains_each_failure_and_recovers_by_itself() -> Result<()> {
     browser.tap_element("[data-clip-id=save]").await?;
     browser.wait_for_texts(&["The connection was lost. Trying again", "The clips cannot be updated."]).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn next_button_plays_each_container_to_its_end() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, phone) = start_origin_venue(200.0).await?;
+    let directory = cluster.get_directory();
+    for (seed, name) in ["a.mkv", "b.ts", "c/index.m3u8"].into_iter().enumerate() {
+        encode_video(directory, &format!("clips/{name}"), seed, 200_000, 2, "").await?;
+    }
+    run_program(directory, XORCAST, "clip publish clips").await?;
+    let page = FanPage::start(&phone).await?;
+    let browser = open_page(&page).await?;
+    wait_for_condition(&browser, "document.querySelectorAll('#feed button').length == 3").await?;
+    for (selector, clip_id) in [("#feed button", "c"), ("#next", "b"), ("#next", "a")] {
+        browser.tap_element(selector).await?;
+        browser.wait_for_texts(&[&format!("{clip_id}\n"), "Started in"]).await?;
+        wait_for_condition(&browser, &format!("{VIDEO}.ended && {VIDEO}.currentTime > 1.8")).await?;
+        assert_eq!(browser.evaluate_expression("document.getElementById('title').textContent").await?, clip_id);
+    }
+    browser.check_console().await
+}
