@@ -59,6 +59,8 @@ async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
     cluster.operator.api.publish_clips(&[cluster.operator.upload_clip(second.clone()).await?]).await?;
     assert_eq!(get_range(&current_url).await?.bytes().await?, second.content[1000..2000]);
     assert_eq!(get_range(&clip.url).await?.bytes().await?, first.content[1000..2000]);
+    // A range can be served before its download ends, and reads share an open download until the listing changes.
+    phone.fetch_clip("0", TIMEOUT).await?;
     cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
     assert_eq!(get_range(&current_url).await?.status(), 404);
     Ok(())
