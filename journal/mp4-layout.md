@@ -70,7 +70,8 @@ with the bytes of the first 6 s of samples. Chapter tracks and delayed tracks no
 ## Matroska and MPEG-TS
 
 `mkv-element` and `mpeg2ts-reader` were chosen because they decode single headers at a known offset; no others were tried. Matroska is walked flat,
-block by block, so a live recording without sizes or a duration works. Its cues and tags are in the first segment. A transport stream
+block by block, so a live recording without sizes or a duration works. Its cues and tags are in the first segment. So are 2 s of an MKV file: Chromium showed no frame with
+1.5 s of H.264, and in the demo waited 1.2 s for the second segment. WebM starts with 1.1 s. A transport stream
 is timed by its video's decode times less 1 s, the skew that the standard allows, and its last 250 kB are in the first segment,
 because ffmpeg reads them to find the duration. So are its first 6 s, up to 5.5 MB: ffmpeg showed no frame with 5.0 s of a file,
 and did with 5.2 s. The first test missed that.

@@ -57,7 +57,9 @@ pub fn probe_media(
     match signature {
         Signature::Other(media_type) => {
             let playback = match media_type {
-                MediaType::Matroska | MediaType::WebM => matroska::read_playback(file, size_bytes, geometry)?,
+                MediaType::Matroska | MediaType::WebM => {
+                    matroska::read_playback(file, size_bytes, media_type, geometry)?
+                }
                 MediaType::MpegTs => transport_stream::read_playback(file, size_bytes, geometry)?,
                 _ => None,
             };

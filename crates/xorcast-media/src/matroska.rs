@@ -10,12 +10,14 @@ use mkv_element::prelude::{
     self as element, Block, BlockGroup, Cluster, Element, Header, Info, Segment, SimpleBlock, Timestamp,
     TimestampScale, VInt64, Void,
 };
-use xorcast_proto::{Geometry, Playback};
+use xorcast_proto::{Geometry, MediaType, Playback};
 
 use crate::{MAX_DURATION, MediaError, ReadOrder};
 
 /// The 8-byte encoding of an unknown size, which the parser reports as a number.
 const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
+/// Chromium analyzes about 48 frames of H.264 before it plays, which last this long at 24 per second. WebM needs none.
+const ANALYSIS_DURATION: Duration = Duration::from_secs(2);
 /// A number has at most this many bytes.
 const MAX_NUMBER_BYTES: u64 = 8;
 
@@ -32,6 +34,8 @@ pub enum MatroskaError {
 struct Walker<R> {
     reader: BufReader<R>,
     order: ReadOrder,
+    /// A player reads the blocks up to this time before it starts.
+    analysis_duration: Duration,
     /// The end of the segment, or of the file.
     end: u64,
     is_live_recording: bool,
@@ -48,12 +52,14 @@ struct Walker<R> {
 pub(crate) fn read_playback(
     file: &mut (impl Read + Seek),
     size_bytes: u64,
+    media_type: MediaType,
     geometry: Geometry,
 ) -> Result<Option<Playback>, MediaError> {
     file.rewind()?;
     let mut walker = Walker {
         reader: BufReader::new(file),
         order: ReadOrder::new(size_bytes),
+        analysis_duration: if media_type == MediaType::WebM { Duration::ZERO } else { ANALYSIS_DURATION },
         end: size_bytes,
         is_live_recording: false,
         recorded_end: 0,
@@ -109,7 +115,8 @@ impl<R: Read + Seek> Walker<R> {
             }
             SimpleBlock::ID | Block::ID => {
                 let time = self.read_block_time().map_err(wrap_error)?;
-                self.order.record_samples(self.recorded_end..end, |_| time);
+                let read_time = if time <= self.analysis_duration { Duration::ZERO } else { time };
+                self.order.record_samples(self.recorded_end..end, |_| read_time);
                 (self.recorded_end, self.last_time) = (end, self.last_time.max(time));
             }
             Void::ID => self.recorded_end = end,
