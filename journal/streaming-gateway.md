@@ -73,6 +73,9 @@ concurrent requests for XORs, so the cell was simply overloaded. One run each, l
 
 The margin costs most of the coding gain that the demo shows. A slower bus would bring back refusals of the largest video.
 
+With HLS files of 4 s (16 MB in all), Chromium fires `playing` after 0.5 to 0.8 s, but advances only after 1.1 to 2.9 s (9 plays); a kept
+clip advances after 0.2 s. The page first reported the earlier time, and now reports when the time advances.
+
 Chromium plays MPEG-TS only as HLS. A playlist in a `data:` or `blob:` URL is rejected. One from a server with the whole file as its only
 segment started after the whole download (8.1 s). With byte ranges of 1 s that ignore key frames, it started in 0.3 s, and seeks worked, so the
 gateway generates such a playlist.

@@ -112,8 +112,10 @@ function reportPlayback(describeStart, signal) {
     showStatus(describeStart(), false);
   };
   video.addEventListener("waiting", startTimers, { signal });
-  video.addEventListener("canplay", showStart, { signal });
-  video.addEventListener("playing", showStart, { signal });
+  video.addEventListener("canplay", () => video.paused && showStart(), { signal });
+  // For HLS, Chromium fires "playing" before it can advance, so only an advancing time ends a wait.
+  const isAdvancing = () => video.currentTime > 0 && video.readyState >= video.HAVE_FUTURE_DATA;
+  video.addEventListener("timeupdate", () => timers.length > 0 && isAdvancing() && showStart(), { signal });
   signal.addEventListener("abort", clearTimers);
   startTimers();
 }
@@ -147,7 +149,7 @@ async function playStream(url, state, signal) {
       if (event.event === "accepted") {
         sizeBytes = event.size_bytes;
         reportPlayback(() => {
-          state.startupMs ??= Math.round(performance.now() - state.tappedAtMs);
+          state.startupMs ??= Math.max(0, Math.round(performance.now() - state.tappedAtMs - 1000 * video.currentTime));
           return `Started in ${state.startupMs} ms, ${event.rendition} quality`;
         }, signal);
         // The gateway takes over the pin when the page has more streams than connections for them.
