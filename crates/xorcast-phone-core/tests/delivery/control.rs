@@ -146,3 +146,17 @@ fn calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols() {
         assert!((1..100_000).contains(&decode_mb_s), "{decode_mb_s} MB/s");
     }
 }
+
+#[test]
+fn overloaded_planner_gets_slow_reports_until_the_final_fetch_is_near() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 10));
+    fixture.start_download(1, &clip);
+    fixture.send_message(0, CoordinatorMessage::SetProgressPace(ProgressPace::Minimal));
+    let mut count_reports = |delay_ms, duration_ms| {
+        fixture.advance_time(Duration::from_millis(delay_ms));
+        fixture.log.messages.clear();
+        fixture.advance_time(Duration::from_millis(duration_ms));
+        fixture.log.messages.iter().filter(|(_, message)| matches!(message, PhoneMessage::Progress(_))).count()
+    };
+    assert_eq!((count_reports(500, 2000), count_reports(15_300, 1000)), (4, 5));
+}

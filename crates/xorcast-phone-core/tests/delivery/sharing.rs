@@ -140,3 +140,17 @@ fn newest_seeds_are_offered_and_encoded_only_with_consent() {
         assert!(fixture.has_sent(2, PhoneMessage::Status(status)));
     }
 }
+
+#[test]
+fn order_result_tells_whether_the_radio_delayed_it() {
+    let (mut fixture, clip) = create_sender();
+    for delay in [timing::MAX_RADIO_DELAY, 2 * timing::MAX_RADIO_DELAY] {
+        fixture.order_transmission(EPOCH, &[(&clip, 0)]);
+        let [RadioCommand::Transmit { confirmation: Some(id), .. }] = fixture.log.radio_commands[..] else {
+            panic!("no confirmation was requested");
+        };
+        fixture.advance_time(delay);
+        fixture.send_radio_event(RadioEvent::Confirmation { id, outcome: TransmitOutcome::Sent });
+    }
+    assert_eq!(list_order_results(&fixture), [OrderOutcome::Sent, OrderOutcome::Delayed]);
+}
