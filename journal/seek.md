@@ -39,6 +39,10 @@ the clip to the origin. A playhead advances at the playback rate instead, and st
 verified prefix is no seek. A jump within the player's own buffer causes no read at all, although the later segments are then needed
 earlier, so the app can also report the position.
 
+Chromium's HLS player starts a jump only when its open request has ended, and that request usually waits at the end of the prefix: 4 of
+8 seeks took 3 s or ended with the download. A reported jump therefore also fetches the short reads that are waiting.
+An MKV whose player had run out of data behaved alike, so it fetches the first second of a long one. Without a report, such a seek waits.
+
 ## Prefetch
 
 The first version fetched only the original's first segment. In the real cell, half of the swipes got the low rendition, which then had

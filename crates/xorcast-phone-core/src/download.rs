@@ -43,6 +43,8 @@ pub(crate) struct Download {
     pub clock: PlaybackClock,
     /// Present from the first seek on.
     pub seek: Option<Box<SeekState>>,
+    /// The stream ranges of the latest reads that had to wait, oldest first.
+    pub waiting_reads: Vec<Range<u64>>,
     pub offered_piece_count: u32,
     pub source_bytes: SourceBytes,
     pub cache_check: CacheCheck,
@@ -87,6 +89,7 @@ impl Download {
             clip,
             clock: PlaybackClock::new(now, version),
             seek: None,
+            waiting_reads: Vec::new(),
             offered_piece_count: version.source_piece_count,
             manifest,
             source_bytes: SourceBytes::default(),

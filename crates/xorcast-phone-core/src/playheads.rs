@@ -65,6 +65,8 @@ struct Playhead {
     jumped_at: Timestamp,
     /// The playback time at `jumped_at`.
     position: Duration,
+    /// `false` for a read that was waiting when the player jumped elsewhere.
+    is_jump: bool,
 }
 
 pub(crate) struct Playheads {
@@ -84,7 +86,7 @@ impl Playheads {
     pub fn report_position(&mut self, now: Timestamp, position: Duration, piece_bytes: u64) {
         let position = position.min(self.timeline.get_time(u64::MAX));
         let range = self.timeline.get_offset(position).saturating_sub(piece_bytes)..u64::MAX;
-        self.reported = Some(Playhead { range, jumped_at: now, position });
+        self.reported = Some(Playhead { range, jumped_at: now, position, is_jump: true });
         self.include_keyframe();
     }
 
@@ -104,18 +106,33 @@ impl Playheads {
         }
         let playhead = match self.readers.iter().rposition(is_continued) {
             Some(index) => self.readers.remove(index),
-            None if can_be_jump => Playhead { range: range.start..end, jumped_at: now, position },
+            None if can_be_jump => Playhead { range: range.start..end, jumped_at: now, position, is_jump: true },
             None => return,
         };
-        self.readers.push(Playhead { range: playhead.range.start..playhead.range.end.max(end), ..playhead });
-        self.readers.drain(..self.readers.len().saturating_sub(MAX_READER_COUNT));
+        self.push_reader(Playhead { range: playhead.range.start..playhead.range.end.max(end), ..playhead });
         self.include_keyframe();
+    }
+
+    /// Makes `range` due at once if it is as short as one file of a playlist, and otherwise its start. Chromium can
+    /// start a jump only when its open request for such a file, or its read of the next packet, has ended.
+    pub fn finish_waiting_read(&mut self, now: Timestamp, mut range: Range<u64>) {
+        let start_time = self.timeline.get_time(range.start);
+        if self.timeline.get_time(range.end) > start_time + MAX_KEYFRAME_DISTANCE {
+            range.end = self.timeline.get_offset(start_time + MAX_SKIPPED_TIME);
+        }
+        let position = self.timeline.get_time(range.end);
+        self.push_reader(Playhead { range, jumped_at: now, position, is_jump: false });
+    }
+
+    fn push_reader(&mut self, playhead: Playhead) {
+        self.readers.push(playhead);
+        self.readers.drain(..self.readers.len().saturating_sub(MAX_READER_COUNT));
     }
 
     /// Moves the start of the reported playhead back to the read of the same jump.
     fn include_keyframe(&mut self) {
         let Some(reported) = &mut self.reported else { return };
-        for reader in &self.readers {
+        for reader in self.readers.iter().filter(|reader| reader.is_jump) {
             let delay = (reader.jumped_at - reported.jumped_at).max(reported.jumped_at - reader.jumped_at);
             let is_near = self.timeline.get_time(reader.range.start) + MAX_KEYFRAME_DISTANCE >= reported.position;
             if delay <= MAX_REPORT_DELAY && is_near {

@@ -11,6 +11,8 @@ use crate::fetcher::{Fetch, Purpose};
 
 /// A download has at most this many open fetches for seeks, and one of each kind for a stripe.
 const MAX_SEEK_FETCHES: usize = 16;
+/// One read for the video, and one for the audio.
+const MAX_WAITING_READS: usize = 2;
 /// The delay after a failed fetch.
 pub(super) const SEEK_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -28,7 +30,10 @@ impl Phone {
         let download = &mut self.downloads[index];
         if download.manifest.payload.playback.is_some() {
             let piece_bytes = self.config.geometry.piece_bytes();
-            download.enable_seeking(self.config.deadline).playheads.report_position(now, position, piece_bytes);
+            let waiting_reads = std::mem::take(&mut download.waiting_reads);
+            let playheads = &mut download.enable_seeking(self.config.deadline).playheads;
+            playheads.report_position(now, position, piece_bytes);
+            waiting_reads.into_iter().for_each(|range| playheads.finish_waiting_read(now, range));
             self.advance_downloads(now, outputs);
         }
     }
@@ -49,6 +54,9 @@ impl Phone {
         // The first segment, which has the container's index, is already due.
         let is_in_first_segment = version.playback.is_some() && version.get_segment_range(0).contains(&range.start);
         let can_be_jump = range.start > download.count_readable_bytes() && !is_in_first_segment;
+        download.waiting_reads.retain(|other| other.end != range.end);
+        download.waiting_reads.push(range.clone());
+        download.waiting_reads.drain(..download.waiting_reads.len().saturating_sub(MAX_WAITING_READS));
         if can_be_jump || download.seek.is_some() {
             let seek = download.enable_seeking(self.config.deadline);
             seek.playheads.record_read(now, range, &seek.readable, can_be_jump);

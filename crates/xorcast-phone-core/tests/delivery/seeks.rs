@@ -229,3 +229,14 @@ fn read_from_the_keyframe_before_a_reported_position_is_due_at_once() {
         assert!(find_readable_end(&fixture, &clip, 31 * BYTES_PER_SECOND) >= 42 * BYTES_PER_SECOND);
     }
 }
+
+#[test]
+fn reported_jump_also_finishes_a_short_waiting_read_or_the_start_of_a_long_one() {
+    for (read_end, readable_s) in [(4 * BYTES_PER_SECOND, 4), (SIZE_BYTES, 1)] {
+        let (mut fixture, clip) = start_download(ONE_STRIPE);
+        request_range(&mut fixture, 0..read_end);
+        seek_to(&mut fixture, 30);
+        serve_fetches(&mut fixture, &clip);
+        assert_eq!(find_readable_end(&fixture, &clip, 0) / BYTES_PER_SECOND, readable_s);
+    }
+}

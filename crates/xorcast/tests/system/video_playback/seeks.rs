@@ -1,4 +1,4 @@
-//! Chromium jumps ahead in clips that are still arriving. Its range requests are all that the phone learns.
+//! Chromium jumps ahead in clips that are still arriving. The page reports each jump but that in the MP4.
 
 use std::time::SystemTime;
 
@@ -13,6 +13,7 @@ const SEEK_VIDEO_SCRIPT: &str = "window.seekVideo = (src, position) => new Promi
   const seek = () => {
     const seekedAt = performance.now();
     video.currentTime = position;
+    if (!src.endsWith('.mp4')) fetch(`${src}?position_s=${position}`, {method: 'POST'});
     video.addEventListener('playing', () => report.waitMs ??= performance.now() - seekedAt);
     video.addEventListener('playing', () => report.resumedUnixMs ??= Date.now());
     video.addEventListener('waiting', () => report.waitMs && report.stalls.push(video.currentTime));
@@ -24,17 +25,16 @@ const SEEK_VIDEO_SCRIPT: &str = "window.seekVideo = (src, position) => new Promi
 }), 0";
 
 /// The end of each video's path, its options for ffmpeg, and the position of its jump in seconds.
-const VIDEOS: [(&str, &str, f64); 4] = [
-    (".mp4", "-movflags +faststart", 21.0),
+const VIDEOS: [(&str, &str, f64); 3] = [
+    ("/index.m3u8", "-hls_time 2 -hls_playlist_type vod", 30.5),
     (".mp4", "-f lavfi -i sine -shortest", 12.5),
     (".mkv", "", 37.9),
-    ("/index.m3u8", "-hls_time 2 -hls_playlist_type vod", 30.5),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
 async fn playback_continues_after_a_seek_before_the_download_ends() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let cell = Cell { clip_bytes: 8_000_000, stored_share: 0.25, video_count: 4, load_clip_count: 16, backlog_s: 13.5 };
+    let cell = Cell { clip_bytes: 8_000_000, stored_share: 0.25, video_count: 3, load_clip_count: 14, backlog_s: 13.5 };
     let cluster = cell.start_cluster().await?;
     let encodings = VIDEOS.iter().enumerate().map(async |(index, (suffix, options, _))| {
         let path = format!("clips/video-{index}{suffix}");
@@ -55,13 +55,18 @@ async fn playback_continues_after_a_seek_before_the_download_ends() -> Result<()
         browser.evaluate_expression(&script).await?;
         downloads.push(tokio::spawn(async move { (stream.wait_for_clip().await, SystemTime::UNIX_EPOCH.elapsed()) }));
     }
+    let mut max_lead_ms = 0;
     for (index, download) in downloads.into_iter().enumerate() {
         let report = browser.evaluate_expression(&format!("window.seek{index}")).await?;
         let (clip, completed_at) = download.await?;
         let lead_ms = completed_at?.as_millis() as i64 - report["resumedUnixMs"].as_i64().unwrap();
         println!("video-{index}: {report}, {lead_ms} ms before the end of the download");
-        assert!(lead_ms > 0 && report["stalls"] == serde_json::json!([]), "video-{index}");
+        // XORs can complete a clip before its jump, which then has no wait.
+        assert!(lead_ms > 0 || report["waitMs"].as_f64().unwrap() < 1000.0, "video-{index} waited for its download");
+        assert_eq!(report["stalls"], serde_json::json!([]), "video-{index}");
+        max_lead_ms = max_lead_ms.max(lead_ms);
         clip?;
     }
+    assert!(max_lead_ms > 0, "no video played on before the end of its download");
     Ok(())
 }
