@@ -8,7 +8,7 @@ use crate::ClipForecast;
 
 /// A clip's priority is its forecast weight over this power of its size. Admission refuses large clips first, so a
 /// stored byte of one serves fewer requests.
-const SIZE_EXPONENT: f64 = 0.8;
+const SIZE_EXPONENT: f64 = 1.25;
 
 /// Lower limit on a weight as a share of the highest. A clip with a forecast of 0 can still be requested.
 const MIN_RELATIVE_WEIGHT: f64 = 1e-9;

@@ -29,6 +29,8 @@ const CODING_MARGIN: f64 = 0.07;
 /// `MAX_COVERAGE_COST` of the served share. A quiet cell then needs no origin.
 const COVERAGE_FACTOR: f64 = 1.2;
 const MAX_COVERAGE_COST: f64 = 0.006;
+/// Measured in the simulator. The model prefers a flatter allocation, which serves fewer (journal/allocation.md).
+const PRIORITY_EXPONENT: f64 = 0.74;
 const MIN_CODE_EXPANSION: f64 = 1.2;
 
 /// The search multiplies each coordinate by these factors in turn.
@@ -43,7 +45,7 @@ pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) ->
         whole_rank_limit: 0,
         coded_rank_limit: 0,
         tail_start_rank: 0,
-        priority_exponent: 0.65,
+        priority_exponent: PRIORITY_EXPONENT,
         code_expansion: MIN_CODE_EXPANSION,
         tail_copies_per_cell: covering_copy_count,
         copies_per_cell: 2.0 * covering_copy_count,
@@ -150,19 +152,17 @@ enum Coordinate {
     TailStartRank,
     CodedRankLimit,
     WholeRankLimit,
-    PriorityExponent,
     CodeExpansion,
 }
 
 impl Coordinate {
     /// Only the first three affect a policy without coded clips.
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 6] = [
         Self::CopiesPerCell,
         Self::TailCopiesPerCell,
         Self::TailStartRank,
         Self::CodedRankLimit,
         Self::WholeRankLimit,
-        Self::PriorityExponent,
         Self::CodeExpansion,
     ];
 
@@ -179,7 +179,6 @@ impl Coordinate {
             Self::TailStartRank => scale_rank(&mut policy.tail_start_rank),
             Self::CodedRankLimit => scale_rank(&mut policy.coded_rank_limit),
             Self::WholeRankLimit => scale_rank(&mut policy.whole_rank_limit),
-            Self::PriorityExponent => policy.priority_exponent = (policy.priority_exponent * factor).min(2.0),
             Self::CodeExpansion => {
                 policy.code_expansion =
                     (policy.code_expansion * factor.sqrt()).clamp(MIN_CODE_EXPANSION, MAX_CODE_EXPANSION);
