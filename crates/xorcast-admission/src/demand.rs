@@ -34,6 +34,10 @@ pub struct Demand {
     pub replacement_count: f64,
     /// Whether a copy that another phone fetches for the flow can reach this receiver.
     pub is_reachable: bool,
+    /// Whether one phone fetches the shortfall and broadcasts it. A sole requester fetches it without airtime.
+    pub is_shortfall_relayed: bool,
+    /// Whether the sharers' unsent pieces may not cover the losses.
+    pub is_supply_short: bool,
     /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.
     pub receiver_count: f64,
     /// Expected transmissions per piece for a sole requester in a loaded cell.
@@ -45,8 +49,8 @@ pub struct Demand {
 impl Demand {
     /// Returns a demand for nothing that has the same deadline.
     pub fn without_work(&self) -> Self {
-        let Self { request, segment, flow, time_left_s, .. } = *self;
-        Self { request, segment, flow, time_left_s, delivery_ratio: 1.0, ..Self::default() }
+        let Self { request, segment, flow, time_left_s, due_in_s, .. } = *self;
+        Self { request, segment, flow, time_left_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
     }
 
     /// Returns the plain transmissions that deliver the pieces that ride on no XOR, after loss.

@@ -6,20 +6,28 @@
 //!    is counted.
 //! 3. A cell's origin work in each scenario is its [`CellLoad`]. The replicated [`OriginLedger`] holds all of them.
 //! 4. [`Envelope::check_feasibility`] tests a load against the origin's cap, and returns the [`Booking`] to commit.
+//!
+//! Among the feasible requests, [`compute_price`] selects those worth their airtime, from the [`ArrivalHistory`].
 
+mod arrivals;
 mod demand;
 mod envelope;
 mod feasibility;
+mod forecast;
 mod ledger;
 mod load;
+mod price;
 mod rate_meter;
 mod schedule;
 pub mod time_budget;
 
+pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
 pub use demand::Demand;
 pub use envelope::{Envelope, HEADROOM, Scenario};
 pub use feasibility::Limits;
+pub use forecast::ArrivalForecast;
 pub use ledger::{Booking, CellLoad, OriginLedger, ScenarioLoad};
 pub use load::{Assessment, CellState};
+pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::schedule::find_largest_request;
-use crate::time_budget::{OUTAGE_DETECTION_S, get_origin_time_s};
+use crate::time_budget::get_origin_time_s;
 use crate::{CellLoad, Conditions, Demand, Envelope, Scenario, ScenarioLoad, Work, compute_schedule};
 
 /// The load of overdue requests counts for this long, unless it is reported again.
@@ -19,6 +19,8 @@ pub struct CellState {
     /// Measured share of frames that reach a typical receiver.
     pub delivery_ratio: f64,
     pub sharer_count: usize,
+    /// The origin rate of the requests that have just left, which their new cells may not have booked yet.
+    pub departed_rate: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -46,11 +48,11 @@ impl Envelope {
         let [nominal, _, _, moves, _] = &schedules;
         let to_bytes = |piece_rate: f64| (piece_rate * self.piece_bytes) as u64;
         // The lowest constant rate that finishes every prefix of the schedule in time.
-        let measure_rate = |schedule: &[Work], delay_s: f64, count_pieces: fn(&Work) -> f64| {
+        let measure_rate = |schedule: &[Work], count_pieces: fn(&Work) -> f64| {
             let mut total_count = 0.0;
             let measure_prefix = |(work, demand): (&Work, &Demand)| {
                 total_count += count_pieces(work);
-                total_count / get_origin_time_s(demand.time_left_s - delay_s)
+                total_count / get_origin_time_s(demand.time_left_s)
             };
             schedule.iter().zip(demands).map(measure_prefix).fold(0.0, f64::max)
         };
@@ -61,12 +63,11 @@ impl Envelope {
             if moving_share > 0.0 { to_bytes((1.0 - moving_share) * rate) } else { 0 }
         };
 
-        let nominal_rate = to_bytes(measure_rate(nominal, 0.0, |work| work.origin_count));
+        let nominal_rate = to_bytes(measure_rate(nominal, |work| work.origin_count));
         let goodput = if state.sharer_count > 0 { state.conditions.bus_rate * state.delivery_ratio } else { 0.0 };
         let has_failed = nominal_rate > 0 && 2.0 * goodput < self.bus_goodput && self.outage_count > 0;
         let scenarios = Scenario::ALL.map(|scenario| {
-            let delay_s = if scenario == Scenario::CellOutage { OUTAGE_DETECTION_S } else { 0.0 };
-            let rate = to_bytes(measure_rate(&schedules[scenario as usize], delay_s, |work| work.origin_count));
+            let rate = to_bytes(measure_rate(&schedules[scenario as usize], |work| work.origin_count));
             let (summed_rate, peak_rate) = match scenario {
                 Scenario::Nominal | Scenario::SharerLoss => (rate, 0),
                 // The measurements lag behind an outage, so a failed cell books the loss of all of its radio.
@@ -74,9 +75,9 @@ impl Envelope {
                 Scenario::CellOutage | Scenario::LossyReceiver => (nominal_rate, rate.saturating_sub(nominal_rate)),
                 Scenario::Moves => (rate, measure_largest(count_relayed_pieces)),
             };
-            ScenarioLoad { summed_rate, peak_rate }
+            ScenarioLoad { summed_rate: summed_rate + to_bytes(state.departed_rate), peak_rate }
         });
-        let used_rate = measure_rate(nominal, 0.0, |work| work.transmission_count) * state.delivery_ratio;
+        let used_rate = measure_rate(nominal, |work| work.transmission_count) * state.delivery_ratio;
         // Movers can also use the time that is reserved for takeovers.
         let free_rate =
             (state.conditions.bus_rate * state.delivery_ratio - used_rate * self.usable_time_share).max(0.0);
@@ -86,7 +87,7 @@ impl Envelope {
             measured_at: state.now,
             expires_at: state.now + time_left.unwrap_or_default().max(MIN_LOAD_LIFETIME),
             scenarios,
-            moving_rate: to_bytes(measure_rate(moves, 0.0, |work| work.moving_count)),
+            moving_rate: to_bytes(measure_rate(moves, |work| work.moving_count)),
             largest_request_rate: measure_largest(|demand| demand.bus_piece_count),
             occupied_bus_rate: to_bytes(self.bus_goodput - free_rate),
             sharer_count: state.sharer_count as u32,

@@ -9,8 +9,6 @@ use xorcast_proto::timing::{FINAL_FETCH_MARGIN, PROGRESS_INTERVAL};
 pub const FAULT_GAP_S: f64 = 0.6;
 /// Replicas fail in turn at least this far apart.
 const FAULT_SPACING_S: f64 = 9.0;
-/// Time to detect a radio outage and to start the grants that replace the radio.
-pub const OUTAGE_DETECTION_S: f64 = 1.0;
 
 /// The fixed reserves include control round trips of up to this length.
 const INCLUDED_RTT: Duration = Duration::from_millis(100);
@@ -28,8 +26,8 @@ pub fn get_usable_time_s(time_left_s: f64) -> f64 {
     time_left_s - FAULT_GAP_S * (1.0 + (time_left_s / FAULT_SPACING_S).clamp(0.0, 2.0))
 }
 
-/// Returns the time in which the origin can send a demand's pieces. It also has the time after the delivery deadline,
-/// so the last pieces of a request do not set the rate that its cell books.
+/// Returns the time in which the origin can send a demand's pieces. It also has the phone's final fetch margin, after
+/// the delivery deadline. That makes up for the detection of a fault, and keeps a request's last pieces from setting the rate.
 pub fn get_origin_time_s(time_left_s: f64) -> f64 {
     get_usable_time_s(time_left_s).max(2.0 * FINAL_FETCH_MARGIN.as_secs_f64())
 }

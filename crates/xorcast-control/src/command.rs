@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_admission::{Booking, CellLoad};
+use xorcast_admission::{ArrivalReport, Booking, CellLoad};
 use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
@@ -88,6 +88,8 @@ pub enum Command {
     },
     /// Updates a cell's load in the origin ledger between its admissions.
     RecordLoad(CellLoad),
+    /// Adds a cell's requests to the history from which planners derive their prices.
+    RecordArrivals(ArrivalReport),
     /// Applies `command` unless an API write after `base_revision` has named one of its clips or settings.
     ApiWrite {
         base_revision: u64,

@@ -27,6 +27,8 @@ pub struct PhoneConfig {
     pub nominal_symbol_bytes: u32,
     /// The time from a request to its deadline.
     pub deadline: Duration,
+    /// The part of `deadline` that is reserved for stalls of the phone or its radio.
+    pub tolerated_stall: Duration,
     pub origin_count: usize,
     /// The cap of all origins together.
     pub origin_mbit_s: f64,

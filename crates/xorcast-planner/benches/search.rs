@@ -17,8 +17,6 @@ fn run_cell(seed: u64) -> MockCell {
     let default = Tuning::default();
     let tuning = Tuning {
         counts_found_xors: parse_option("counts_found_xors", default.counts_found_xors),
-        low_reserve: default.low_reserve,
-        reserved_share: parse_option("reserved_share", default.reserved_share),
         max_group_size: parse_option("max_group_size", default.max_group_size),
         is_paced: parse_option("is_paced", default.is_paced),
         uses_spare_origin: parse_option("uses_spare_origin", default.uses_spare_origin),

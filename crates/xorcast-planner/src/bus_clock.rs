@@ -65,6 +65,8 @@ pub struct BusClock {
     turnaround_share: f64,
     free_at: Timestamp,
     congested_at: Timestamp,
+    /// When a bus that had been healthy began to drop frames, and its `speed` until then.
+    interruption: Option<(Timestamp, f64)>,
     next_index: RoundIndex,
     rounds: VecDeque<Round>,
 }
@@ -82,6 +84,7 @@ impl BusClock {
             turnaround_share: 0.5,
             free_at: now,
             congested_at: Timestamp::default(),
+            interruption: None,
             // Time advances faster than rounds do, so tags differ from those of the previous planner's last frames.
             next_index: now.0 / 1000,
             rounds: VecDeque::new(),
@@ -170,18 +173,31 @@ impl BusClock {
         self.rounds.iter().find(is_unsettled).map_or(self.next_index, |round| round.index)
     }
 
-    pub fn handle_result(&mut self, now: Timestamp, phone: PhoneId, tag: RoundTag, outcome: OrderOutcome) {
-        let Some(position) = self.find_position(tag) else { return };
+    /// Returns the length of the interruption that the result ends, if any.
+    pub fn handle_result(
+        &mut self,
+        now: Timestamp,
+        phone: PhoneId,
+        tag: RoundTag,
+        outcome: OrderOutcome,
+    ) -> Option<Duration> {
+        let position = self.find_position(tag)?;
         let round = &mut self.rounds[position];
-        let Some(sample_index) = round.unanswered.iter().position(|&sampled| sampled == phone) else { return };
+        let sample_index = round.unanswered.iter().position(|&sampled| sampled == phone)?;
         round.unanswered.swap_remove(sample_index);
         if round.confirmed_at.is_some() {
-            return;
+            return None;
         }
         match outcome {
             OrderOutcome::Sent | OrderOutcome::Delayed => {
                 round.confirmed_at = Some(now);
-
+                // A stall or an outage has ended, or the bus has become slow. The first two are likelier. The third
+                // drops frames again, and is then measured, because the bus no longer counts as healthy.
+                if let Some((started_at, speed)) = self.interruption.take() {
+                    (self.speed, self.congested_at) = (speed, now);
+                    self.rounds.iter_mut().for_each(|round| round.confirmed_at = round.confirmed_at.or(Some(now)));
+                    return Some(now - started_at);
+                }
                 let is_overtaken = self.rounds.range(position + 1..).any(|later| later.confirmed_at.is_some());
                 if !is_overtaken {
                     self.adjust_speed(now, position, outcome == OrderOutcome::Delayed);
@@ -190,11 +206,15 @@ impl BusClock {
             // A frame is dropped only after its lifetime, so an earlier claim is false.
             OrderOutcome::Dropped if !round.has_dropped_sample && now > round.due_at => {
                 round.has_dropped_sample = true;
+                if now - self.congested_at > CONGESTION_MEMORY {
+                    self.interruption = Some((round.due_at, self.speed));
+                }
                 self.speed = (self.speed * 0.7).max(MIN_SPEED);
                 self.congested_at = now;
             }
             OrderOutcome::Dropped | OrderOutcome::Declined => {}
         }
+        None
     }
 
     /// Compares the first sample of the round at `position` with its prediction.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use slab::Slab;
-use xorcast_admission::Envelope;
 use xorcast_admission::time_budget::get_delivery_deadline;
+use xorcast_admission::{ArrivalForecast, Envelope};
 use xorcast_proto::timing::estimate_decode_time;
-use xorcast_proto::{RequestId, Scheme, Timestamp, VenueParameters};
+use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
 use crate::pairing::find_riding_shares;
@@ -37,7 +37,7 @@ pub struct Cell {
     pub delivery_ratio: f64,
     /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a crowd.
     long_term_ratio: f64,
-    refreshed_at: Timestamp,
+    pub refreshed_at: Timestamp,
     paired_at: Timestamp,
     is_peering: bool,
 }
@@ -106,7 +106,6 @@ impl Cell {
         };
         let request_share = view.get_forecast_share(spec.content);
         self.clips[clip].request_share = request_share;
-        self.clips[clip].expected_overlap = self.estimate_overlap(request_share);
         self.clips[clip].list_held_pieces(phone, &mut pieces);
         pieces.retain(|&piece| spec.intact_pieces.as_ref().is_none_or(|intact| intact.contains(piece)));
         let mut request = Request::new(now, spec, (phone, clip), &self.clips[clip], &pieces, self.delivery_ratio);
@@ -125,7 +124,7 @@ impl Cell {
     }
 
     /// Reserves the time to decode the clip, to decode half of it again after a repair, and to decode the phone's other
-    /// clips that can complete at the same time.
+    /// clips that can complete at the same time, and the time for a stall.
     fn set_request_times(&self, request: &mut Request) {
         let clip_bytes =
             u64::from(self.clips[request.clip].source_piece_count) * self.parameters.geometry.piece_bytes();
@@ -136,7 +135,9 @@ impl Cell {
         };
         let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
         let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);
-        request.delivery_deadline = get_delivery_deadline(request.deadline, decode_time, self.parameters.control_rtt());
+        request.stall_reserve = Duration::from_secs_f64(self.parameters.tolerated_stall_s);
+        request.delivery_deadline =
+            get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, self.parameters.control_rtt());
     }
 
     fn enqueue_request(&mut self, slot: RequestSlot) {
@@ -149,14 +150,45 @@ impl Cell {
         let request = &mut self.requests[slot];
         request.delivery_deadline += deadline - request.deadline;
         request.deadline = deadline;
+        self.requeue_request(slot);
+    }
+
+    /// Gives `slot` as much of its stall reserve as a stall of `duration` has taken from it.
+    pub fn record_stall(&mut self, slot: RequestSlot, duration: Duration) {
+        let request = &mut self.requests[slot];
+        let released_time = duration.min(request.stall_reserve);
+        request.stall_reserve -= released_time;
+        request.delivery_deadline += released_time;
+        request.discard_samples();
+        self.requeue_request(slot);
+    }
+
+    /// The frames that a stalled radio has dropped say nothing about the loss of the next ones.
+    pub fn end_radio_stall(&mut self, duration: Duration) {
+        for slot in self.queue.clone() {
+            let request = &mut self.requests[slot];
+            request.recovery_time += duration.min(request.stall_reserve);
+            self.record_stall(slot, duration);
+        }
+        self.long_term_ratio = 1.0 - self.parameters.bus_loss;
+        self.delivery_ratio = self.long_term_ratio;
+    }
+
+    fn requeue_request(&mut self, slot: RequestSlot) {
         self.queue.retain(|&other| other != slot);
         self.enqueue_request(slot);
     }
 
-    fn estimate_overlap(&self, forecast_share: f64) -> f64 {
-        let VenueParameters { forecast_request_share, forecast_burst_s, deadline_s, .. } = self.parameters;
-        let request_rate = self.phones.phone_count() as f64 * forecast_request_share / forecast_burst_s;
-        if self.is_multicast() { forecast_share * request_rate * deadline_s / 2.0 } else { 0.0 }
+    /// Returns the time within which a typical request must be delivered: for its player, or for its deadline.
+    pub fn get_playback_window_s(&self) -> f64 {
+        self.parameters.deadline_s.min(SEGMENT_END_TIMES[SEGMENT_END_TIMES.len() - 1].as_secs_f64())
+    }
+
+    pub fn update_overlaps(&mut self, forecast: &ArrivalForecast) {
+        // A later requester shares half of the transmissions, on average.
+        let request_count =
+            f64::from(self.is_multicast()) * forecast.count_requests(self.get_playback_window_s()) / 2.0;
+        self.clips.iter_mut().for_each(|(_, clip)| clip.expected_overlap = clip.request_share * request_count);
     }
 
     /// Removes a request, and its clip if it was the last requester. Returns the removed clip's slot.

@@ -151,8 +151,8 @@ impl Clip {
 
     /// Returns whether new pieces from the origin should replace lost ones. They serve all requesters, whereas each
     /// one's losses are repeated separately. A clip whose caches hold surplus pieces books no origin for that.
-    pub fn can_replace_losses(&self) -> bool {
-        self.requesters.len() >= MANY_REQUESTERS && self.cached_supply < MIN_SURPLUS_SUPPLY
+    pub fn can_replace_losses(&self, requester_count: usize) -> bool {
+        requester_count >= MANY_REQUESTERS && self.cached_supply < MIN_SURPLUS_SUPPLY
     }
 
     pub fn load_holders(&mut self) {

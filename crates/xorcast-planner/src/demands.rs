@@ -7,9 +7,8 @@ use xorcast_proto::{MAX_SEGMENTS, Timestamp};
 use crate::bits;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
-use crate::clip::Clip;
 use crate::flow::Flow;
-use crate::request::Request;
+use crate::request::RequestSlot;
 use crate::weights::{estimate_price, estimate_receiver_count};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
@@ -23,19 +22,26 @@ const SUPPLY_MARGIN: f64 = 1.02;
 
 impl Cell {
     /// Returns the demands of the incomplete segments in deadline order, for a schedule that is planned at `now`.
-    pub fn list_demands(&mut self, clock: &BusClock, now: Timestamp) -> Vec<Demand> {
+    /// A request for which `is_included` is false keeps its position, but has no work and shares none.
+    pub fn list_demands(
+        &self,
+        clock: &BusClock,
+        now: Timestamp,
+        is_included: impl Fn(RequestSlot) -> bool,
+    ) -> Vec<Demand> {
         let start = clock.get_start_time(now);
         let is_bus_usable = !bits::is_empty(self.phones.sharers()) && !clock.is_down();
         let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(MIN_DELIVERY_RATIO);
         let mut demands = Vec::with_capacity(2 * self.queue.len());
-        for position in 0..self.queue.len() {
-            let slot = self.queue[position];
-            for segment in 0..self.requests[slot].segments.len() {
-                let request = &self.requests[slot];
-                let (clip, state) = (&self.clips[request.clip], &request.segments[segment]);
-                if state.reported_deficit == 0 {
-                    continue;
-                }
+        let mut requester_counts = vec![0; self.clips.capacity()];
+        self.queue
+            .iter()
+            .for_each(|&slot| requester_counts[self.requests[slot].clip] += usize::from(is_included(slot)));
+        for &slot in &self.queue {
+            let (request, clip) = (&self.requests[slot], &self.clips[self.requests[slot].clip]);
+            let airtime_price = estimate_price(self, clip, self.requests.len() as f64);
+            for (segment, state) in request.segments.iter().enumerate().filter(|(_, state)| state.reported_deficit > 0)
+            {
                 let piece_count = request.estimate_remaining(segment);
                 let time_left_s = request.delivery_deadline.seconds_since(start);
                 // An overdue segment keeps its own airtime, so that a large one does not delay the small ones.
@@ -46,7 +52,10 @@ impl Cell {
                     segment,
                     flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
                     time_left_s,
-                    due_in_s: state.start_time.map_or(time_left_s, get_due_in_s).min(time_left_s),
+                    due_in_s: state
+                        .start_time
+                        .map_or(time_left_s, get_due_in_s)
+                        .min(time_left_s - request.recovery_time.as_secs_f64()),
                     piece_count,
                     in_flight_count: f64::from(state.reported_deficit) - piece_count,
                     bus_piece_count: 0.0,
@@ -58,20 +67,26 @@ impl Cell {
                     fetches_per_piece: 1.0,
                     replacement_count: 0.0,
                     is_reachable: false,
-                    airtime_price: estimate_price(self, clip),
-                    receiver_count: estimate_receiver_count(self, clip),
+                    is_shortfall_relayed: false,
+                    is_supply_short: false,
+                    airtime_price,
+                    receiver_count: estimate_receiver_count(self, clip, airtime_price),
                     foreign_request_count: f64::from(self.is_multicast())
                         * clip.request_share
                         * self.queue.len() as f64,
                 };
+                if !is_included(slot) {
+                    demands.push(direct.without_work());
+                    continue;
+                }
                 if !is_bus_usable || !self.is_on_bus(request) || request.delivery_ratio < min_delivery_ratio {
                     demands.push(direct);
                     continue;
                 }
                 let supply = bits::count_common_within(&request.unsent, &clip.available, clip.segments.mask(segment));
-                demands.push(self.apply_supply(direct, request, clip, supply.into()));
-                self.requests[slot].segments[segment].is_supply_short =
-                    f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
+                let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
+                let direct = Demand { is_supply_short, ..direct };
+                demands.push(self.apply_supply(direct, requester_counts[request.clip], supply.into()));
             }
         }
         self.limit_sharing(&mut demands);
@@ -79,22 +94,25 @@ impl Cell {
     }
 
     /// Returns what remains of the `direct` demand on the origin when the sharers hold `supply` pieces that it lacks.
-    fn apply_supply(&self, direct: Demand, request: &Request, clip: &Clip, supply: f64) -> Demand {
+    fn apply_supply(&self, direct: Demand, requester_count: usize, supply: f64) -> Demand {
+        let request = &self.requests[direct.request];
+        let clip = &self.clips[request.clip];
+        let can_replace_losses = clip.can_replace_losses(requester_count);
         // A piece of which most symbols have arrived is not repeated, so its lost symbols need another piece.
         let unrepeated_share = (1.0 - 2.0 / f64::from(self.parameters.geometry.stripe_count)).max(0.0);
         let piece_yield = 1.0 - (1.0 - request.delivery_ratio).min(0.5) * unrepeated_share;
         let shortfall = (request.segments[direct.segment].count_distinct_remaining() - supply * piece_yield).max(0.0);
         let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
-        let (bus_piece_count, fetches_per_piece) = match clip.requesters.len() {
+        let (bus_piece_count, fetches_per_piece) = match requester_count {
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
             1 => ((direct.piece_count - shortfall).max(0.0), 1.0),
-            _ if clip.can_replace_losses() => {
+            _ if can_replace_losses => {
                 (direct.piece_count, request.delivery_ratio.recip().min(max_copy_count).max(piece_yield.recip()))
             }
             _ => (direct.piece_count, piece_yield.recip()),
         };
         let shortfall_after_loss = (direct.piece_count - supply * piece_yield * clip.surviving_share).max(0.0);
-        let supplied_count = f64::from(clip.can_replace_losses()) * (direct.piece_count - shortfall).max(0.0);
+        let supplied_count = f64::from(can_replace_losses) * (direct.piece_count - shortfall).max(0.0);
         let replacement_count =
             (supplied_count * fetches_per_piece - supply.max(supplied_count)).max(0.0) + RELAY_MARGIN * shortfall;
         let is_riding = request.get_riding_segments().contains(&direct.segment);
@@ -107,6 +125,7 @@ impl Cell {
             shortfall_after_loss,
             fetches_per_piece,
             is_reachable: true,
+            is_shortfall_relayed: requester_count > 1,
             ..direct
         }
     }
@@ -123,13 +142,4 @@ impl Cell {
             }
         }
     }
-}
-
-/// Returns those of `demands` that a player needs before their deadlines, with that time as their deadline.
-pub fn list_playback_demands(demands: &[Demand]) -> Vec<Demand> {
-    let early = demands.iter().filter(|demand| demand.due_in_s < demand.time_left_s);
-    let mut early: Vec<_> =
-        early.map(|demand| Demand { time_left_s: demand.due_in_s, riding_count: 0.0, ..*demand }).collect();
-    early.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
-    early
 }

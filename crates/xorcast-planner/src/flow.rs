@@ -46,8 +46,12 @@ impl Flow {
         let sent_share = (other_count / (candidate_count - universal_count).max(1.0)).min(1.0);
         // Without surplus pieces, each receiver needs its own losses repeated.
         let segment = &request.segments[demand.segment];
+        // A repeat serves all that have lost the piece, so the `n`th receiver adds about `1 / (n * ln(1 / loss))` of
+        // them. Twice that allows for losses that are reported at different times.
+        let loss = 1.0 - demand.delivery_ratio;
+        let repeated_share = loss.min(2.0 / ((self.request_count + 1) as f64 * loss.recip().ln()));
         let shared_ratio =
-            if segment.is_supply_short && segment.are_losses_repeated { demand.delivery_ratio } else { 1.0 };
+            if demand.is_supply_short && segment.are_losses_repeated { 1.0 - repeated_share } else { 1.0 };
         demand.shareable_count =
             (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
 

@@ -23,10 +23,12 @@ const MAX_MEMBER_SLOT: RequestSlot = u16::MAX as usize / SEGMENT_SET_COUNT - 1;
 pub struct Member(u16);
 
 impl Member {
+    #[inline]
     pub fn request(self) -> RequestSlot {
         self.to_index() / SEGMENT_SET_COUNT - 1
     }
 
+    #[inline]
     pub fn segments(self) -> u8 {
         (self.to_index() % SEGMENT_SET_COUNT) as u8
     }
@@ -36,6 +38,14 @@ impl Member {
         (request + 1) * SEGMENT_SET_COUNT
     }
 
+    /// Returns whether the member with `index` has one of its request's `leading_segments`.
+    #[inline]
+    pub fn is_leading(index: usize, leading_segments: &[u8]) -> bool {
+        let member = Self(index as u16);
+        index >= SEGMENT_SET_COUNT && leading_segments[member.request()] & member.segments() != 0
+    }
+
+    #[inline]
     fn to_index(self) -> usize {
         self.0.into()
     }
@@ -58,6 +68,12 @@ impl Group {
     #[inline]
     pub fn sum_weights(&self, member_values: &[f32]) -> f32 {
         self.0.iter().map(|member| member_values[member.to_index()]).sum()
+    }
+
+    /// Returns whether `is_selected`, which is indexed like the values, holds for a member. It has no branch either.
+    #[inline]
+    pub fn has_member(&self, is_selected: &[bool]) -> bool {
+        self.0.iter().fold(false, |is_any, member| is_any | is_selected[member.to_index()])
     }
 
     /// Keeps only `segments` for the members that request `clip`.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_admission::OriginLedger;
+use xorcast_admission::{ArrivalHistory, OriginLedger, Scenario};
 use xorcast_proto::{
     ContentId, CoordinatorMessage, Grant, Hash, Layout, Manifest, PerSegment, PhoneId, PieceIndex, PieceSet,
     RefusalReason, Rendition, RequestId, Role, Segment, Timestamp,
@@ -26,6 +26,8 @@ pub trait PlacementView {
     }
 
     fn get_origin_ledger(&self) -> &OriginLedger;
+
+    fn get_arrival_history(&self) -> &ArrivalHistory;
 
     /// Returns whether a running origin holds `content` intact.
     fn has_origin(&self, _content: ContentId) -> bool {
@@ -124,4 +126,6 @@ pub struct PlannerStatistics {
     pub transmission_counts: [u64; xorcast_proto::MAX_TERMS],
     pub rescue_piece_count: u64,
     pub spare_piece_count: u64,
+    /// For each of [`Scenario::ALL`], the highest percentage of the origin's cap that the venue has needed.
+    pub peak_origin_percents: [u32; Scenario::ALL.len()],
 }

@@ -1,128 +1,123 @@
-//! Keeps the end of a cell's window for requests that cost little airtime, and for low renditions.
-//!
-//! No request joins a bus that already overflows, however little it costs. journal/pricing.md gives what each constant
-//! gains.
+//! Estimates what a request costs, and compares that with the price of airtime.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use xorcast_admission::{
+    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, RateMeter, compute_price, get_second,
+};
+use xorcast_proto::{CellId, Timestamp};
 
-use xorcast_admission::{CellState, Demand, RateMeter};
-use xorcast_proto::{Rendition, Timestamp};
-
-use crate::RequestSpec;
 use crate::cell::Cell;
 use crate::request::RequestSlot;
+use crate::segments::Part;
+use crate::weights::estimate_price;
 
-const HISTORY_LENGTH: usize = 128;
-/// Requests up to this quantile of cost may fill the whole window. It falls as the reserve grows with overload.
-const FREE_QUANTILE: f64 = 0.6;
-/// So may, increasingly, those that cost less than this many transmissions per piece, whatever their quantile.
-const NEGLIGIBLE_COST: f64 = 0.03;
-/// Reserved share of the window for each share of the pieces that rides on found XORs.
-const RIDING_RESERVE: f64 = 1.4;
-/// The reserve grows by the work that is refused in this time.
-const OVERLOAD_RESERVE_S: f64 = 2.5;
-/// Limit on the reserve, so that the bus stays busy.
-const MAX_RESERVED_SHARE: f64 = 0.6;
-/// Time constant of the rate of refused work.
-const REFUSAL_MEMORY_S: f64 = 20.0;
-/// The reserve shrinks to 0 over at most this time before the forecast end of the burst.
-const RELEASE_TIME_S: f64 = 25.0;
-/// The share of the work that will still be refused which is counted on to fill a released reserve.
-const FILLING_SHARE: f64 = 0.5;
-/// Time constant of the rate at which requests with a low rendition arrive.
-const LOW_RATE_MEMORY_S: f64 = 3.0;
-/// The part of the bus's reserve that the origin keeps too, for requests without and with a need of it.
-const ORIGIN_RESERVE_FACTORS: [f64; 2] = [0.4, 0.6];
+/// The power of a segment's weight that is its airtime. Weights exaggerate what XORs save, to serve others first.
+const AIRTIME_EXPONENT: f64 = 0.6;
+/// Time constant of the measured efficiency. Its prior of 1 weighs as much as a measurement of this length.
+const EFFICIENCY_MEMORY_S: f64 = 15.0;
+
+/// In transmissions; see [`ArrivalCounts`].
+#[derive(Clone, Copy, Debug)]
+pub struct Estimate {
+    cost: f64,
+    work: f64,
+    /// The work of the low rendition that the phone takes otherwise.
+    low_work: f64,
+}
+
+impl Estimate {
+    pub fn new(cell: &Cell, forecast: &ArrivalForecast, slot: RequestSlot, low_piece_count: u32) -> Self {
+        let (request, window_s) = (&cell.requests[slot], cell.get_playback_window_s());
+        let clip = &cell.clips[request.clip];
+        // At the start of a burst, the partners are still to come.
+        let partner_count = forecast.count_requests(window_s / 2.0).max(cell.requests.len() as f64);
+        let airtime = estimate_price(cell, clip, partner_count).powf(AIRTIME_EXPONENT);
+        let (mut cost, mut work) = (0.0, 0.0);
+        for (segment, state) in request.segments.iter().enumerate() {
+            // Only the requests that arrive before a segment is due can share it.
+            let time_share = state.start_time.map_or(1.0, |time| (time.as_secs_f64() / window_s).min(1.0));
+            let segment_work = cell.count_unshared_pieces(Part { request: slot, segment }) * airtime;
+            work += segment_work;
+            cost += segment_work / (1.0 + clip.expected_overlap * time_share);
+        }
+        Self { cost, work, low_work: (f64::from(low_piece_count) / (1.0 + clip.expected_overlap)).min(work) }
+    }
+}
 
 #[derive(Debug)]
 pub struct Pricing {
-    recent_costs: VecDeque<f64>,
-    /// In windows of the bus.
-    refused_work: RateMeter,
-    /// The pieces that requests would need in their low renditions.
-    low_pieces: RateMeter,
-    burst_ends_at: Timestamp,
-}
-
-impl Default for Pricing {
-    fn default() -> Self {
-        Self {
-            recent_costs: VecDeque::new(),
-            refused_work: RateMeter::new(REFUSAL_MEMORY_S),
-            low_pieces: RateMeter::new(LOW_RATE_MEMORY_S),
-            burst_ends_at: Timestamp::default(),
-        }
-    }
+    cell: CellId,
+    /// The share of the originals, from 0 to 1, that are refused whatever the price. The costliest go first.
+    pub shed_share: f64,
+    /// Includes the requests of earlier planners. `None` before the first request.
+    totals: Option<ArrivalCounts>,
+    /// The second of the first request that has not been reported.
+    unreported_second: Option<u64>,
+    /// The time of the last request, and the backlog in transmissions with the work that was accepted since.
+    last_backlog: Option<(Timestamp, f64)>,
+    /// The seconds of airtime by which the backlog has fallen, and the seconds that this took.
+    drained_time: RateMeter,
+    busy_time: RateMeter,
 }
 
 impl Pricing {
-    /// Returns `None` if the request costs too much for the bus's `occupancy`. Otherwise returns how much of the origin
-    /// may be booked before it, if it needs the origin only after a fault and if it needs it anyway.
+    pub fn new(cell: CellId) -> Self {
+        let meter = RateMeter::new(EFFICIENCY_MEMORY_S);
+        Self {
+            cell,
+            shed_share: 0.0,
+            totals: None,
+            unreported_second: None,
+            last_backlog: None,
+            drained_time: meter,
+            busy_time: meter,
+        }
+    }
+
+    /// Counts a request for an original. Unless it costs more than the price, returns the share of the venue's recent
+    /// requests that were cheaper. `capacity` is `None` without a bus.
     pub fn check_price(
         &mut self,
-        state: CellState,
-        cell: &Cell,
-        demands: &[Demand],
-        (slot, spec): (RequestSlot, &RequestSpec),
-        occupancy: f64,
-    ) -> Option<[f64; 2]> {
-        if spec.rendition == Rendition::Low {
-            return Some([1.0; 2]);
-        }
-        if cell.requests.len() == 1 {
-            self.burst_ends_at = state.now + Duration::from_secs_f64(cell.parameters.forecast_burst_s);
-        }
-        let clip = &cell.clips[cell.requests[slot].clip];
-        let (mut piece_count, mut cost) = (0.0, 0.0);
-        for demand in demands.iter().filter(|demand| demand.request == slot) {
-            let unshared_count = cell.count_unshared_pieces(demand.into());
-            piece_count += unshared_count;
-            // Only the requests that arrive before a segment is due can share it.
-            cost += unshared_count * demand.airtime_price
-                / (1.0 + clip.expected_overlap * demand.due_in_s / demand.time_left_s);
-        }
-        let significance = (cost / (NEGLIGIBLE_COST * f64::from(clip.source_piece_count))).min(1.0);
-        let reserved_share =
-            self.get_reserved_share(state.now, cell, demands) * self.rank_cost(state.now, cost) * significance;
-
-        // Originals leave room for low renditions, the more so the more of the bus those would take.
-        let low_count = f64::from(spec.low_piece_count.unwrap_or(0));
-        self.low_pieces.add_amount(state.now, low_count);
-        let low_load = self.low_pieces.get_rate(state.now) / (state.conditions.bus_rate * state.delivery_ratio);
-        let is_cheaper_than_low = cost <= low_count / (1.0 + clip.expected_overlap);
-        let low_share = if is_cheaper_than_low { 0.0 } else { (cell.tuning.low_reserve * low_load.powi(2)).min(1.0) };
-
-        if occupancy > (1.0 - reserved_share) * (1.0 - low_share) {
-            self.refused_work
-                .add_amount(state.now, piece_count / (state.conditions.bus_rate * cell.parameters.deadline_s));
-            return None;
-        }
-        Some(ORIGIN_RESERVE_FACTORS.map(|factor| (1.0 - factor * reserved_share) * (1.0 - low_share / 2.0)))
+        now: Timestamp,
+        (history, forecast): (&ArrivalHistory, &ArrivalForecast),
+        capacity: Option<Capacity>,
+        Estimate { cost, work, low_work }: Estimate,
+    ) -> Option<f64> {
+        let cost = (cost - low_work).max(0.0);
+        self.totals.get_or_insert_with(|| history.get_totals(self.cell)).add_request(cost, work - low_work, low_work);
+        self.unreported_second.get_or_insert(get_second(now));
+        let price = capacity.map_or(f64::INFINITY, |capacity| {
+            let efficiency = self.measure_efficiency(now, capacity);
+            compute_price(history.get_recent(), forecast, capacity, efficiency)
+        });
+        let quantile = history.get_recent().get_cost_quantile(cost);
+        (cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
     }
 
-    /// Records `cost`, and returns its rank among recent costs: 0 up to [`FREE_QUANTILE`], and 1 for the highest.
-    fn rank_cost(&mut self, now: Timestamp, cost: f64) -> f64 {
-        let cheaper_count = self.recent_costs.iter().filter(|&&recent_cost| recent_cost < cost).count();
-        let quantile = cheaper_count as f64 / self.recent_costs.len().max(1) as f64;
-        if self.recent_costs.len() == HISTORY_LENGTH {
-            self.recent_costs.pop_front();
-        }
-        self.recent_costs.push_back(cost);
-        let free = (FREE_QUANTILE - OVERLOAD_RESERVE_S * self.refused_work.get_rate(now)).max(0.0);
-        ((quantile - free) / (1.0 - free)).max(0.0)
+    pub fn has_low_renditions(&self) -> bool {
+        self.totals.as_ref().is_some_and(ArrivalCounts::has_low_renditions)
     }
 
-    /// Returns the share of the window that the costliest request may not use.
-    ///
-    /// What is still reserved when the burst ends is wasted, so the reserve shrinks towards that time. It returns if the
-    /// burst outlasts its forecast.
-    fn get_reserved_share(&self, now: Timestamp, cell: &Cell, demands: &[Demand]) -> f64 {
-        let sum = |count: fn(&Demand) -> f64| demands.iter().map(count).sum::<f64>();
-        let riding_share = sum(|demand| demand.riding_count) / sum(|demand| demand.bus_piece_count).max(1.0);
-        let refused_rate = self.refused_work.get_rate(now);
-        let share = cell.tuning.reserved_share + RIDING_RESERVE * riding_share + OVERLOAD_RESERVE_S * refused_rate;
-        let release_rate = (FILLING_SHARE * refused_rate).max(share / RELEASE_TIME_S);
-        share.min(release_rate * self.burst_ends_at.seconds_since(now).abs()).min(MAX_RESERVED_SHARE)
+    pub fn record_acceptance(&mut self, estimate: Estimate) {
+        self.last_backlog.iter_mut().for_each(|(_, backlog)| *backlog += estimate.work);
+    }
+
+    /// Returns a report once a second with requests has ended.
+    pub fn take_report(&mut self, now: Timestamp) -> Option<ArrivalReport> {
+        let second = self.unreported_second.take_if(|second| *second != get_second(now))?;
+        Some(ArrivalReport { cell: self.cell, second, totals: self.totals.clone()? })
+    }
+
+    /// Returns how fast the backlog has recently fallen, apart from the accepted work. That covers the origin's help,
+    /// the phones that move in, and every error of the estimates.
+    fn measure_efficiency(&mut self, now: Timestamp, capacity: Capacity) -> f64 {
+        // An overdue request makes the occupancy infinite.
+        let backlog_s = capacity.occupancy.min(2.0) * capacity.window_s;
+        let previous = self.last_backlog.replace((now, backlog_s * capacity.rate));
+        // A bus with a shorter backlog may have been idle.
+        if let Some((time, backlog)) = previous.filter(|&(time, _)| backlog_s > now.seconds_since(time)) {
+            self.drained_time.add_amount(now, backlog / capacity.rate - backlog_s);
+            self.busy_time.add_amount(now, now.seconds_since(time));
+        }
+        ((self.drained_time.get_rate(now) + 1.0) / (self.busy_time.get_rate(now) + 1.0)).max(0.0)
     }
 }

@@ -1,7 +1,7 @@
 //! The planner's copy of the phones' relay buffers, which hold origin pieces of clips that they have not requested.
 
 use rustc_hash::FxHashSet;
-use xorcast_proto::{PieceIndex, RELAY_BUFFER_PIECES, RequestId};
+use xorcast_proto::{GrantSerial, PieceIndex, RELAY_BUFFER_PIECES, RequestId};
 
 use crate::bits;
 use crate::cell::Cell;
@@ -14,6 +14,7 @@ const CANDIDATE_COUNT: usize = 16;
 /// The pieces of one grant.
 #[derive(Debug)]
 struct RelayLoad {
+    serial: GrantSerial,
     phone: PhoneSlot,
     /// `None` after the clip's last request has ended.
     clip: Option<ClipSlot>,
@@ -29,8 +30,21 @@ pub struct RelayBuffers {
 }
 
 impl RelayBuffers {
-    pub fn insert_pieces(&mut self, phone: PhoneSlot, clip: ClipSlot, request: RequestId, pieces: Vec<PieceIndex>) {
-        self.loads.push(RelayLoad { phone, clip: Some(clip), request, pieces });
+    pub fn insert_pieces(
+        &mut self,
+        serial: GrantSerial,
+        phone: PhoneSlot,
+        clip: ClipSlot,
+        request: RequestId,
+        pieces: Vec<PieceIndex>,
+    ) {
+        self.loads.push(RelayLoad { serial, phone, clip: Some(clip), request, pieces });
+    }
+
+    /// Keeps only the `fetched_count` pieces that the grant `serial` has delivered.
+    pub fn truncate_load(&mut self, serial: GrantSerial, fetched_count: usize) {
+        self.loads.iter_mut().filter(|load| load.serial == serial).for_each(|load| load.pieces.truncate(fetched_count));
+        self.loads.retain(|load| !load.pieces.is_empty());
     }
 
     pub fn remove_clip(&mut self, clip: ClipSlot) {

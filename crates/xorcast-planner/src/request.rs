@@ -21,6 +21,8 @@ use crate::phones::PhoneSlot;
 
 /// A request whose phone has not reported for this long gets neither airtime nor grants.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The schedule lets playback start this long after the admission at the latest.
+const STARTUP_TIME: Duration = Duration::from_millis(400);
 /// With less time left than this, lost pieces are repeated rather than replaced by new ones from the origin.
 const MIN_REPLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
@@ -56,6 +58,12 @@ pub struct Allowances {
     pub relay: i64,
 }
 
+impl Allowances {
+    pub fn select(&mut self, is_own_fetch: bool) -> &mut i64 {
+        if is_own_fetch { &mut self.grant } else { &mut self.relay }
+    }
+}
+
 /// One round's transmissions of the request's clip.
 #[derive(Debug)]
 struct InFlightRound {
@@ -88,6 +96,8 @@ pub struct SegmentState {
     /// Whether unsent pieces may run out, so that the planner needs to know which ones were lost.
     pub is_supply_short: bool,
     pub are_losses_repeated: bool,
+    /// The most pieces that the origin would have had to send after the tolerated sharer loss, which admission booked.
+    pub peak_exposed_count: f64,
     /// Useful transmissions in the rounds that are not settled.
     unsettled_count: u32,
     /// The part of those that the last report does not reflect.
@@ -108,9 +118,15 @@ pub struct Request {
     pub clip: ClipSlot,
     pub deadline: Timestamp,
     pub delivery_deadline: Timestamp,
+    /// The part of the time after `delivery_deadline` that is kept for stalls.
+    pub stall_reserve: Duration,
+    /// The part of that reserve that a stall of the radio has used. Rounds regain it if they can, for a further stall.
+    pub recovery_time: Duration,
+    /// From the last report.
+    pub stalled_ms: u32,
     /// What the phone needs to decode the clip once.
     pub decode_time: Duration,
-    /// The earliest time from which the player has not stalled.
+    /// The time from which the schedule lets the player run without a stall.
     pub playback_start: Timestamp,
     pub stage: Stage,
     pub segments: PerSegment<SegmentState>,
@@ -152,7 +168,8 @@ impl Request {
                 reported_deficit: segment.source_piece_count.saturating_sub(held_count),
                 open_fetch_piece_count: 0,
                 is_supply_short: false,
-                are_losses_repeated: !clip.can_replace_losses(),
+                peak_exposed_count: 0.0,
+                are_losses_repeated: !clip.can_replace_losses(clip.requesters.len()),
                 unsettled_count: 0,
                 in_flight_count: 0.0,
             }
@@ -164,8 +181,11 @@ impl Request {
             clip: clip_slot,
             deadline: spec.deadline,
             delivery_deadline: spec.deadline,
+            stall_reserve: Duration::ZERO,
+            recovery_time: Duration::ZERO,
+            stalled_ms: 0,
             decode_time: Duration::ZERO,
-            playback_start: now,
+            playback_start: now + STARTUP_TIME,
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,
@@ -253,6 +273,11 @@ impl Request {
         }
     }
 
+    /// Forgets the measured loss, and ignores the frames up to the next report, which a stall has made the phone miss.
+    pub fn discard_samples(&mut self) {
+        (self.samples, self.has_settled_round) = (ReceptionSamples::default(), false);
+    }
+
     /// Credits the pieces of an ended grant, so that a round planned before the next report does not grant them again.
     pub fn record_fetch(&mut self, segment: usize, fetched_count: u32) {
         let segment = &mut self.segments[segment];
@@ -307,7 +332,7 @@ impl Request {
     /// Makes the lost pieces unsent again, unless new pieces of `clip` from the origin replace them to save airtime.
     pub fn handle_piece_set(&mut self, now: Timestamp, clip: &Clip, held: &PieceSet, is_airtime_scarce: bool) {
         self.piece_set_reported_at = now;
-        let can_replace = is_airtime_scarce && clip.can_replace_losses();
+        let can_replace = is_airtime_scarce && clip.can_replace_losses(clip.requesters.len());
         for (index, segment) in self.segments.iter_mut().enumerate() {
             let mask = clip.segments.mask(index);
             let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);

@@ -7,10 +7,6 @@ use crate::groups::MAX_GROUP_SIZE;
 pub struct Tuning {
     /// Whether admission counts on the XORs that it has found among accepted requests.
     pub counts_found_xors: bool,
-    /// Share of the window that originals leave free when all requests in low renditions would just fill the bus.
-    pub low_reserve: f64,
-    /// Share of the window that admission keeps for requests that cost little airtime.
-    pub reserved_share: f64,
     /// Limit on the receivers that the search combines.
     pub max_group_size: usize,
     /// Whether a loaded cell spreads each request over its whole window.
@@ -21,13 +17,6 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            counts_found_xors: true,
-            low_reserve: 0.15,
-            reserved_share: 0.45,
-            max_group_size: MAX_GROUP_SIZE,
-            is_paced: true,
-            uses_spare_origin: true,
-        }
+        Self { counts_found_xors: true, max_group_size: MAX_GROUP_SIZE, is_paced: true, uses_spare_origin: true }
     }
 }

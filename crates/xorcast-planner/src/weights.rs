@@ -17,9 +17,9 @@ use crate::segments::Part;
 
 /// A cell paces its requests when its plain schedule is longer than this share of the deadline.
 pub const PACING_BACKLOG_SHARE: f64 = 0.2;
-/// The price is `(1 + PRICE_SLOPE * partners per piece) ^ -PRICE_EXPONENT`: 0.53 with one partner, 0.30 with five.
+/// The price is `(1 + PRICE_SLOPE * partners per piece) ^ -PRICE_EXPONENT`: 0.51 with one partner, 0.28 with five.
 const PRICE_SLOPE: f64 = 4.0;
-const PRICE_EXPONENT: f64 = 0.4;
+const PRICE_EXPONENT: f64 = 0.42;
 /// With this many holders besides the partner, an XOR of the piece nearly always has a sender.
 const SUFFICIENT_SENDER_COUNT: f64 = 4.0;
 /// Receivers per transmission that each further requester of a clip adds.
@@ -28,26 +28,26 @@ const MULTICAST_GAIN: f64 = 0.7;
 const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
 /// Such a segment has less time to meet partners, so its price is higher by this factor.
 const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
-/// Its even pace ends this long before its playback time.
-const PLAYBACK_MARGIN_S: f64 = 0.3;
+/// The urgency is this power of the pieces left over those that an even pace leaves.
+const URGENCY_EXPONENT: f32 = 0.7;
 /// Limit on the urgency, which would otherwise grow without bound at the deadline.
 const MAX_URGENCY: f32 = 4.0;
 
-/// Returns the expected transmissions per piece for a sole requester of `clip`.
-pub fn estimate_price(cell: &Cell, clip: &Clip) -> f64 {
+/// Returns the expected transmissions per piece for a sole requester of `clip` among `request_count` requests.
+pub fn estimate_price(cell: &Cell, clip: &Clip, request_count: f64) -> f64 {
     if !cell.is_coding() {
         return 1.0;
     }
     // An XOR needs the piece on a partner and on another phone that sends it.
     let replicated_share = (clip.mean_holder_count - 1.0).clamp(0.0, SUFFICIENT_SENDER_COUNT) / SUFFICIENT_SENDER_COUNT;
-    let partner_count = cell.requests.len() as f64 * clip.cached_fraction * replicated_share;
+    let partner_count = request_count * clip.cached_fraction * replicated_share;
     (1.0 + PRICE_SLOPE * partner_count).powf(-PRICE_EXPONENT)
 }
 
 /// Returns the expected receivers of a transmission of `clip`.
-pub fn estimate_receiver_count(cell: &Cell, clip: &Clip) -> f64 {
+pub fn estimate_receiver_count(cell: &Cell, clip: &Clip, airtime_price: f64) -> f64 {
     let other_count = if cell.is_multicast() { clip.requesters.len() - 1 } else { 0 };
-    1.0 / estimate_price(cell, clip) + MULTICAST_GAIN * other_count as f64
+    1.0 / airtime_price + MULTICAST_GAIN * other_count as f64
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -90,7 +90,7 @@ impl Weights {
             let deadline_s = cell.parameters.deadline_s;
             let (price, time_share) = if demand.due_in_s < demand.time_left_s - MIN_PLAYBACK_LEAD_S {
                 let window_s = segment.start_time.map_or(0.0, |time| time.as_secs_f64()).max(1.0);
-                (PLAYBACK_PRICE_FACTOR, (demand.due_in_s - PLAYBACK_MARGIN_S).max(0.02) / window_s)
+                (PLAYBACK_PRICE_FACTOR, (demand.due_in_s - FAULT_GAP_S).max(0.02) / window_s)
             } else {
                 (1.0, (demand.time_left_s - FAULT_GAP_S - PROGRESS_INTERVAL.as_secs_f64()).max(0.02) / deadline_s)
             };
@@ -138,7 +138,7 @@ impl Weights {
             let value = if pace.unplanned_count <= 0.0 {
                 f32::NEG_INFINITY
             } else if self.is_paced {
-                pace.price * (pace.unplanned_count / pace.even_piece_count).sqrt().min(MAX_URGENCY)
+                pace.price * (pace.unplanned_count / pace.even_piece_count).powf(URGENCY_EXPONENT).min(MAX_URGENCY)
             } else {
                 pace.price
             };

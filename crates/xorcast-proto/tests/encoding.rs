@@ -80,8 +80,9 @@ fn delivery_messages_match_their_vectors() {
     let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, seeds };
     assert_encoding(PhoneMessage::Status(status), "02 03 01 00 ac02 010508");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
-    let progress = Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None };
-    assert_encoding(PhoneMessage::Progress(progress), "06 04 01ac0202 07 00 00");
+    let progress =
+        Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None, stalled_ms: 0 };
+    assert_encoding(PhoneMessage::Progress(progress), "06 04 01ac0202 07 00 00 00");
     assert_encoding(PhoneMessage::FetchResult { grant: GrantSerial(4), fetched_count: 2 }, "09 04 02");
     assert_encoding(PhoneMessage::ReportSenders { serial: SERIAL, senders: vec![PHONE] }, "0a 04 0106");
     assert_encoding(CoordinatorMessage::SuspectSenders { senders: vec![PHONE] }, "0b 0106");

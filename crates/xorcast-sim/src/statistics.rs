@@ -16,6 +16,9 @@ pub(crate) struct Counters {
     pub transmission_counts: [u64; MAX_TERMS],
     pub rescue_piece_count: u64,
     pub spare_piece_count: u64,
+    /// The highest percentage of the origin's cap that the venue has needed in each scenario of the fault envelope:
+    /// no fault, a sharer loss, a cell outage, moves and a lossy receiver.
+    pub peak_origin_percents: [u32; 5],
     pub takeover_count: u64,
     pub refusal_counts: BTreeMap<String, u64>,
     /// For each clip that was published during the match, the time from its publication to the last
@@ -116,6 +119,7 @@ impl Counters {
             transmission_counts: statistics.planner_totals.transmission_counts,
             rescue_piece_count: statistics.planner_totals.rescue_piece_count,
             spare_piece_count: statistics.planner_totals.spare_piece_count,
+            peak_origin_percents: statistics.planner_totals.peak_origin_percents,
             takeover_count: statistics.counters.takeover_count,
             ..Self::default()
         });
@@ -125,6 +129,9 @@ impl Counters {
         self.transmission_counts.iter_mut().zip(other.transmission_counts).for_each(|(sum, count)| *sum += count);
         self.rescue_piece_count += other.rescue_piece_count;
         self.spare_piece_count += other.spare_piece_count;
+        for (peak, percent) in self.peak_origin_percents.iter_mut().zip(other.peak_origin_percents) {
+            *peak = percent.max(*peak);
+        }
         self.takeover_count += other.takeover_count;
         for (reason, count) in other.refusal_counts {
             *self.refusal_counts.entry(reason).or_default() += count;

@@ -75,10 +75,7 @@ fn build_crowd_workload(storage_bytes: u64, spread_s: f64) -> Workload {
 
 fn assert_crowds_are_served(quotas_bytes: &[u64]) {
     let cases = quotas_bytes.par_iter().flat_map(|&storage_bytes| [(storage_bytes, 0.5), (storage_bytes, 2.0)]);
-    cases.for_each(|case| {
-        let workload = build_crowd_workload(case.0, case.1).apply_scale(DEFAULT_SCALE).unwrap();
-        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.9, case);
-    });
+    cases.for_each(|case| _ = assert_promises(build_crowd_workload(case.0, case.1), 0.9, case));
 }
 
 /// The sharers' quotas add up to about 0.3, 0.6 and 0.9 copies of the clip.

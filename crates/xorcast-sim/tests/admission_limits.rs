@@ -41,6 +41,8 @@ impl Venue {
         workload.clips.extend((0..40).map(|index| Clip { id: format!("new-{index}"), ..template.clone() }));
         workload.phones.sort_by_key(|phone| phone.ticket_cell);
         workload.events.clear();
+        // The counts are those of a whole deadline.
+        workload.scenario.tolerated_stall_s = 0.0;
         Self(workload)
     }
 
@@ -139,6 +141,17 @@ fn cells_share_the_origin_and_get_it_back_as_their_requests_progress() {
         }
     }
     venue.assert_accepted_counts([(1.0, 4..10), (16.0, 3..10)]);
+}
+
+#[test]
+fn full_origin_refuses_only_the_requests_that_need_it() {
+    let mut venue = Venue::new(2, 16.0, 4.0);
+    // A request that could move, or whose sharers could leave, would need the origin too.
+    (venue.0.scenario.tolerated_moving_share, venue.0.scenario.tolerated_sharer_loss) = (0.0, 0.0);
+    venue.add_requests(1.0, 0..10, |index| FIRST_NEW_CLIP + index);
+    venue.add_requests(1.4, CELL_SIZE..CELL_SIZE + 5, |index| FIRST_NEW_CLIP + 10 + index);
+    venue.add_requests(1.5, CELL_SIZE + 5..CELL_SIZE + 10, |index| FIRST_SHARED_CLIP + index);
+    venue.assert_accepted_counts([(1.0, 1..4), (1.4, 0..1), (1.5, 5..6)]);
 }
 
 #[test]

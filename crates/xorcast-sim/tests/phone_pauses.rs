@@ -56,7 +56,20 @@ fn crash_ends_a_pause() {
 #[test]
 fn resumed_phones_make_no_other_request_late() {
     [234, 305, 545, 756, 924, 582].into_par_iter().for_each(|seed| {
-        let options = GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed);
+        let preset = GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed);
+        // These seeds have failed without stalls.
+        let options = GeneratorOptions { stalled_requester_share: 0.0, stalled_radio_share: 0.0, ..preset };
+        if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+            panic!("seed {seed}:\n{report}");
+        }
+    });
+}
+
+#[test]
+fn tolerated_stalls_of_every_requester_and_radio_make_no_request_late() {
+    (1..=6).into_par_iter().for_each(|seed| {
+        let demo = GeneratorOptions::from_seeded_preset(Preset::Demo, seed);
+        let options = GeneratorOptions { demand: 1.5, stalled_requester_share: 1.0, stalled_radio_share: 1.0, ..demo };
         if let Some(report) = test_fault_schedule(&options, true).unwrap() {
             panic!("seed {seed}:\n{report}");
         }

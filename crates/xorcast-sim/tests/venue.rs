@@ -201,11 +201,17 @@ fn stored_seeds_of_the_stress_families_pass() {
     ]);
 }
 
+/// The reserve would hide a delay that has made a request of `workload` late before.
+fn remove_stall_reserve(mut workload: Workload) -> Workload {
+    workload.scenario.tolerated_stall_s = 0.0;
+    workload
+}
+
 fn assert_stored_workloads(cases: &[(&str, f64)]) {
     cases.par_iter().for_each(|&(name, min_served_share)| {
         let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
         let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
-        assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, min_served_share, name);
+        assert_promises_and_share(&remove_stall_reserve(workload), Scheme::Coded, SEED_COUNT, min_served_share, name);
     });
 }
 
@@ -219,9 +225,17 @@ fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
             unplaced_share: 0.3,
             max_clip_mb: 60.0,
             malicious_share: 0.02,
+            stalled_requester_share: 0.0,
+            stalled_radio_share: 0.0,
             ..schedule
         };
-        assert_promises_and_share(&build_workload(&options), Scheme::Coded, 1, min_served_share, seed);
+        assert_promises_and_share(
+            &remove_stall_reserve(build_workload(&options)),
+            Scheme::Coded,
+            1,
+            min_served_share,
+            seed,
+        );
     });
 }
 

@@ -264,3 +264,23 @@ fn busiest_cell_outage_selects_the_cells_by_their_requests() {
     });
     assert_eq!(changes.collect::<BTreeSet<_>>(), [(20, 7, 0), (20, 27, 0), (45, 7, 1600), (45, 27, 1600)].into());
 }
+
+#[test]
+fn random_presets_have_stalls_in_addition_to_their_other_events() {
+    for preset in Preset::value_variants().iter().filter(|preset| format!("{preset:?}").starts_with("Random")) {
+        let [mut phone_stall_count, mut radio_stall_count] = [0; 2];
+        for options in (1..=10).map(|seed| GeneratorOptions::from_seeded_preset(*preset, seed)) {
+            let (workload, directory) = (generate_workload(&options).unwrap(), tempfile::tempdir().unwrap());
+            workload.save(directory.path()).unwrap();
+            Workload::load(directory.path(), &[], 1).unwrap();
+            let options = GeneratorOptions { stalled_requester_share: 0.0, stalled_radio_share: 0.0, ..options };
+            let mut other_events = generate_workload(&options).unwrap().events.into_iter().peekable();
+            for stall in workload.events.iter().filter(|event| other_events.next_if_eq(event).is_none()) {
+                phone_stall_count += usize::from(matches!(stall.kind, EventKind::PhonePause { .. }));
+                radio_stall_count += usize::from(matches!(stall.kind, EventKind::BusRate { .. }));
+            }
+            assert_eq!(other_events.next(), None, "{preset:?}, seed {}", options.seed);
+        }
+        assert!(phone_stall_count > 0 && radio_stall_count > 0, "{preset:?}");
+    }
+}

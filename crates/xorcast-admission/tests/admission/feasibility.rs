@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use xorcast_admission::time_budget::{OUTAGE_DETECTION_S, get_origin_time_s};
+use xorcast_admission::time_budget::get_origin_time_s;
 use xorcast_admission::*;
 use xorcast_proto::{CellId, Timestamp, VenueParameters};
 
@@ -23,8 +23,14 @@ impl Venue {
     fn new(parameters: VenueParameters) -> Self {
         let moving_share = parameters.tolerated_moving_share;
         let conditions = Conditions { bus_rate: 1000.0, moving_share, ..build_conditions(0.0) };
-        let state =
-            CellState { cell: CellId(0), now: Timestamp(1), conditions, delivery_ratio: 1.0, sharer_count: 100 };
+        let state = CellState {
+            cell: CellId(0),
+            now: Timestamp(1),
+            conditions,
+            delivery_ratio: 1.0,
+            sharer_count: 100,
+            departed_rate: 0.0,
+        };
         let mut venue = Self { envelope: Envelope::new(&parameters, true), ledger: OriginLedger::default(), state };
         (0..parameters.cell_count).for_each(|cell| venue.report_demands(cell, &[]));
         venue
@@ -64,7 +70,7 @@ fn build_origin_demand(request: usize, rate: f64) -> Demand {
 
 /// Returns a demand that needs `rate` from the origin during an outage, and nothing otherwise.
 fn build_outage_demand(request: usize, rate: f64) -> Demand {
-    build_demand(request, 0, rate * get_origin_time_s(TIME_LEFT_S - OUTAGE_DETECTION_S))
+    build_demand(request, 0, count_pieces(rate))
 }
 
 #[test]
@@ -152,10 +158,11 @@ fn sharer_loss_is_summed_over_the_cells() {
 }
 
 #[test]
-fn outage_reserve_is_the_busiest_cell_times_the_tolerated_outages() {
+fn each_cell_may_book_an_equal_part_of_the_outage_reserve() {
     for (tolerated_cell_outages, max_rate) in [(1, 800.0), (2, 400.0)] {
         let mut venue = Venue::new(VenueParameters { tolerated_cell_outages, ..build_parameters() });
         venue.report_demands(1, &[build_outage_demand(0, 300.0)]);
+        venue.report_demands(2, &[build_outage_demand(0, 200.0)]);
         // The requesters share one flow on the bus, but not in an outage.
         venue.assert_max_rate(max_rate, |rate| [0, 1].map(|request| build_outage_demand(request, rate / 2.0)).into());
     }
@@ -164,8 +171,34 @@ fn outage_reserve_is_the_busiest_cell_times_the_tolerated_outages() {
 #[test]
 fn outage_reserve_of_another_cell_limits_origin_work() {
     let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
-    venue.report_demands(1, &[build_outage_demand(0, 300.0)]);
+    (1..4).for_each(|cell| venue.report_demands(cell, &[build_outage_demand(0, 300.0)]));
     venue.assert_max_rate(200.0, |rate| vec![build_origin_demand(0, rate)]);
+}
+
+#[test]
+fn outage_reserve_is_the_sum_of_the_busiest_cells() {
+    let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
+    venue.report_demands(1, &[build_outage_demand(0, 500.0)]);
+    venue.report_demands(2, &[build_outage_demand(0, 100.0)]);
+    venue.assert_max_rate(300.0, |rate| vec![build_outage_demand(0, rate)]);
+}
+
+#[test]
+fn shortfall_that_a_sole_requester_fetches_after_a_sharer_loss_frees_its_airtime() {
+    let venue = Venue::new(build_parameters());
+    // The bus carries 1,000 of the 1,200 pieces per second.
+    let demand = Demand { shortfall_after_loss: count_pieces(300.0), ..build_demand(0, 0, count_pieces(1200.0)) };
+    for (is_shortfall_relayed, expected) in [(true, 500_000), (false, 300_000)] {
+        let load = venue.assess_demands(0, &[Demand { is_shortfall_relayed, ..demand }]).load;
+        assert!(load.scenarios[Scenario::SharerLoss as usize].summed_rate.abs_diff(expected) <= 1, "{load:?}");
+    }
+}
+
+#[test]
+fn origin_work_of_departed_requests_stays_booked() {
+    let mut venue = Venue::new(build_parameters());
+    venue.state.departed_rate = 300.0;
+    venue.assert_max_rate(500.0, |rate| vec![build_origin_demand(0, rate)]);
 }
 
 #[test]

@@ -42,6 +42,7 @@ pub fn build_demand(request: usize, flow: usize, piece_count: f64) -> Demand {
         delivery_ratio: 1.0,
         fetches_per_piece: 1.0,
         is_reachable: true,
+        is_shortfall_relayed: true,
         receiver_count: 1.0,
         airtime_price: 1.0,
         ..Demand::default()

@@ -36,6 +36,7 @@ pub struct PlannerTotals {
     pub transmission_counts: [u64; MAX_TERMS],
     pub rescue_piece_count: u64,
     pub spare_piece_count: u64,
+    pub peak_origin_percents: [u32; xorcast_admission::Scenario::ALL.len()],
 }
 
 impl PlannerTotals {
@@ -45,5 +46,8 @@ impl PlannerTotals {
         }
         self.rescue_piece_count += statistics.rescue_piece_count;
         self.spare_piece_count += statistics.spare_piece_count;
+        for (peak, percent) in self.peak_origin_percents.iter_mut().zip(statistics.peak_origin_percents) {
+            *peak = percent.max(*peak);
+        }
     }
 }

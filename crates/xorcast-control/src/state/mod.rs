@@ -30,7 +30,7 @@ use phones::PhoneTable;
 use serde::{Deserialize, Serialize};
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
-use xorcast_admission::{Booking, OriginLedger};
+use xorcast_admission::{ArrivalHistory, Booking, OriginLedger};
 use xorcast_planner::{PlacementRecord, PlacementView};
 use xorcast_proto::{CellId, ContentId, Layout, PhoneId, RefusalReason, RequestId, Timestamp};
 
@@ -60,6 +60,7 @@ pub struct VenueState {
     phones: PhoneTable,
     open_requests: BTreeMap<RequestId, OpenRequest>,
     origin_ledger: OriginLedger,
+    arrivals: ArrivalHistory,
     /// Counts the recorded placement reports.
     placement_revision: u64,
     /// The phones of the latest reports, newest first.
@@ -84,6 +85,7 @@ impl Default for VenueState {
             phones: PhoneTable::default(),
             open_requests: BTreeMap::new(),
             origin_ledger: OriginLedger::default(),
+            arrivals: ArrivalHistory::default(),
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
@@ -148,6 +150,7 @@ impl VenueState {
             }
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
+            Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
             Command::Restore { restored_at, ref revoked_token_ids } => {
                 self.record_restore(restored_at, revoked_token_ids)
@@ -261,6 +264,10 @@ impl PlacementView for VenueState {
 
     fn get_origin_ledger(&self) -> &OriginLedger {
         &self.origin_ledger
+    }
+
+    fn get_arrival_history(&self) -> &ArrivalHistory {
+        &self.arrivals
     }
 
     fn get_layout(&self, content: ContentId) -> Option<Layout> {

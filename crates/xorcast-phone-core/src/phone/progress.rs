@@ -17,6 +17,8 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECENT_ROUND_COUNT: usize = 16;
 /// From this long before a segment is needed or the final fetch starts, the next report is never a slow one.
 const SLOW_REPORT_MARGIN: Duration = Duration::from_millis(1300);
+/// A report that is later than this has been delayed by a stall, and not by the jitter of a timer.
+const MIN_STALL: Duration = Duration::from_millis(100);
 /// After a suspension, the final fetch waits this long for the planner to reschedule the request.
 const RESCHEDULING_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -47,6 +49,8 @@ pub(super) struct ProgressState {
     /// Until then, a `Resume` reports a suspension.
     pub suspension_reported_until: Timestamp,
     pub next_report_at: Timestamp,
+    /// The sum of the delays of the reports that a stall has made late.
+    stalled_time: Duration,
     /// The time of the first periodic report since the last acknowledgement or `Resume`.
     unacknowledged_since: Option<Timestamp>,
     is_piece_set_requested: bool,
@@ -58,6 +62,7 @@ impl ProgressState {
             frames: FrameCounter::default(),
             suspension_reported_until: if was_suspended { now + RESCHEDULING_TIMEOUT } else { now },
             next_report_at: now + PROGRESS_INTERVAL,
+            stalled_time: Duration::ZERO,
             unacknowledged_since: None,
             is_piece_set_requested: false,
         }
@@ -110,13 +115,19 @@ impl Phone {
         }
     }
 
-    /// Returns whether the request's report is so overdue that the phone must have been suspended.
+    /// Counts the delay of an overdue report as a stall. Returns whether that stall is too long for the reserve.
     fn detect_suspension(&mut self, now: Timestamp, index: usize) -> bool {
         let state = &mut self.accepted_requests[index].progress;
-        let was_suspended = now - state.next_report_at >= MIN_SUSPENSION;
+        let delay = now - state.next_report_at;
+        if delay < MIN_STALL {
+            return false;
+        }
+        state.stalled_time += delay;
+        state.next_report_at = now;
+        self.link.stop_expecting_reply();
+        let was_suspended = delay >= MIN_SUSPENSION && state.stalled_time > self.config.tolerated_stall;
         if was_suspended {
             state.suspension_reported_until = now + RESCHEDULING_TIMEOUT;
-            self.link.stop_expecting_reply();
         }
         was_suspended
     }
@@ -183,6 +194,7 @@ impl Phone {
             frame_count: request.progress.frames.frame_count,
             latest_round: request.progress.frames.latest_round,
             pieces: request.progress.is_piece_set_requested.then(list_pieces),
+            stalled_ms: request.progress.stalled_time.as_millis().try_into().unwrap_or(u32::MAX),
         };
         let interval = self.select_report_interval(now, request);
         let state = &mut self.accepted_requests[index].progress;

@@ -353,6 +353,7 @@ impl Fixture {
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: DEADLINE,
+            tolerated_stall: Duration::ZERO,
             origin_count: 2,
             origin_mbit_s,
             decode_mb_s: DECODE_MB_S,

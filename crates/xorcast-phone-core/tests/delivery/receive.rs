@@ -58,6 +58,7 @@ fn progress_counts_undecodable_frames_and_first_appearances_of_rounds() {
     fixture.advance_time(timing::URGENT_PROGRESS_INTERVAL);
     let (latest_round, pieces) = (Some((RoundTag(0), 3)), Some(PieceSet::from_iter([0, 2])));
     let expected = Progress {
+        stalled_ms: 0,
         serial,
         segments: [xorcast_proto::SegmentProgress { deficit: 9, open_fetch_piece_count: 0 }].into_iter().collect(),
         frame_count: 9,

@@ -77,6 +77,7 @@ impl Driver {
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: cluster.venue.deadline(),
+            tolerated_stall: std::time::Duration::from_secs_f64(cluster.venue.tolerated_stall_s),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,
             decode_mb_s,

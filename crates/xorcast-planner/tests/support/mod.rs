@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use xorcast_admission::OriginLedger;
+use xorcast_admission::{ArrivalHistory, OriginLedger};
 use xorcast_placement::{ClipForecast, allocate, list_pieces};
 use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
 use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
@@ -19,6 +19,7 @@ pub struct Placement {
     /// Indexed by clip, then by phone.
     pub holdings: Vec<Vec<Holding>>,
     ledger: OriginLedger,
+    arrivals: ArrivalHistory,
 }
 
 impl Placement {
@@ -39,6 +40,10 @@ impl PlacementView for Placement {
 
     fn get_origin_ledger(&self) -> &OriginLedger {
         &self.ledger
+    }
+
+    fn get_arrival_history(&self) -> &ArrivalHistory {
+        &self.arrivals
     }
 
     fn get_forecast_share(&self, content: ContentId) -> f64 {
@@ -167,6 +172,7 @@ impl MockCell {
             layouts: vec![None; clip_count as usize],
             forecast,
             ledger: OriginLedger::default(),
+            arrivals: ArrivalHistory::default(),
             holdings: vec![vec![Holding::default(); phone_count]; clip_count as usize],
         };
         for role in 0..phone_count {
@@ -346,6 +352,9 @@ impl MockCell {
             && let Some(load) = self.planner.measure_load(self.now, &self.placement)
         {
             self.placement.ledger.record_load(load);
+        }
+        if let Some(report) = self.planner.take_arrival_report(self.now) {
+            self.placement.arrivals.record_report(&report);
         }
         self.serve_grants();
         self.report_progress();

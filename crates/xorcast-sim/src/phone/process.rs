@@ -43,6 +43,7 @@ impl Process {
             geometry: context.payload_geometry,
             nominal_symbol_bytes: context.parameters.geometry.symbol_bytes,
             deadline: context.parameters.deadline(),
+            tolerated_stall: std::time::Duration::from_secs_f64(context.parameters.tolerated_stall_s),
             origin_count: scenario.origin_count.into(),
             origin_mbit_s: context.parameters.origin_mbit_s,
             decode_mb_s: (decode_mb_s as u32).max(1),

@@ -356,12 +356,14 @@ impl GeneratorOptions {
             Preset::Overload => Self { demand: 3.0, ..self },
             Preset::Unplaced => Self { unplaced_share: 0.4, ..self },
             Preset::Malicious => Self { malicious_share: 0.02, corrupt_share: 0.05, ..self },
-            Preset::Random | Preset::RandomExcessive => Self::draw_fault_schedule(self.seed, preset == Preset::Random),
-            Preset::RandomPauses => Self::draw_pause_schedule(self.seed),
-            Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed),
-            Preset::RandomCombinations => Self::draw_combination(self.seed),
+            Preset::Random | Preset::RandomExcessive => {
+                Self::draw_fault_schedule(self.seed, preset == Preset::Random).draw_stalls()
+            }
+            Preset::RandomPauses => Self::draw_pause_schedule(self.seed).draw_stalls(),
+            Preset::RandomUnplaced => Self::draw_unplaced_venue(self.seed).draw_stalls(),
+            Preset::RandomCombinations => Self::draw_combination(self.seed).draw_stalls(),
             Preset::RandomMixed | Preset::RandomCrowds => {
-                Self::draw_mixed_venue(self.seed, preset == Preset::RandomCrowds)
+                Self::draw_mixed_venue(self.seed, preset == Preset::RandomCrowds).draw_stalls()
             }
         }
     }

@@ -92,6 +92,16 @@ impl GeneratorOptions {
         options.draw_phones_and_faults(cell_sizes, &CLIP_SIZE_RANGES[..4], rng)
     }
 
+    /// Adds stalls of requesters and radios, from a separate random stream.
+    pub(super) fn draw_stalls(self) -> Self {
+        let rng = &mut Rng::with_seed(!self.seed).fork();
+        Self {
+            stalled_requester_share: choose_value(rng, &[0.1, 0.3, 1.0]),
+            stalled_radio_share: choose_value(rng, &[0.0, 0.5, 1.0]),
+            ..self
+        }
+    }
+
     /// Completes a venue of the families with explicit cell sizes.
     fn draw_phones_and_faults(self, cell_sizes: Vec<u32>, clip_size_ranges: &[(f64, f64)], rng: &mut Rng) -> Self {
         let (min_clip_mb, max_clip_mb) = choose_value(rng, clip_size_ranges);

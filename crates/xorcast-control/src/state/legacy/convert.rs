@@ -40,6 +40,7 @@ pub fn convert_state(state: old::State) -> VenueState {
         },
         open_requests: state.open_requests.into_iter().map(convert_request).collect(),
         origin_ledger,
+        arrivals: Default::default(),
         placement_revision: state.placement_changes.revision,
         changed_phones: transcode_value(state.placement_changes.phones),
         write_revisions: transcode_value(state.write_revisions),

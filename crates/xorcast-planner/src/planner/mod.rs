@@ -1,48 +1,37 @@
-//! The planner's state machine: admission, phone messages and the round timer.
+//! The planner's state machine: admission and phone messages.
+
+mod timer;
 
 use std::time::Duration;
 
-use xorcast_admission::{Booking, CellLoad, Demand, Scenario, compute_schedule};
+use xorcast_admission::time_budget::FAULT_GAP_S;
+use xorcast_admission::{ArrivalReport, Booking, CellLoad};
 use xorcast_proto::{
-    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, Order, PhoneId, PhoneMessage, PhoneStatus,
-    Priority, Progress, RefusalReason, RequestId, RoundTag, Timestamp, VenueParameters, fits_phone_size_limit,
+    CellId, CoordinatorMessage, Epoch, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, PhoneMessage, PhoneStatus, Progress,
+    RefusalReason, RequestId, Timestamp, VenueParameters, fits_phone_size_limit,
 };
 
-use crate::admission::{Admission, Overloaded};
-use crate::bus_clock::{BusClock, ROUND_DURATION, SAMPLES_PER_ROUND};
+use crate::admission::{Admission, Occasion, Overloaded};
+use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::clip::Clip;
-use crate::grants::GrantLedger;
+use crate::grants::GrantIssuer;
 use crate::groups::GroupPool;
 use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
-use crate::round::{RoundPlan, RoundPlanner};
-use crate::weights::{PACING_BACKLOG_SHARE, Weights};
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
-use xorcast_admission::time_budget::FAULT_GAP_S;
 
 /// A cell refuses new requests above this many open ones.
 const MAX_OPEN_REQUESTS: usize = 2048;
-/// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
-const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
 /// The postponements that rescheduling tries, as multiples of the venue's deadline.
 const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
-/// A cell takes spare grants when its plain schedule is longer than this share of the deadline.
-const SPARE_BACKLOG_SHARE: f64 = 0.25;
 /// Airtime is scarce when the plain schedule is longer than this share of the deadline.
 const SCARCE_BACKLOG_SHARE: f64 = 0.3;
 /// A receiver is lossy below this share of the cell's delivery ratio.
 const TYPICAL_DELIVERY_SHARE: f64 = 0.85;
-/// A segment that is due within this time has no time for a further report and round.
-const URGENT_DUE_TIME_S: f64 = 0.2;
-/// Extra pieces against a burst of losses: at a deadline, and for a player while airtime is free.
-const DEADLINE_MARGIN: f64 = 3.0;
-const IDLE_MARGIN: f64 = 12.0;
-/// Sets of requests that the search tests for one arrival at full effort.
-const MAX_TESTED_SETS: f64 = 6000.0;
 
 #[derive(Debug)]
 struct DepartedRequest {
@@ -60,7 +49,7 @@ pub struct Planner {
     clock: BusClock,
     pool: GroupPool,
     matcher: Matcher,
-    ledger: GrantLedger,
+    issuer: GrantIssuer,
     admission: Admission,
     /// The airtime of the plain schedule at the last round, as a share of the venue's deadline.
     backlog_share: f64,
@@ -96,7 +85,7 @@ impl Planner {
             pool: GroupPool::default(),
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
-            ledger: GrantLedger::new(random.u64(..1 << 55)),
+            issuer: GrantIssuer::new(random.u64(..1 << 55)),
             admission: Admission::new(cell),
             backlog_share: 0.0,
             next_round_at: now,
@@ -118,6 +107,9 @@ impl Planner {
     pub fn remove_phone(&mut self, phone: PhoneId) {
         let Some(slot) = self.cell.phones.find_slot(phone) else { return };
         let requests = self.cell.requests.iter().filter(|(_, request)| request.phone == slot);
+        if requests.clone().next().is_some() {
+            self.admission.record_departure((&self.cell, &self.clock), slot);
+        }
         self.departed_requests.extend(requests.map(|(_, &Request { id, deadline, allowances, .. })| DepartedRequest {
             id,
             deadline,
@@ -125,7 +117,7 @@ impl Planner {
         }));
         self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
         self.remove_requests(|request| request.phone == slot);
-        self.ledger.remove_phone(slot);
+        self.issuer.open.remove_phone(slot);
         self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
         self.cell.phones.remove(slot);
     }
@@ -167,6 +159,11 @@ impl Planner {
         self.cell.search_effort = effort.clamp(0.0, 1.0);
     }
 
+    /// Sets the share of the originals, from 0 to 1, that an overloaded replica refuses. The costliest go first.
+    pub fn set_load_shedding(&mut self, share: f64) {
+        self.admission.pricing.shed_share = share.clamp(0.0, 1.0);
+    }
+
     /// Reserves capacity for a request of a known phone while its admission commits.
     /// The commit must also enter the returned booking, if any, in the origin ledger.
     pub fn admit_request(
@@ -176,28 +173,38 @@ impl Planner {
         spec: RequestSpec,
     ) -> Result<Option<Booking>, Refusal> {
         self.close_request(spec.id);
-        let phone = self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
+        let phone =
+            self.cell.phones.find_slot(spec.id.phone).ok_or_else(|| self.draw_refusal(RefusalReason::Unavailable))?;
         let own_requests = self.cell.requests.iter().filter(|(_, request)| request.phone == phone);
         let piece_counts = own_requests.map(|(_, request)| self.cell.clips[request.clip].source_piece_count);
         if piece_counts.clone().count() >= MAX_OPEN_REQUESTS_PER_PHONE
             || !fits_phone_size_limit(piece_counts.chain([spec.count_source_pieces()]))
         {
-            return Err(self.refuse(RefusalReason::TooManyRequests));
+            return Err(self.draw_refusal(RefusalReason::TooManyRequests));
         }
         if self.cell.requests.len() >= MAX_OPEN_REQUESTS {
-            return Err(self.refuse(RefusalReason::Overloaded));
+            return Err(self.draw_refusal(RefusalReason::Overloaded));
         }
         self.recover_estimates(now);
         let slot = self.cell.insert_request(now, view, phone, &spec);
-        self.admission.admit_request(now, view, (&mut self.cell, &self.clock), slot, &spec).map_err(|Overloaded| {
+        self.check_request(now, view, slot, Occasion::Arrival(&spec)).map_err(|Overloaded| {
             self.remove_request(slot);
-            self.refuse(RefusalReason::Overloaded)
+            self.draw_refusal(RefusalReason::Overloaded)
         })
     }
 
     /// Returns the cell's load if faults, moves or progress have changed it enough to record it. Call it periodically.
     pub fn measure_load(&mut self, now: Timestamp, view: &dyn PlacementView) -> Option<CellLoad> {
-        self.admission.measure_load(now, view, (&mut self.cell, &self.clock))
+        let load = self.admission.measure_load(now, view, (&mut self.cell, &self.clock));
+        for (peak, utilization) in self.counters.peak_origin_percents.iter_mut().zip(self.admission.utilizations) {
+            *peak = (*peak).max((100.0 * utilization).round() as u32);
+        }
+        load
+    }
+
+    /// Returns the cell's arrivals if the history should record them. Call it several times a second.
+    pub fn take_arrival_report(&mut self, now: Timestamp) -> Option<ArrivalReport> {
+        self.admission.pricing.take_report(now)
     }
 
     /// Starts to deliver an admitted request, or refuses and forgets it if the capacity has vanished since.
@@ -207,15 +214,16 @@ impl Planner {
         view: &dyn PlacementView,
         request: RequestId,
     ) -> Result<Activation, Refusal> {
-        let slot = self.cell.find_request(request).ok_or_else(|| self.refuse(RefusalReason::Unavailable))?;
+        let slot = self.cell.find_request(request).ok_or_else(|| self.draw_refusal(RefusalReason::Unavailable))?;
         if !self.cell.requests[slot].is_active() {
-            if !self.admission.can_activate(now, view, (&mut self.cell, &self.clock), slot) {
+            // A commit of ordinary length changes no schedule.
+            let is_delayed = now.seconds_since(self.cell.requests[slot].reported_at) > FAULT_GAP_S / 2.0;
+            if is_delayed && self.check_request(now, view, slot, Occasion::Activation).is_err() {
                 self.remove_request(slot);
-                return Err(self.refuse(RefusalReason::Overloaded));
+                return Err(self.draw_refusal(RefusalReason::Overloaded));
             }
             self.cell.requests[slot].stage = Stage::Activated;
             self.cell.requests[slot].reported_at = now;
-            Admission::check_playback(now, (&mut self.cell, &self.clock), slot);
         }
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let count = clip.source_piece_count;
@@ -257,7 +265,7 @@ impl Planner {
         if was_suspended || spec.deadline <= now {
             let start = spec.deadline.max(now);
             for postponement in POSTPONEMENTS {
-                if self.admission.can_keep_deadline(now, view, (&mut self.cell, &self.clock), slot) {
+                if self.check_request(now, view, slot, Occasion::Resumption).is_ok() {
                     break;
                 }
                 spec.deadline = start + self.cell.parameters.deadline().mul_f64(postponement);
@@ -308,9 +316,13 @@ impl Planner {
                 };
                 outputs.push(PlannerOutput::Send { phone, message });
             }
-            PhoneMessage::OrderResult { round, outcome } => self.clock.handle_result(now, phone, round, outcome),
+            PhoneMessage::OrderResult { round, outcome } => {
+                if let Some(duration) = self.clock.handle_result(now, phone, round, outcome) {
+                    self.cell.end_radio_stall(duration);
+                }
+            }
             PhoneMessage::FetchResult { grant, fetched_count } => {
-                self.ledger.handle_result(&mut self.cell, phone_slot, grant, fetched_count);
+                self.issuer.open.handle_result(&mut self.cell, phone_slot, grant, fetched_count);
             }
             PhoneMessage::ReportSenders { serial, ref senders }
                 if self.cell.find_request(RequestId { phone, serial }).is_some() =>
@@ -319,41 +331,6 @@ impl Planner {
             }
             _ => {}
         }
-    }
-
-    /// Plans the next round if it is due.
-    pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
-        if now < self.next_round_at {
-            return;
-        }
-        self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
-        if self.cell.is_peering() {
-            // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
-            self.remove_requests(|request| request.allowances.airtime <= 0 && request.deadline <= now);
-        }
-        let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
-        self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
-        self.cell.refresh(now);
-        let demands = self.cell.list_demands(&self.clock, now);
-        let backlog_share = self.measure_backlog_share(&demands);
-        self.backlog_share = backlog_share;
-        let bus_demands = self.issue_grants(now, &demands, backlog_share, outputs);
-        self.next_round_at = now + ROUND_DURATION;
-        if now >= self.clock.get_next_round_time() {
-            self.search_groups();
-            let unplanned_counts = self.list_unplanned_counts(now, &demands);
-            let weights = Weights::new(&self.cell, &demands, &unplanned_counts, backlog_share);
-            let round_planner =
-                RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
-            let plan = round_planner.plan_round(bus_demands, self.admission.allowance);
-            self.issue_orders(now, plan, outputs);
-        }
-        self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
-    }
-
-    /// Returns when to call [`Self::handle_timeout`]; `None` while no request is active.
-    pub fn next_timeout(&self) -> Option<Timestamp> {
-        (!self.cell.queue.is_empty()).then_some(self.next_round_at)
     }
 
     pub fn get_statistics(&self) -> PlannerStatistics {
@@ -368,7 +345,17 @@ impl Planner {
         }
     }
 
-    fn refuse(&mut self, reason: RefusalReason) -> Refusal {
+    fn check_request(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        slot: RequestSlot,
+        occasion: Occasion,
+    ) -> Result<Option<Booking>, Overloaded> {
+        self.admission.check_request(now, view, (&mut self.cell, &self.clock), slot, occasion)
+    }
+
+    fn draw_refusal(&mut self, reason: RefusalReason) -> Refusal {
         Refusal { reason, retry_after: Duration::from_millis(self.random.u64(2000..10_000)) }
     }
 
@@ -377,7 +364,7 @@ impl Planner {
             self.pool.remove_request(slot);
         }
         let removed_clip = self.cell.remove_request(slot);
-        self.ledger.remove_request(slot, removed_clip);
+        self.issuer.open.remove_request(slot, removed_clip);
     }
 
     fn remove_requests(&mut self, is_removed: impl Fn(&Request) -> bool) {
@@ -403,6 +390,11 @@ impl Planner {
     }
 
     fn handle_progress(&mut self, now: Timestamp, slot: RequestSlot, progress: &Progress) {
+        let stalled_ms = self.cell.requests[slot].stalled_ms;
+        if progress.stalled_ms > stalled_ms {
+            self.cell.requests[slot].stalled_ms = progress.stalled_ms;
+            self.cell.record_stall(slot, Duration::from_millis((progress.stalled_ms - stalled_ms).into()));
+        }
         let stripe_count = self.cell.parameters.geometry.stripe_count.into();
         let request = &mut self.cell.requests[slot];
         request.handle_progress(now, &self.clock, stripe_count, progress);
@@ -412,18 +404,10 @@ impl Planner {
         if let Some(pieces) = &progress.pieces {
             // The origin's reserve has no replacements for the excess losses of a lossy receiver.
             let is_typical = request.delivery_ratio > TYPICAL_DELIVERY_SHARE * self.cell.delivery_ratio;
-            let is_airtime_scarce = self.admission.allowance.has_slack || self.backlog_share > SCARCE_BACKLOG_SHARE;
+            let is_airtime_scarce = self.admission.has_origin_slack() || self.backlog_share > SCARCE_BACKLOG_SHARE;
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
-            self.ledger.mark_granted_pieces(&mut self.cell, slot);
+            self.issuer.open.mark_granted_pieces(now, &mut self.cell, slot);
         }
-    }
-
-    /// Returns the airtime of the plain schedule as a share of the venue's deadline.
-    fn measure_backlog_share(&self, demands: &[Demand]) -> f64 {
-        let schedule =
-            compute_schedule(&self.cell.envelope, self.clock.get_conditions(0.0), Scenario::Nominal, demands);
-        let transmission_count: f64 = schedule.iter().map(|work| work.transmission_count).sum();
-        transmission_count / self.clock.get_transmission_rate() / self.cell.parameters.deadline_s
     }
 
     /// Lets the estimates of an idle bus double each second. The next accepted request then measures them again.
@@ -437,108 +421,5 @@ impl Planner {
                 (self.cell.delivery_ratio * factor).min(configured_ratio).max(self.cell.delivery_ratio);
             self.estimated_at = now;
         }
-    }
-
-    /// Returns the demands that remain for the bus.
-    fn issue_grants(
-        &mut self,
-        now: Timestamp,
-        demands: &[Demand],
-        backlog_share: f64,
-        outputs: &mut Vec<PlannerOutput>,
-    ) -> Vec<Demand> {
-        let (first_output, free_rate) = (outputs.len(), self.admission.allowance.free_rate);
-        let bus_demands =
-            self.ledger.issue_rescue_grants(now, (&mut self.cell, &self.clock), demands, free_rate, outputs);
-        if self.cell.tuning.uses_spare_origin {
-            self.ledger.issue_playback_grants(now, (&mut self.cell, &self.clock), demands, outputs);
-        }
-        if backlog_share > SPARE_BACKLOG_SHARE && self.cell.tuning.uses_spare_origin {
-            self.ledger.issue_spare_grants(now, &mut self.cell, demands, outputs);
-        }
-        for output in &outputs[first_output..] {
-            if let PlannerOutput::Grant { grant, .. } = output {
-                let counter = match grant.priority {
-                    Priority::Rescue => &mut self.counters.rescue_piece_count,
-                    Priority::Playback | Priority::Spare | Priority::Fill => &mut self.counters.spare_piece_count,
-                };
-                *counter += u64::from(grant.piece_count);
-            }
-        }
-        bus_demands
-    }
-
-    /// Searches the groups of newly active requests. After a takeover, the work is spread over several rounds.
-    fn search_groups(&mut self) {
-        let test_limit = 1 + (MAX_TESTED_SETS * self.cell.search_effort) as usize;
-        let mut test_count = 0;
-        for position in 0..self.cell.queue.len() {
-            let slot = self.cell.queue[position];
-            let request = &self.cell.requests[slot];
-            let is_due = request.stage == Stage::Activated && request.sum_remaining() > 0.0;
-            if is_due && test_count < test_limit.max(500) && self.cell.is_coding() && self.cell.is_on_bus(request) {
-                test_count += self.pool.add_request(&self.cell, &mut self.matcher, slot, test_limit);
-                self.cell.requests[slot].stage = Stage::Searched;
-            }
-        }
-    }
-
-    /// Returns the pieces that the bus should still deliver for each of `demands`.
-    fn list_unplanned_counts(&self, now: Timestamp, demands: &[Demand]) -> Vec<f64> {
-        let count_unplanned = |demand: &Demand| {
-            let request = &self.cell.requests[demand.request];
-            if !request.is_reporting(now) || !self.cell.is_on_bus(request) {
-                return 0.0;
-            }
-            // Shortly before a segment is needed, a few extra pieces are cheaper than another round trip.
-            let margin = if demand.time_left_s < FAULT_GAP_S || demand.due_in_s < URGENT_DUE_TIME_S {
-                let is_airtime_free = self.backlog_share < PACING_BACKLOG_SHARE;
-                let burst_count = if is_airtime_free {
-                    IDLE_MARGIN
-                } else if demand.time_left_s < FAULT_GAP_S {
-                    DEADLINE_MARGIN
-                } else {
-                    1.0
-                };
-                // The least complete of several stripes has lost about two standard deviations more than the mean.
-                let lost_count = (demand.piece_count + demand.in_flight_count) * (1.0 - demand.delivery_ratio);
-                if self.cell.parameters.geometry.stripe_count > 1 { 2.0 * lost_count.sqrt() + 1.0 } else { burst_count }
-            } else {
-                0.0
-            };
-            request.estimate_remaining_with_margin(demand.segment, margin)
-                - self.ledger.count_exclusive_pieces(now, &self.cell, demand)
-        };
-        demands.iter().map(count_unplanned).collect()
-    }
-
-    fn issue_orders(&mut self, now: Timestamp, plan: RoundPlan, outputs: &mut Vec<PlannerOutput>) {
-        let order_count = plan.orders.len();
-        if order_count == 0 {
-            return;
-        }
-        let round = RoundTag(self.clock.next_index() as u16);
-        let mut sampled = arrayvec::ArrayVec::new();
-        let mut transmission_count = 0;
-        for (index, (sender, transmissions)) in plan.orders.into_iter().enumerate() {
-            let phone = self.cell.phones[sender].id;
-            let is_result_requested = index + SAMPLES_PER_ROUND >= order_count;
-            sampled.extend(is_result_requested.then_some(phone));
-            transmission_count += transmissions.len();
-            transmissions
-                .iter()
-                .for_each(|transmission| self.counters.transmission_counts[transmission.terms.len() - 1] += 1);
-            let order = Order {
-                cell: self.cell_id,
-                epoch: self.epoch,
-                round,
-                is_result_requested,
-                transmissions,
-                ..Order::default()
-            };
-            outputs.push(PlannerOutput::Send { phone, message: CoordinatorMessage::Order(order) });
-        }
-        self.clock.record_round(now, plan.airtime_s, order_count as f64 / transmission_count as f64, sampled);
-        self.estimated_at = now;
     }
 }

@@ -1,20 +1,12 @@
-//! Keeps the admission invariant true while a round is planned, and meets playback times within it.
+//! What a round owes to one class of the schedule.
 //!
 //! A round spends airtime whether or not it shortens a schedule. When some prefix of a schedule has less slack than a
 //! round, the round starts with transmissions that shorten that prefix.
 
-use xorcast_admission::time_budget::get_usable_time_s;
 use xorcast_admission::{Conditions, Demand, Envelope, Scenario, compute_schedule};
 
 use crate::bus_clock::ROUND_DURATION;
-use crate::cell::Cell;
-use crate::request::Request;
-
-/// A paced request may have this many times the pieces left that an even pace leaves.
-const MAX_PACE_LAG: f64 = 2.0;
-
-/// The scenarios whose origin work the order of transmissions can reduce.
-pub const GUARDED_SCENARIOS: [Scenario; 2] = [Scenario::SharerLoss, Scenario::CellOutage];
+use crate::segments::Part;
 
 /// Transmissions that the round owes to the demands at the head of a schedule.
 #[derive(Debug, PartialEq)]
@@ -23,6 +15,24 @@ pub struct Obligation {
     /// The demands of the first tight prefix. Each comes with how many transmissions to it alone shorten the schedule.
     /// Beyond that, they must also reach the other receivers of its flow, as plain multicast does.
     pub leaders: Vec<(Demand, usize)>,
+}
+
+impl Obligation {
+    pub fn has_leader(&self, demand: &Demand) -> bool {
+        self.leaders.iter().any(|(leader, _)| Part::from(leader) == Part::from(demand))
+    }
+
+    /// Keeps only the leaders that `preferred` also has, if there are any. They keep their exclusive counts from
+    /// `self`, so each transmission still shortens the schedule of `self`.
+    pub fn restrict_leaders(mut self, preferred: Option<Self>) -> Self {
+        if let Some(preferred) =
+            preferred.filter(|other| self.leaders.iter().any(|(leader, _)| other.has_leader(leader)))
+        {
+            self.leaders.retain(|(leader, _)| preferred.has_leader(leader));
+            self.transmission_count = self.transmission_count.min(preferred.transmission_count);
+        }
+        self
+    }
 }
 
 /// Returns the obligation to the first prefix of `demands` for which the bus has no slack.
@@ -44,50 +54,6 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
         transmission_count: (-schedule[first].bus_slack).ceil() as usize,
         leaders: prefix.filter(|(_, demand)| demand.bus_piece_count > 0.0).map(build_leader).collect(),
     })
-}
-
-/// Returns the obligation to the first prefix of `demands` that would need more than `allowed_rate` from the origin
-/// in `scenario`.
-pub fn find_origin_obligation(
-    envelope: &Envelope,
-    conditions: Conditions,
-    demands: &[Demand],
-    (scenario, allowed_rate): (Scenario, f64),
-) -> Option<Obligation> {
-    let (mut total_count, mut leaders) = (0.0, Vec::new());
-    for (work, demand) in compute_schedule(envelope, conditions, scenario, demands).iter().zip(demands) {
-        total_count += work.origin_count;
-        if work.origin_count > demand.shortfall + work.overflow_count && demand.bus_piece_count > 0.0 {
-            leaders.push((*demand, usize::MAX));
-            let excess = total_count
-                - allowed_rate * get_usable_time_s(demand.time_left_s - ROUND_DURATION.as_secs_f64()).max(0.0);
-            if excess > 0.0 {
-                return Some(Obligation { transmission_count: excess.ceil() as usize, leaders });
-            }
-        }
-    }
-    None
-}
-
-/// Returns the obligation to the selected requests that have more left than [`MAX_PACE_LAG`] times what an even pace
-/// leaves. Others' playback times could postpone all of a request to its last seconds, in which a fault leaves no time.
-pub fn find_pace_obligation(
-    cell: &Cell,
-    demands: &[Demand],
-    is_selected: impl Fn(&Request) -> bool,
-) -> Option<Obligation> {
-    let mut obligation = Obligation { transmission_count: 0, leaders: Vec::new() };
-    for parts in demands.chunk_by(|left, right| left.request == right.request) {
-        let request = &cell.requests[parts[0].request];
-        let time_share = get_usable_time_s(parts[0].time_left_s).max(0.0) / cell.parameters.deadline_s;
-        let piece_count: f64 = parts.iter().map(|demand| demand.bus_piece_count).sum();
-        let excess = piece_count - MAX_PACE_LAG * time_share * f64::from(cell.clips[request.clip].source_piece_count);
-        if excess > 0.0 && is_selected(request) {
-            obligation.transmission_count += excess.ceil() as usize;
-            obligation.leaders.extend(parts.iter().map(|demand| (*demand, usize::MAX)));
-        }
-    }
-    (obligation.transmission_count > 0).then_some(obligation)
 }
 
 #[cfg(test)]
@@ -123,12 +89,12 @@ mod tests {
     }
 
     #[test]
-    fn growing_need_after_a_sharer_loss_obliges_the_round_to_its_demands() {
-        let exposed = Demand { shortfall_after_loss: 400.0, ..create_demand(1, 6.0, 500.0) };
-        let demands = [create_demand(0, 5.0, 500.0), exposed];
-        let find =
-            |rate| find_origin_obligation(&create_envelope(), CONDITIONS, &demands, (Scenario::SharerLoss, rate));
-        assert_eq!(find(100.0), None);
-        assert_eq!(find(50.0).unwrap().leaders, [(exposed, usize::MAX)]);
+    fn restricted_leaders_keep_the_exclusive_counts_of_the_deadline_schedule() {
+        let [small, large] =
+            [(0, 500.0), (1, 2500.0)].map(|(request, count)| Demand { request, ..create_demand(0, 3.0, count) });
+        let deadline = Obligation { transmission_count: 350, leaders: vec![(small, 0), (large, 2000)] };
+        let playback = Obligation { transmission_count: 100, leaders: vec![(small, 500)] };
+        let expected = Obligation { transmission_count: 100, leaders: vec![(small, 0)] };
+        assert_eq!(deadline.restrict_leaders(Some(playback)), expected);
     }
 }

@@ -1,0 +1,181 @@
+//! The grants whose results have not arrived, and the work that they already cover.
+
+use xorcast_admission::Demand;
+use xorcast_proto::{GrantSerial, PieceIndex, RequestId, Timestamp};
+
+use crate::bits;
+use crate::cell::Cell;
+use crate::clip::ClipSlot;
+use crate::phones::PhoneSlot;
+use crate::relays::RelayBuffers;
+use crate::request::RequestSlot;
+use crate::schedule::{Class, GRANT_TIME_S, OUTCOME_TIME_S, OriginWork};
+use crate::segments::Part;
+
+#[derive(Debug)]
+pub struct OpenGrant {
+    pub serial: GrantSerial,
+    pub phone: PhoneSlot,
+    pub clip: ClipSlot,
+    /// Its request slot is valid only while `beneficiary` is open.
+    pub work: OriginWork,
+    /// The request whose allowance pays.
+    pub beneficiary: RequestId,
+    /// The fetching phone's own request for the clip.
+    pub request: Option<RequestSlot>,
+    pub pieces: Vec<PieceIndex>,
+    pub issued_at: Timestamp,
+    pub due_at: Timestamp,
+    pub deadline: Timestamp,
+    pub request_deadline: Timestamp,
+}
+
+impl OpenGrant {
+    fn is_fetched_for(&self, part: Part) -> bool {
+        self.request == Some(part.request) && self.work.part.segment == part.segment
+    }
+
+    fn is_relaying(&self, cell: &Cell, clip: ClipSlot) -> bool {
+        self.clip == clip && self.work.is_relayed && cell.phones.can_relay(self.phone)
+    }
+
+    fn is_expected(&self, now: Timestamp) -> bool {
+        self.work.class == Class::Deadline || !self.is_overdue(now)
+    }
+
+    fn is_overdue(&self, now: Timestamp) -> bool {
+        now.seconds_since(self.issued_at) >= OUTCOME_TIME_S
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct OpenGrants {
+    grants: Vec<OpenGrant>,
+    pub relays: RelayBuffers,
+}
+
+impl OpenGrants {
+    pub fn insert_grant(&mut self, grant: OpenGrant) {
+        if grant.request.is_none() {
+            self.relays.insert_pieces(grant.serial, grant.phone, grant.clip, grant.beneficiary, grant.pieces.clone());
+        }
+        self.grants.push(grant);
+    }
+
+    /// Gives up on the relays that have used half of the requester's time.
+    pub fn remove_stale_relays(&mut self, now: Timestamp) {
+        self.grants.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
+    }
+
+    /// Returns the pieces that the bus should leave to the origin.
+    pub fn count_exclusive_pieces(&self, now: Timestamp, cell: &Cell, demand: &Demand) -> f64 {
+        let can_wait = demand.due_in_s >= OUTCOME_TIME_S;
+        self.count_own_pieces(cell, demand.into(), |grant| can_wait && !grant.is_overdue(now))
+    }
+
+    /// Returns the pieces of `work` that are being fetched in time for it; with `is_same_class`, only in its class.
+    pub fn count_covered(&self, now: Timestamp, cell: &Cell, work: &OriginWork, is_same_class: bool) -> f64 {
+        let can_wait = !is_same_class && work.time_left_s >= OUTCOME_TIME_S;
+        let is_counted = |grant: &OpenGrant| (grant.work.class <= work.class || can_wait) && grant.is_expected(now);
+        if !work.is_relayed {
+            return self.count_own_pieces(cell, work.part, is_counted);
+        }
+        let request = &cell.requests[work.part.request];
+        let count_useful = |grant: &OpenGrant| {
+            if grant.work.is_relayed && grant.is_fetched_for(work.part) {
+                grant.pieces.len()
+            } else if grant.work.part.segment == work.part.segment
+                && grant.deadline <= request.deadline
+                && grant.is_relaying(cell, request.clip)
+            {
+                grant.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into())).count()
+            } else {
+                0
+            }
+        };
+        self.grants.iter().filter(|grant| is_counted(grant)).map(count_useful).sum::<usize>() as f64
+    }
+
+    /// Returns the open pieces of `class` that are due by `due_at`.
+    pub fn count_due_pieces(&self, now: Timestamp, class: Class, due_at: Timestamp) -> f64 {
+        // A due time moves a little from round to round.
+        let is_due = |grant: &OpenGrant| grant.due_at.seconds_since(due_at) <= GRANT_TIME_S;
+        self.count_pieces(|grant| grant.work.class == class && is_due(grant) && !grant.is_overdue(now))
+    }
+
+    fn count_own_pieces(&self, cell: &Cell, part: Part, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        let count = self.count_pieces(|grant| grant.is_fetched_for(part) && is_counted(grant));
+        (count - f64::from(cell.requests[part.request].segments[part.segment].open_fetch_piece_count)).max(0.0)
+    }
+
+    fn count_pieces(&self, is_counted: impl Fn(&OpenGrant) -> bool) -> f64 {
+        self.grants.iter().filter(|grant| is_counted(grant)).map(|grant| grant.pieces.len()).sum::<usize>() as f64
+    }
+
+    /// Removes the pieces of the open grants of `slot` from its unsent set, after a report has reset that set.
+    /// A preempted grant can stay open for long, so the bus gets its pieces back.
+    pub fn mark_granted_pieces(&self, now: Timestamp, cell: &mut Cell, slot: RequestSlot) {
+        let pieces = self
+            .grants
+            .iter()
+            .filter(|grant| grant.request == Some(slot) && grant.is_expected(now))
+            .flat_map(|grant| &grant.pieces);
+        pieces.for_each(|&piece| bits::remove(&mut cell.requests[slot].unsent, piece.into()));
+    }
+
+    pub fn remove_request(&mut self, slot: RequestSlot, removed_clip: Option<ClipSlot>) {
+        self.grants.retain(|grant| grant.request != Some(slot) && Some(grant.clip) != removed_clip);
+        if let Some(clip) = removed_clip {
+            self.relays.remove_clip(clip);
+        }
+    }
+
+    pub fn remove_phone(&mut self, slot: PhoneSlot) {
+        self.grants.retain(|grant| grant.phone != slot);
+    }
+
+    pub fn handle_result(&mut self, cell: &mut Cell, phone: PhoneSlot, serial: GrantSerial, fetched_count: u32) {
+        let Some(index) = self.grants.iter().position(|grant| grant.serial == serial && grant.phone == phone) else {
+            return;
+        };
+        let grant = self.grants.swap_remove(index);
+        let (fetched, unfetched) = grant.pieces.split_at(grant.pieces.len().min(fetched_count as usize));
+        let is_sharer = cell.phones.is_sharer(phone);
+        let is_holder = if is_sharer { cell.phones.can_relay(phone) } else { grant.request.is_some() };
+        if (grant.work.is_shortfall || grant.work.class == Class::Deadline) && is_holder {
+            cell.clips[grant.clip].insert_fetched_pieces(phone, fetched, is_sharer);
+        }
+        match grant.request.map(|slot| &mut cell.requests[slot]) {
+            Some(request) => {
+                request.record_fetch(grant.work.part.segment, fetched.len() as u32);
+                unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
+            }
+            None => self.relays.truncate_load(serial, fetched.len()),
+        }
+        if let Some(slot) = cell.find_request(grant.beneficiary).filter(|_| grant.work.class != Class::Deadline) {
+            *cell.requests[slot].allowances.select(grant.request == Some(slot)) += unfetched.len() as i64;
+        }
+    }
+
+    /// Prefers pieces that the bus cannot supply, and among them low indexes, which are cheapest to decode.
+    pub fn select_pieces(&self, cell: &Cell, part: Part, count: usize, is_relayed: bool) -> Vec<PieceIndex> {
+        let request = &cell.requests[part.request];
+        let clip = &cell.clips[request.clip];
+        let mut lacking = request.unsent.clone();
+        bits::intersect(&mut lacking, clip.segments.mask(part.segment));
+        let mut unavailable = lacking.clone();
+        bits::subtract(&mut unavailable, &clip.available);
+        let relaying = self.grants.iter().filter(|grant| grant.is_relaying(cell, request.clip));
+        relaying.flat_map(|grant| &grant.pieces).for_each(|&piece| bits::remove(&mut unavailable, piece.into()));
+        let available = bits::iterate(&clip.available).filter(|&piece| !is_relayed && bits::contains(&lacking, piece));
+        // Relayed pieces start at index 0, so a phone's own fetch starts above those that they can reach.
+        let first_word =
+            if is_relayed || clip.requesters.len() == 1 { 0 } else { clip.available.len() % unavailable.len() };
+        bits::iterate_from(&unavailable, first_word)
+            .take_while(|&piece| !is_relayed || piece < clip.bus_piece_count)
+            .chain(available)
+            .take(count)
+            .map(|piece| piece as PieceIndex)
+            .collect()
+    }
+}

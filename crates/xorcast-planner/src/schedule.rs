@@ -1,0 +1,250 @@
+//! A cell's schedule, which rounds and grants execute, and why an accepted request meets its deadline.
+//!
+//! The schedule is computed once per round from what has been measured. It divides each segment's remainder between the
+//! bus and the origin, in three [`Class`]es. Two lists of the same demands define the first two: in the order of the
+//! deadlines, and in the order of the times at which players need them.
+//!
+//! 1. **Admission** accepts a request only if, in every scenario of the fault envelope, plain multicast in deadline
+//!    order and 80% of the origin finish all accepted requests before their delivery deadlines, with time to spare
+//!    for takeovers ([`xorcast_admission`]). Its commit books that rate.
+//! 2. **A round** may send anything while every prefix of the deadline list has slack. Otherwise it first sends what
+//!    shortens the tight prefix, so XORs and playback never take the bus behind plain multicast
+//!    ([`crate::obligation`]). While the origin has slack, they may take half of one takeover's time.
+//! 3. **Grants** give the origin what the deadline list leaves to it, at the rate that finishes it, which is at most the
+//!    booked one over the headroom. The origin serves them in deadline order, and preempts every other grant for them
+//!    ([`crate::grants`]).
+//! 4. **After a fault**, the measurements change, and 2 and 3 execute the schedule that 1 has tested for that scenario.
+//!    Until then pacing keeps requests about as far along as the booking assumes, cells rebook twice a second, and
+//!    admission stops while a scenario is over its limit. This step is statistical: the headroom absorbs the drift.
+//! 5. **The phone** fetches what it still lacks after its delivery deadline, or has no planner for, by itself. The
+//!    schedule counts those pieces as undelivered, so they are the ones that 1 has booked.
+
+use std::time::Duration;
+
+use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
+use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule};
+
+use crate::bus_clock::BusClock;
+use crate::cell::Cell;
+use crate::obligation::{Obligation, find_bus_obligation};
+use crate::segments::Part;
+
+/// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast.
+const MIN_RELAY_TIME_S: f64 = 1.0;
+/// From planning a grant until the report of its pieces, when the origin is busy.
+pub const GRANT_TIME_S: f64 = 0.4;
+/// The origin drops a preemptible grant that it has not started within this time.
+pub const PREEMPTIBLE_LIFETIME: Duration = Duration::from_millis(1200);
+/// Only work that is due later than this can wait for the outcome of a grant, and be planned again if it fails.
+pub const OUTCOME_TIME_S: f64 = PREEMPTIBLE_LIFETIME.as_secs_f64() + GRANT_TIME_S;
+/// Grants are signed and wake a phone, so few have fewer pieces than this.
+pub const MIN_GRANT_PIECES: f64 = 8.0;
+/// The pieces that a sharer loss would leave to the origin may exceed their even pace by this factor.
+const MAX_PACE_LAG: f64 = 1.6;
+/// A round serves at least this many transmissions of a tight playback time, because each obligation costs a ranking.
+const MIN_PLAYBACK_COUNT: usize = 16;
+/// The origin saves airtime in a cell whose plain schedule is longer than this share of the deadline.
+const SPARE_BACKLOG_SHARE: f64 = 0.25;
+/// Among segments of nearly equal price, the one that lags most gets the spare grant.
+const SPARE_PACE_EXPONENT: f64 = 0.05;
+
+/// In descending priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Booked, and never preempted.
+    Deadline,
+    /// A player would wait for it.
+    Playback,
+    /// It saves airtime, or time.
+    Spare,
+}
+
+/// Pieces that the origin should send for one segment, including those of its open grants.
+#[derive(Clone, Copy, Debug)]
+pub struct OriginWork {
+    pub part: Part,
+    pub class: Class,
+    pub piece_count: f64,
+    /// Whether one phone fetches them for all requesters of the clip.
+    pub is_relayed: bool,
+    /// Whether no sharer holds them, so that the phone which fetches them becomes their source.
+    pub is_shortfall: bool,
+    /// Time until the origin must have sent them.
+    pub time_left_s: f64,
+    /// The airtime that relayed pieces need after that.
+    pub airtime_s: f64,
+    /// The pieces of this and all earlier work of the class, counting a relayed piece once.
+    total_count: f64,
+}
+
+impl OriginWork {
+    /// Returns the constant rate that finishes this and all earlier work of the class in time.
+    pub fn get_needed_rate(&self) -> f64 {
+        self.total_count / get_usable_time_s(self.time_left_s).max(GRANT_TIME_S)
+    }
+}
+
+#[derive(Debug)]
+pub struct CellSchedule {
+    /// What is left of each segment, in the order of the deadlines.
+    pub demands: Vec<Demand>,
+    /// The airtime of plain multicast, as a share of the venue's deadline.
+    pub backlog_share: f64,
+    /// By class, and within it in the order of service.
+    pub origin_work: Vec<OriginWork>,
+    /// The bus's part of `demands`, in the order of the deadlines and of the due times.
+    bus_demands: [Vec<Demand>; 2],
+    envelope: Envelope,
+    /// For each of `bus_demands`.
+    conditions: [Conditions; 2],
+}
+
+impl CellSchedule {
+    pub fn new(cell: &Cell, clock: &BusClock, demands: Vec<Demand>, has_origin_slack: bool) -> Self {
+        let (envelope, conditions) = (cell.envelope, clock.get_conditions(0.0));
+        // The origin starts only when a fault, or playback, has used a part of the time for takeovers.
+        let rescue_conditions = clock.get_conditions(FAULT_GAP_S / 2.0);
+        let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &demands);
+        let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
+        let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
+        let overflow_counts = works.iter().map(|work| work.overflow_count);
+        let mut origin_work = list_origin_work(conditions, Class::Deadline, &demands, overflow_counts.clone());
+        let mut by_deadline = demands.clone();
+        for (demand, overflow_count) in by_deadline.iter_mut().zip(overflow_counts) {
+            if demand.time_left_s > OUTCOME_TIME_S {
+                demand.bus_piece_count = (demand.bus_piece_count - overflow_count).max(0.0);
+            }
+        }
+        origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
+        let steps = by_deadline.iter().filter_map(|demand| find_pace_step(cell, demand));
+        let by_due_time = sort_by_due_time(&by_deadline.iter().copied().chain(steps).collect::<Vec<_>>());
+        if backlog_share > SPARE_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
+            origin_work.extend(list_costly_work(cell, &demands));
+        }
+        let conditions = [if has_origin_slack { rescue_conditions } else { conditions }, conditions];
+        Self { demands, backlog_share, origin_work, bus_demands: [by_deadline, by_due_time], envelope, conditions }
+    }
+
+    /// Returns the most pressing obligation, after limiting each segment to the transmissions that it can still use.
+    pub fn find_obligation(&mut self, count_usable: impl Fn(Part) -> usize) -> Option<Obligation> {
+        for demand in self.bus_demands.iter_mut().flatten() {
+            let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
+            demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
+        }
+        let find = |class: Class, demands: &[Demand]| {
+            find_bus_obligation(&self.envelope, self.conditions[class as usize], demands)
+        };
+        let [by_deadline, by_due_time] = &self.bus_demands;
+        let Some(obligation) = find(Class::Deadline, by_deadline) else {
+            let obligation = find(Class::Playback, by_due_time)?;
+            return Some(Obligation {
+                transmission_count: obligation.transmission_count.max(MIN_PLAYBACK_COUNT),
+                ..obligation
+            });
+        };
+        let leaders: Vec<_> = obligation.leaders.iter().map(|&(leader, _)| leader).collect();
+        Some(obligation.restrict_leaders(find(Class::Playback, &sort_by_due_time(&leaders))))
+    }
+
+    /// Leaves the leaders of `obligation`, which no sharer can serve, to the origin.
+    pub fn remove_leaders(&mut self, obligation: &Obligation) {
+        let leaders = self.bus_demands.iter_mut().flatten().filter(|demand| obligation.has_leader(demand));
+        leaders.for_each(|demand| demand.bus_piece_count = 0.0);
+    }
+}
+
+/// Returns `demands` with their due times as their deadlines.
+pub fn sort_by_due_time(demands: &[Demand]) -> Vec<Demand> {
+    let mut demands: Vec<_> = demands.iter().map(|demand| Demand { time_left_s: demand.due_in_s, ..*demand }).collect();
+    demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
+    demands
+}
+
+/// Returns the next second's part of `demand`, due when its need after a sharer loss would exceed the booked pace.
+fn find_pace_step(cell: &Cell, demand: &Demand) -> Option<Demand> {
+    let peak_count = cell.requests[demand.request].segments[demand.segment].peak_exposed_count;
+    let paced_time_s = cell.parameters.deadline_s * demand.shortfall_after_loss / (MAX_PACE_LAG * peak_count);
+    let due_in_s = (demand.time_left_s - paced_time_s).max(0.0);
+    let bus_piece_count = demand.bus_piece_count / demand.time_left_s.max(1.0);
+    (demand.shortfall_after_loss >= demand.shortfall + 1.0 && due_in_s < demand.due_in_s).then_some(Demand {
+        due_in_s,
+        bus_piece_count,
+        riding_count: 0.0,
+        ..*demand
+    })
+}
+
+/// Lists what the bus has no time for, and what no sharer holds.
+fn list_origin_work(
+    conditions: Conditions,
+    class: Class,
+    demands: &[Demand],
+    overflow_counts: impl Iterator<Item = f64>,
+) -> Vec<OriginWork> {
+    let (mut works, mut relayed_flows) = (Vec::new(), FlowMaxima::default());
+    let (mut total_count, mut relayed_sum) = (0.0, 0.0);
+    for (demand, overflow_count) in demands.iter().zip(overflow_counts) {
+        let is_relayed =
+            demand.is_shortfall_relayed && (class != Class::Deadline || demand.time_left_s > MIN_RELAY_TIME_S);
+        let (relayed_count, direct_count) = match is_relayed {
+            true => ((demand.shortfall - overflow_count).max(0.0), overflow_count),
+            false => (0.0, (overflow_count + demand.shortfall).min(demand.piece_count.max(demand.shortfall))),
+        };
+        let added_count = relayed_flows.raise_flow(demand.flow, relayed_count / demand.delivery_ratio);
+        relayed_sum += added_count;
+        total_count += added_count + direct_count;
+        for (piece_count, is_relayed) in [(relayed_count, true), (direct_count, false)] {
+            let airtime_s = f64::from(is_relayed) * relayed_sum / conditions.bus_rate;
+            let (part, is_shortfall, time_left_s) =
+                (demand.into(), demand.shortfall > 0.0, demand.time_left_s - airtime_s);
+            let work =
+                OriginWork { part, class, piece_count, is_relayed, is_shortfall, time_left_s, airtime_s, total_count };
+            works.extend((piece_count > 0.0).then_some(work));
+        }
+    }
+    works
+}
+
+/// Lists what players need from the origin, and then the rest of what no sharer holds.
+fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]) -> impl Iterator<Item = OriginWork> {
+    // A player needs no time for takeovers.
+    let conditions = clock.get_conditions(FAULT_GAP_S);
+    let works = compute_schedule(envelope, conditions, Scenario::Nominal, by_due_time);
+    // The bus carries a shortfall once for all of its requesters, however late.
+    let get_overflow =
+        |(work, demand): (&Work, &Demand)| if demand.shortfall > 0.0 { 0.0 } else { work.overflow_count };
+    let overflow_counts = works.iter().zip(by_due_time).map(get_overflow);
+    let mut works = list_origin_work(conditions, Class::Playback, by_due_time, overflow_counts);
+    // Work that the cell's part of the origin could still do later only saves time.
+    let is_pressing =
+        |work: &OriginWork| work.total_count > envelope.origin_share_rate * (work.time_left_s - MIN_RELAY_TIME_S);
+    let pressing_count = works.iter().rposition(is_pressing).map_or(0, |index| index + 1);
+    works[pressing_count..].iter_mut().for_each(|work| work.class = Class::Spare);
+    works.into_iter().filter(|work| work.class == Class::Playback || work.is_shortfall)
+}
+
+/// Lists the segments whose pieces cost the most airtime first.
+fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = OriginWork> {
+    let evaluate_demand = |demand: &Demand| {
+        let (request, part) = (&cell.requests[demand.request], Part::from(demand));
+        let piece_count = cell.count_unshared_pieces(part);
+        let pace = piece_count / f64::from(request.segments[part.segment].source_piece_count) / demand.due_in_s;
+        let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap)
+            * pace.powf(SPARE_PACE_EXPONENT);
+        let work = OriginWork {
+            part,
+            class: Class::Spare,
+            piece_count,
+            is_relayed: false,
+            is_shortfall: false,
+            time_left_s: f64::INFINITY,
+            airtime_s: 0.0,
+            total_count: 0.0,
+        };
+        (piece_count >= MIN_GRANT_PIECES).then_some((value, work))
+    };
+    let demands = demands.iter().filter(|demand| demand.shortfall == 0.0 && demand.due_in_s > 2.0 * OUTCOME_TIME_S);
+    let mut works: Vec<_> = demands.filter_map(evaluate_demand).collect();
+    works.sort_by(|left, right| right.0.total_cmp(&left.0));
+    works.into_iter().map(|(_, work)| work)
+}

@@ -1,0 +1,46 @@
+//! Whether a cell can meet a new request's playback times.
+//!
+//! Trying in vain would cost the cell its XORs and the other requests their playback times. A fast bus is short of time
+//! only for a moment, and turns the original down. A slow one accepts it without playback times.
+
+use xorcast_admission::Demand;
+
+use crate::bus_clock::BusClock;
+use crate::cell::Cell;
+use crate::request::RequestSlot;
+use crate::schedule::sort_by_due_time;
+
+/// Plain multicast may miss a playback time by this share of the request's last one. XORs make up for most of that.
+const PLAYBACK_DELAY_SHARE: f64 = 0.35;
+/// The same on a slow bus, whose few requests find few XORs.
+const SLOW_DELAY_SHARE: f64 = 0.2;
+/// A full and slow bus tolerates no delay once this share of its requests has no playback times. It then gives up all,
+/// so that it serves as many requests as whole-clip delivery does.
+const MAX_UNTIMED_SHARE: f64 = 0.125;
+/// A bus is slow if a first segment takes this long, so that it carries only about seven streams.
+const SLOW_FIRST_SEGMENT_S: f64 = 0.15;
+
+pub fn is_bus_slow(cell: &Cell, clock: &BusClock, slot: RequestSlot) -> bool {
+    f64::from(cell.requests[slot].segments[0].source_piece_count) > SLOW_FIRST_SEGMENT_S * clock.get_transmission_rate()
+}
+
+/// Returns whether the bus would not miss the playback times of `slot` by far. `demands` are the cell's.
+pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: RequestSlot) -> bool {
+    let Some(last_start_time) = cell.requests[slot].segments.iter().filter_map(|segment| segment.start_time).max()
+    else {
+        return true;
+    };
+    let delay_share = if is_bus_slow(cell, clock, slot) {
+        let occupancy = cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), demands, demands.len() - 1);
+        let untimed_count = cell.requests.iter().filter(|(_, request)| !request.is_timed()).count();
+        let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
+        SLOW_DELAY_SHARE * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE)
+    } else {
+        PLAYBACK_DELAY_SHARE
+    };
+    let tolerance_s = delay_share * (1.0 + last_start_time.as_secs_f64());
+    let mut demands = sort_by_due_time(demands);
+    demands.retain(|demand| cell.requests[demand.request].is_timed());
+    let position = demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces");
+    cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) <= 1.0
+}
