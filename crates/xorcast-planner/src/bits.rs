@@ -34,6 +34,15 @@ pub fn subtract(target: &mut [u64], other: &[u64]) {
     target.iter_mut().zip(other).for_each(|(word, other)| *word &= !other);
 }
 
+/// Like [`subtract`] for each of `others`, in one pass. No slice of `others` may be shorter than `target`.
+#[inline]
+pub fn subtract_all<const N: usize>(target: &mut [u64], others: [&[u64]; N]) {
+    let others = others.map(|other| &other[..target.len()]);
+    for (index, word) in target.iter_mut().enumerate() {
+        *word &= !others.iter().fold(0, |union, other| union | other[index]);
+    }
+}
+
 #[inline]
 pub fn is_empty(words: &[u64]) -> bool {
     words.iter().fold(0, |union, word| union | word) == 0
@@ -60,6 +69,17 @@ pub fn count_common_within(left: &[u64], right: &[u64], mask: &[u64]) -> u32 {
 pub fn assign(target: &mut Vec<u64>, source: &[u64]) {
     target.clear();
     target.extend_from_slice(source);
+}
+
+/// Replaces the contents of `target` with the intersection of `sets`, in one pass. None may be shorter than the first.
+#[inline]
+pub fn assign_intersection<const N: usize>(target: &mut Vec<u64>, sets: [&[u64]; N]) {
+    target.resize(sets[0].len(), 0);
+    let target = target.as_mut_slice();
+    let sets = sets.map(|set| &set[..target.len()]);
+    for index in 0..target.len() {
+        target[index] = sets.iter().fold(u64::MAX, |common, set| common & set[index]);
+    }
 }
 
 /// Returns the set of all indexes below `bit_count`.

@@ -127,7 +127,7 @@ impl GroupPool {
             let start = extensions.len();
             for index in range {
                 let mut group = base.with_member(extensions[index]);
-                if matcher.load_group(cell, &group, &[], PROBE_CANDIDATE_LIMIT) {
+                if matcher.test_group(cell, &group, PROBE_CANDIDATE_LIMIT) {
                     extensions.push(extensions[index]);
                     if group.requests().any(|member| get_family(member) != get_family(slot)) {
                         matcher.retain_loaded_segments(cell, &mut group);

@@ -17,6 +17,10 @@ use crate::segments::Part;
 const SENDER_CHOICES: usize = 3;
 /// Pieces among which a plain transmission looks for one that a preferred sender holds.
 const PREFERENCE_SEARCH_LIMIT: usize = 64;
+/// Rows of a holder matrix that are read in one pass, so that their cache misses overlap. No decision depends on it.
+const ROW_BATCH_SIZE: usize = 8;
+/// Bits of a word that are listed without a branch. No decision depends on it.
+const BIT_BATCH_SIZE: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct Match {
@@ -35,6 +39,50 @@ struct Candidates {
     clip: ClipSlot,
     set: Vec<u64>,
     pieces: Vec<PieceIndex>,
+}
+
+impl Candidates {
+    /// Appends the pieces of `set` within `mask` until there are `limit`, starting at word `start` and wrapping around.
+    fn append_pieces(&mut self, mask: Option<&[u64]>, start: usize, limit: usize) {
+        let mut count = self.pieces.len();
+        // The last word can exceed `limit` by all its bits.
+        self.pieces.resize(limit + 64, 0);
+        let (buffer, set) = (&mut self.pieces[..], &self.set[..]);
+        let mask = &mask.unwrap_or(set)[..set.len()];
+        for range in [start..set.len(), 0..start] {
+            for word_index in range {
+                let mut word = set[word_index] & mask[word_index];
+                if count >= limit {
+                    break;
+                }
+                while word != 0 {
+                    // Writing past the word's last bit is cheaper than a mispredicted branch for each bit.
+                    for _ in 0..BIT_BATCH_SIZE {
+                        buffer[count] = (word_index * 64 + word.trailing_zeros() as usize) as PieceIndex;
+                        count += usize::from(word != 0);
+                        word &= word.wrapping_sub(1);
+                    }
+                }
+            }
+        }
+        self.pieces.truncate(count.min(limit));
+    }
+
+    /// Removes the `phones` that hold none of `pieces`. `non_holders` is a scratch buffer.
+    fn retain_holders(&self, cell: &Cell, phones: &mut [u64], non_holders: &mut Vec<u64>) {
+        let clip = &cell.clips[self.clip];
+        bits::assign(non_holders, phones);
+        for batch in self.pieces.chunks(ROW_BATCH_SIZE) {
+            if bits::is_empty(non_holders) {
+                return;
+            }
+            // Repeating a row pads the last batch, so that the compiler unrolls the loop over the rows.
+            let rows: [_; ROW_BATCH_SIZE] =
+                std::array::from_fn(|index| clip.holders(batch[index.min(batch.len() - 1)]));
+            bits::subtract_all(non_holders, rows);
+        }
+        bits::subtract(phones, non_holders);
+    }
 }
 
 #[derive(Debug)]
@@ -61,7 +109,13 @@ impl Matcher {
         }
     }
 
-    /// Loads up to `candidate_limit` candidates for each term of `group`. Returns whether they allow a transmission.
+    /// Returns whether the first `candidate_limit` candidates of each term of `group` allow a transmission.
+    pub fn test_group(&mut self, cell: &Cell, group: &Group, candidate_limit: usize) -> bool {
+        self.load_candidates(cell, group, &[], candidate_limit)
+    }
+
+    /// Loads up to `candidate_limit` candidates for each term of `group`. Returns whether they allow a transmission,
+    /// even if only from a sender outside `allowed_senders`, to which [`Self::take_match`] is then limited.
     /// A clip in `filters` gives only pieces of those segments, and the first one's first.
     pub fn load_group(
         &mut self,
@@ -69,7 +123,19 @@ impl Matcher {
         group: &Group,
         filters: &[SegmentFilter],
         candidate_limit: usize,
+        allowed_senders: &[u64],
     ) -> bool {
+        if !self.load_candidates(cell, group, filters, candidate_limit) {
+            return false;
+        }
+        self.restrict_senders(allowed_senders);
+        self.terms[self.term_count - 1].retain_holders(cell, &mut self.senders, &mut self.phone_set);
+        true
+    }
+
+    /// Returns whether a sharer holds a candidate of every term. `senders` does not reflect the last term yet, because
+    /// the first candidate that one of them holds decides the result.
+    fn load_candidates(&mut self, cell: &Cell, group: &Group, filters: &[SegmentFilter], limit: usize) -> bool {
         if !self.collect_sets(cell, group) {
             return false;
         }
@@ -77,32 +143,20 @@ impl Matcher {
         if !self.confine_to_role_group(cell, group) {
             return false;
         }
-        for term in &mut self.terms[..self.term_count] {
+        self.terms[..self.term_count].iter_mut().zip(1..).all(|(term, loaded_count)| {
             let (clip, start) = (&cell.clips[term.clip], self.random.usize(..term.set.len()));
-            let append_pieces = |set: &[u64], pieces: &mut Vec<PieceIndex>| {
-                let count = candidate_limit - pieces.len();
-                bits::iterate_from(set, start).take(count).for_each(|piece| pieces.push(piece as PieceIndex));
-            };
             term.pieces.clear();
             match filters.iter().find(|filter| filter.clip == term.clip) {
-                None => append_pieces(&term.set, &mut term.pieces),
-                Some(filter) => {
-                    for &segment in &filter.segments {
-                        bits::assign(&mut self.piece_set, &term.set);
-                        bits::intersect(&mut self.piece_set, clip.segments.mask(segment));
-                        append_pieces(&self.piece_set, &mut term.pieces);
-                    }
-                }
+                None => term.append_pieces(None, start, limit),
+                Some(filter) => (filter.segments.iter())
+                    .for_each(|&segment| term.append_pieces(Some(clip.segments.mask(segment)), start, limit)),
             }
-            self.phone_set.clear();
-            self.phone_set.resize(self.senders.len(), 0);
-            term.pieces.iter().for_each(|&piece| bits::unite(&mut self.phone_set, clip.holders(piece)));
-            bits::intersect(&mut self.senders, &self.phone_set);
-            if bits::is_empty(&self.senders) {
-                return false;
+            if loaded_count == self.term_count {
+                return term.pieces.iter().any(|&piece| bits::intersects(clip.holders(piece), &self.senders));
             }
-        }
-        true
+            term.retain_holders(cell, &mut self.senders, &mut self.phone_set);
+            !bits::is_empty(&self.senders)
+        })
     }
 
     /// Removes the segments of which the loaded `group` has no candidate.
@@ -126,12 +180,14 @@ impl Matcher {
         self.terms.iter_mut().zip(clips).all(|(term, clip_slot)| {
             let clip = &cell.clips[clip_slot];
             term.clip = clip_slot;
-            bits::assign(&mut term.set, &clip.available);
-            for slot in group.requests() {
+            let mut allowed_sets = group.requests().map(|slot| {
                 let request = &cell.requests[slot];
-                let allowed = if request.clip == clip_slot { &request.unsent } else { clip.side_information(slot) };
-                bits::intersect(&mut term.set, allowed);
-            }
+                if request.clip == clip_slot { &request.unsent } else { clip.side_information(slot) }
+            });
+            let mut take_set = || allowed_sets.next().unwrap_or(&clip.available);
+            // Most groups have at most three members.
+            bits::assign_intersection(&mut term.set, [&clip.available, take_set(), take_set(), take_set()]);
+            allowed_sets.for_each(|allowed| bits::intersect(&mut term.set, allowed));
             !bits::is_empty(&term.set)
         })
     }
