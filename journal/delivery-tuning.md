@@ -13,7 +13,7 @@
 | Deadline order instead of pacing (`is_paced=false`) | 80.42% | 72.1% | 5.6 |
 | No spare grants (`uses_spare_origin=false`) | 80.43% | 75.6% | 5.5 |
 | Pairs only (`max_group_size=2`) | 80.70% | 60.1% | 5.3 |
-| Finished requesters do not send (`offers_seeds=false`) | 85.95% | 78.4% | 0.0 |
+| Finished requesters do not send (`offers_completed_clips=false`) | 85.95% | 78.4% | 0.0 |
 | 1,117 pieces (`piece_bytes=2688`) | 85.71% | 77.3% | 0.3 |
 | 4,465 pieces (`piece_bytes=672`) | 85.94% | 79.1% | 0.0 |
 

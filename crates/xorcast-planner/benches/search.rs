@@ -27,7 +27,7 @@ fn run_cell(seed: u64) -> MockCell {
     let parameters = VenueParameters { scheme, geometry, bus_turnaround_us, ..create_reference_parameters() };
     let mut cell = MockCell::new(parameters, tuning, 600, geometry.count_source_pieces(3_000_000).unwrap(), seed);
     cell.playback.take_if(|_| !parse_option("segmented", true));
-    cell.offers_seeds = parse_option("offers_seeds", true);
+    cell.offers_completed_clips = parse_option("offers_completed_clips", true);
     cell.planner.set_search_effort(parse_option("effort", 1.0));
     cell.run_for(90.0, parse_option("demand", 1.0));
     cell.run_for(21.0, 0.0);

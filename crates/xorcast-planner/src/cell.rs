@@ -9,7 +9,7 @@ use xorcast_proto::timing::estimate_decode_time;
 use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
-use crate::pairing::find_riding_shares;
+use crate::pairing::find_paired_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
 use crate::segments::Part;
@@ -201,7 +201,7 @@ impl Cell {
             self.clips.remove(request.clip);
             return Some(request.clip);
         }
-        // A phone that has completed keeps its pieces as a seed; one that has cancelled discards them.
+        // A phone that has completed keeps its pieces and offers them; one that has cancelled discards them.
         if request.sum_remaining() > 0.0 {
             clip.remove_fetched_pieces(request.phone);
         }
@@ -220,14 +220,14 @@ impl Cell {
     }
 
     /// Brings leases, delivery ratios and piece availability up to date.
-    pub fn refresh(&mut self, now: Timestamp) {
+    pub fn update_estimates(&mut self, now: Timestamp) {
         self.phones.expire_leases(now, !self.requests.is_empty());
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {
             clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }
-        // Each receiver's weight is capped, so that one lossy or lying receiver cannot set the cell's ratio.
+        // Each receiver's weight is capped, so that one lossy or misreporting receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();
         for (_, request) in &self.requests {
             let scale = (128.0 / request.samples.ordered).min(1.0);
@@ -246,11 +246,11 @@ impl Cell {
         }
         if now - self.paired_at >= PAIRING_INTERVAL && self.is_coding() && self.tuning.counts_found_xors {
             self.paired_at = now;
-            let shares = find_riding_shares(self, survival_probability);
-            self.requests.iter_mut().for_each(|(_, request)| request.riding_share = 0.0);
+            let shares = find_paired_shares(self, survival_probability);
+            self.requests.iter_mut().for_each(|(_, request)| request.paired_share = 0.0);
             // Larger groups make up for the pairs that the rounds miss, and a reduced search finds fewer of them.
             let factor = (1.0 + self.search_effort) / 2.0;
-            shares.into_iter().for_each(|(slot, share)| self.requests[slot].riding_share = factor * share);
+            shares.into_iter().for_each(|(slot, share)| self.requests[slot].paired_share = factor * share);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Who holds which piece of a clip version that has requesters in the cell.
 //!
-//! A phone holds a piece if the committed placement says so, if it offers the completed clip as a seed, or if it has
+//! A phone holds a piece if the committed placement says so, if it offers the completed clip, or if it has
 //! reported fetching the piece under a grant.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::request::RequestSlot;
 use crate::segments::SegmentTable;
 use crate::{PlacementView, RequestSpec};
 
-/// A clip counts as surviving if the loss of all its seeds is less probable than this.
+/// A clip counts as surviving if the loss of all its completed copies is less probable than this.
 const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 
 /// Standard deviations by which `surviving_share` is below its expected value.
@@ -34,21 +34,22 @@ struct Source {
     role: Role,
     prefix_length: u32,
     retracted: Box<[PieceIndex]>,
-    seed_piece_count: u32,
+    /// The phone can encode the pieces with indexes below this from its completed copy.
+    encoded_piece_count: u32,
 }
 
 impl Source {
-    fn read(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
-        let seed_piece_count =
-            phone.seeds.iter().find(|seed| seed.content == content).map_or(0, |seed| seed.piece_count);
+    fn from_view(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
+        let encoded_piece_count =
+            phone.completed_clips.iter().find(|clip| clip.content == content).map_or(0, |clip| clip.piece_count);
         match view.get_record(phone.id, content) {
             Some(record) => Self {
                 role: record.role,
                 prefix_length: record.prefix_length,
                 retracted: record.retracted.into(),
-                seed_piece_count,
+                encoded_piece_count,
             },
-            None => Self { seed_piece_count, ..Self::default() },
+            None => Self { encoded_piece_count, ..Self::default() },
         }
     }
 
@@ -92,8 +93,8 @@ pub struct Clip {
     side_information: BitMatrix,
     sources: Vec<Source>,
     /// Phones that hold pieces outside their cache.
-    seeders: Vec<u64>,
-    /// The time, the count of changes and the sharing seeders at the last refresh; `None` if a refresh is due.
+    uncached_holders: Vec<u64>,
+    /// The time, the count of changes and the sharing `uncached_holders` at the last refresh; `None` if one is due.
     refreshed_at: Option<(Timestamp, u64, u32)>,
     /// Counts the changes of what a phone holds, which age `available` as changes of the sharers do.
     reload_count: u64,
@@ -106,7 +107,7 @@ impl Clip {
         let (layout, source_piece_count) = (view.get_layout(spec.content), spec.count_source_pieces());
         let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
         let mut sources = vec![Source::default(); phones.sharers().len() * 64];
-        phones.iter().for_each(|(slot, phone)| sources[slot] = Source::read(view, phone, spec.content));
+        phones.iter().for_each(|(slot, phone)| sources[slot] = Source::from_view(view, phone, spec.content));
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
             content: spec.content,
@@ -127,15 +128,15 @@ impl Clip {
             holders: BitMatrix::new(0, phones.sharers().len()),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             sources,
-            seeders: vec![0; phones.sharers().len()],
+            uncached_holders: vec![0; phones.sharers().len()],
             refreshed_at: None,
             reload_count: 0,
             is_loaded: false,
         }
     }
 
-    /// Returns how many pieces a seed encodes when the caches do not suffice: enough for 20% loss without repeats.
-    pub fn count_seed_pieces(source_piece_count: u32) -> u32 {
+    /// Returns how many pieces a completed phone encodes if the caches do not suffice: enough for 20% loss.
+    pub fn count_encoded_pieces(source_piece_count: u32) -> u32 {
         source_piece_count + source_piece_count / 4 + 8
     }
 
@@ -145,7 +146,7 @@ impl Clip {
         let placed_count = layout.map_or(0, |layout| layout.placed_piece_count);
         placed_count
             .max(relayed_count as u32)
-            .max(Self::count_seed_pieces(source_piece_count))
+            .max(Self::count_encoded_pieces(source_piece_count))
             .min(count_code_pieces(source_piece_count)) as usize
     }
 
@@ -159,13 +160,13 @@ impl Clip {
         if std::mem::replace(&mut self.is_loaded, true) {
             return;
         }
-        self.holders = BitMatrix::new(self.bus_piece_count, self.seeders.len());
+        self.holders = BitMatrix::new(self.bus_piece_count, self.uncached_holders.len());
         let placed_count = self.layout.map_or(0, |layout| layout.placed_piece_count);
-        let mut full_holders = vec![0; self.seeders.len()];
+        let mut full_holders = vec![0; self.uncached_holders.len()];
         let mut pieces = Vec::new();
         for slot in 0..self.sources.len() {
             let source = &self.sources[slot];
-            if source.count_cached_pieces() >= placed_count && source.seed_piece_count == 0 {
+            if source.count_cached_pieces() >= placed_count && source.encoded_piece_count == 0 {
                 bits::insert(&mut full_holders, slot);
             } else {
                 self.insert_source(slot, &mut pieces);
@@ -176,20 +177,20 @@ impl Clip {
         }
     }
 
-    /// Reloads one phone. Returns whether its record or its seed had changed.
+    /// Reloads one phone. Returns whether its record or its completed copy had changed.
     pub fn update_phone(&mut self, view: &dyn PlacementView, phones: &PhoneTable, slot: PhoneSlot) -> bool {
         let word_count = phones.sharers().len();
         self.holders.widen_rows(word_count);
-        self.seeders.resize(word_count, 0);
+        self.uncached_holders.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
-        let source = Source::read(view, &phones[slot], self.content);
+        let source = Source::from_view(view, &phones[slot], self.content);
         if source == self.sources[slot] {
             return false;
         }
         self.layout = self.layout.or_else(|| view.get_layout(self.content));
         let previous = std::mem::replace(&mut self.sources[slot], source);
         // Clearing a column touches every row, which would dominate a takeover, where every phone is new.
-        if previous.prefix_length > 0 || bits::contains(&self.seeders, slot) {
+        if previous.prefix_length > 0 || bits::contains(&self.uncached_holders, slot) {
             self.reload_source(slot);
         } else if self.is_loaded {
             self.insert_source(slot, &mut Vec::new());
@@ -199,7 +200,7 @@ impl Clip {
 
     /// Forgets the pieces that `slot` fetched under grants.
     pub fn remove_fetched_pieces(&mut self, slot: PhoneSlot) {
-        if bits::contains(&self.seeders, slot) {
+        if bits::contains(&self.uncached_holders, slot) {
             self.reload_source(slot);
         }
     }
@@ -212,7 +213,7 @@ impl Clip {
     pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex], is_sharer: bool) {
         for piece in pieces.iter().map(|&piece| usize::from(piece)).filter(|&piece| piece < self.bus_piece_count) {
             bits::insert(self.holders.row_mut(piece), slot);
-            bits::insert(&mut self.seeders, slot);
+            bits::insert(&mut self.uncached_holders, slot);
             if is_sharer {
                 bits::insert(&mut self.available, piece);
             }
@@ -220,8 +221,8 @@ impl Clip {
     }
 
     fn reload_source(&mut self, slot: PhoneSlot) {
-        if bits::contains(&self.seeders, slot) {
-            bits::remove(&mut self.seeders, slot);
+        if bits::contains(&self.uncached_holders, slot) {
+            bits::remove(&mut self.uncached_holders, slot);
             self.invalidate_availability();
         }
         self.reload_count += 1;
@@ -234,12 +235,12 @@ impl Clip {
     fn insert_source(&mut self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         self.list_held_pieces(slot, pieces);
         pieces.iter().for_each(|&piece| bits::insert(self.holders.row_mut(piece.into()), slot));
-        if self.sources[slot].seed_piece_count > 0 {
-            bits::insert(&mut self.seeders, slot);
+        if self.sources[slot].encoded_piece_count > 0 {
+            bits::insert(&mut self.uncached_holders, slot);
         }
     }
 
-    /// Replaces `pieces` with the cached and seeded pieces of `slot`. A piece that is both appears twice.
+    /// Replaces `pieces` with the cached and encoded pieces of `slot`. A piece that is both appears twice.
     pub fn list_held_pieces(&self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         let source = &self.sources[slot];
         pieces.clear();
@@ -251,7 +252,9 @@ impl Clip {
                 });
             }
         }
-        pieces.extend((0..self.bus_piece_count.min(source.seed_piece_count as usize)).map(|piece| piece as PieceIndex));
+        pieces.extend(
+            (0..self.bus_piece_count.min(source.encoded_piece_count as usize)).map(|piece| piece as PieceIndex),
+        );
     }
 
     pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
@@ -304,24 +307,24 @@ impl Clip {
         survival_probability: f64,
     ) {
         self.cached_supply = self.cached_fraction * sharer_count as f64;
-        let seeder_count = bits::count_common(&self.seeders, phones.sharers());
-        let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_seeder_count)| {
+        let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.sharers());
+        let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_uncached_holder_count)| {
             let change_count = phones.change_count() + self.reload_count - old_change_count;
             let can_wait = change_count * 12 <= sharer_count as u64 && now - time < MAX_REFRESH_DELAY;
-            old_seeder_count == seeder_count && (change_count == 0 || can_wait)
+            old_uncached_holder_count == uncached_holder_count && (change_count == 0 || can_wait)
         });
         if is_current || !self.is_loaded {
             return;
         }
-        self.refreshed_at = Some((now, phones.change_count() + self.reload_count, seeder_count));
-        // A seeder's pieces vanish together, so they count only if there are many seeds.
+        self.refreshed_at = Some((now, phones.change_count() + self.reload_count, uncached_holder_count));
+        // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
         let mut caching_sharers = phones.sharers().to_vec();
-        bits::subtract(&mut caching_sharers, &self.seeders);
+        bits::subtract(&mut caching_sharers, &self.uncached_holders);
         let mut histogram = [0_u32; 32];
         self.available.fill(0);
         for (piece, row) in self.holders.rows().enumerate() {
             let holder_count = bits::count_common(row, &caching_sharers) as usize;
-            if holder_count > 0 || (seeder_count > 0 && bits::intersects(row, phones.sharers())) {
+            if holder_count > 0 || (uncached_holder_count > 0 && bits::intersects(row, phones.sharers())) {
                 histogram[holder_count.min(histogram.len() - 1)] += 1;
                 bits::insert(&mut self.available, piece);
             }
@@ -340,10 +343,11 @@ impl Clip {
             * self.measure_cache_dispersion(&caching_sharers)
             * sole_copy_count;
         self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
-        let is_sharing_seed =
-            |&slot: &PhoneSlot| phones.is_sharer(slot) && self.sources[slot].seed_piece_count > self.source_piece_count;
-        let seed_count = bits::iterate(&self.seeders).filter(is_sharing_seed).count();
-        if (1.0 - survival_probability).powi(seed_count as i32) < NEGLIGIBLE_PROBABILITY {
+        let is_sharing_completed_copy = |&slot: &PhoneSlot| {
+            phones.is_sharer(slot) && self.sources[slot].encoded_piece_count > self.source_piece_count
+        };
+        let completed_copy_count = bits::iterate(&self.uncached_holders).filter(is_sharing_completed_copy).count();
+        if (1.0 - survival_probability).powi(completed_copy_count as i32) < NEGLIGIBLE_PROBABILITY {
             self.surviving_share = 1.0;
         }
         self.mean_holder_count = get_mean(&f64::from);

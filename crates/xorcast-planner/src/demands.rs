@@ -15,7 +15,7 @@ use crate::weights::{estimate_price, estimate_receiver_count};
 const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
 /// Nor is it counted on below this delivery ratio, at which a relayed piece would cost the origin more than a copy each.
 const MIN_DELIVERY_RATIO: f64 = 0.2;
-/// The share of a shortfall that is fetched twice, because relays opt out, crash or lie before they have sent it.
+/// The share of a shortfall that is fetched twice, because relays opt out, crash or misreport before they have sent it.
 const RELAY_MARGIN: f64 = 0.12;
 /// A supply is short unless it exceeds the expected need by this factor.
 const SUPPLY_MARGIN: f64 = 1.02;
@@ -115,8 +115,8 @@ impl Cell {
         let supplied_count = f64::from(can_replace_losses) * (direct.piece_count - shortfall).max(0.0);
         let replacement_count =
             (supplied_count * fetches_per_piece - supply.max(supplied_count)).max(0.0) + RELAY_MARGIN * shortfall;
-        let is_riding = request.get_riding_segments().contains(&direct.segment);
-        let riding_count = f64::from(is_riding) * request.riding_share * bus_piece_count;
+        let is_pairable = request.get_pairable_segments().contains(&direct.segment);
+        let riding_count = f64::from(is_pairable) * request.paired_share * bus_piece_count;
         Demand {
             bus_piece_count,
             riding_count,

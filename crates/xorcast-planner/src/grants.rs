@@ -156,12 +156,12 @@ impl GrantIssuer {
         };
         // A preemptible grant can stay open for long, so it leaves the allowance that the deadline could need.
         let kept_count = if work.class == Class::Deadline { 0 } else { cell.requests[slot].sum_deficits().into() };
-        let allowance = *cell.requests[slot].allowances.select(request == Some(slot)) - kept_count;
+        let allowance = *cell.requests[slot].allowances.get_fetch_allowance_mut(request == Some(slot)) - kept_count;
         let pieces = self.open.select_pieces(cell, work.part, count.min(allowance.max(0) as usize), work.is_relayed);
         if pieces.is_empty() {
             return;
         }
-        *cell.requests[slot].allowances.select(request == Some(slot)) -= pieces.len() as i64;
+        *cell.requests[slot].allowances.get_fetch_allowance_mut(request == Some(slot)) -= pieces.len() as i64;
         if let Some(own) = request {
             pieces.iter().for_each(|&piece| bits::remove(&mut cell.requests[own].unsent, piece.into()));
         }

@@ -38,11 +38,11 @@ impl Member {
         (request + 1) * SEGMENT_SET_COUNT
     }
 
-    /// Returns whether the member with `index` has one of its request's `leading_segments`.
+    /// Returns whether the member with `index` has one of its request's `target_segments`.
     #[inline]
-    pub fn is_leading(index: usize, leading_segments: &[u8]) -> bool {
+    pub fn is_target(index: usize, target_segments: &[u8]) -> bool {
         let member = Self(index as u16);
-        index >= SEGMENT_SET_COUNT && leading_segments[member.request()] & member.segments() != 0
+        index >= SEGMENT_SET_COUNT && target_segments[member.request()] & member.segments() != 0
     }
 
     #[inline]

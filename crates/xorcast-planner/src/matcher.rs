@@ -245,19 +245,19 @@ impl Matcher {
         None
     }
 
-    /// Returns up to `limit` plain transmissions for `leader`, from few senders.
+    /// Returns up to `limit` plain transmissions for `target`, from few senders.
     ///
     /// It prefers pieces that the clip's other requesters also lack, then pieces that no XOR partner holds.
-    pub fn match_plain(&mut self, cell: &Cell, leader: Part, limit: usize, preferred: &[u64]) -> Vec<Match> {
-        let clip_slot = cell.requests[leader.request].clip;
+    pub fn match_plain(&mut self, cell: &Cell, target: Part, limit: usize, preferred: &[u64]) -> Vec<Match> {
+        let clip_slot = cell.requests[target.request].clip;
         let clip = &cell.clips[clip_slot];
         let Candidates { set, pieces, .. } = &mut self.terms[0];
         bits::assign(set, &clip.available);
-        bits::intersect(set, &cell.requests[leader.request].unsent);
-        bits::intersect(set, clip.segments.mask(leader.segment));
+        bits::intersect(set, &cell.requests[target.request].unsent);
+        bits::intersect(set, clip.segments.mask(target.segment));
         if cell.is_multicast() {
             for other in clip.requesters.iter().map(|&slot| &cell.requests[slot]) {
-                if other.estimate_remaining(leader.segment) > 0.0 && bits::intersects(set, &other.unsent) {
+                if other.estimate_remaining(target.segment) > 0.0 && bits::intersects(set, &other.unsent) {
                     bits::intersect(set, &other.unsent);
                 }
             }

@@ -14,21 +14,21 @@ pub struct Obligation {
     pub transmission_count: usize,
     /// The demands of the first tight prefix. Each comes with how many transmissions to it alone shorten the schedule.
     /// Beyond that, they must also reach the other receivers of its flow, as plain multicast does.
-    pub leaders: Vec<(Demand, usize)>,
+    pub targets: Vec<(Demand, usize)>,
 }
 
 impl Obligation {
-    pub fn has_leader(&self, demand: &Demand) -> bool {
-        self.leaders.iter().any(|(leader, _)| Part::from(leader) == Part::from(demand))
+    pub fn has_target(&self, demand: &Demand) -> bool {
+        self.targets.iter().any(|(target, _)| Part::from(target) == Part::from(demand))
     }
 
-    /// Keeps only the leaders that `preferred` also has, if there are any. They keep their exclusive counts from
+    /// Keeps only the targets that `preferred` also has, if there are any. They keep their exclusive counts from
     /// `self`, so each transmission still shortens the schedule of `self`.
-    pub fn restrict_leaders(mut self, preferred: Option<Self>) -> Self {
+    pub fn restrict_targets(mut self, preferred: Option<Self>) -> Self {
         if let Some(preferred) =
-            preferred.filter(|other| self.leaders.iter().any(|(leader, _)| other.has_leader(leader)))
+            preferred.filter(|other| self.targets.iter().any(|(target, _)| other.has_target(target)))
         {
-            self.leaders.retain(|(leader, _)| preferred.has_leader(leader));
+            self.targets.retain(|(target, _)| preferred.has_target(target));
             self.transmission_count = self.transmission_count.min(preferred.transmission_count);
         }
         self
@@ -41,7 +41,7 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
     let schedule = compute_schedule(envelope, Conditions { extra_time_s, ..conditions }, Scenario::Nominal, demands);
     let is_tight = |&position: &usize| demands[position].bus_piece_count > 0.0 && schedule[position].bus_slack < 0.0;
     let (first, last) = ((0..demands.len()).find(is_tight)?, (0..demands.len()).rfind(is_tight)?);
-    let build_leader = |(position, demand): (usize, &Demand)| {
+    let build_target = |(position, demand): (usize, &Demand)| {
         let shares_flow = |(index, other): &(usize, &Demand)| *index != position && other.flow == demand.flow;
         let others = demands[..=last].iter().enumerate().filter(shares_flow);
         let shared_count = others.map(|(_, other)| other.count_transmissions()).fold(0.0, f64::max);
@@ -52,7 +52,7 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
     let prefix = demands.iter().enumerate().take_while(|(_, demand)| demand.time_left_s <= time_left_s);
     Some(Obligation {
         transmission_count: (-schedule[first].bus_slack).ceil() as usize,
-        leaders: prefix.filter(|(_, demand)| demand.bus_piece_count > 0.0).map(build_leader).collect(),
+        targets: prefix.filter(|(_, demand)| demand.bus_piece_count > 0.0).map(build_target).collect(),
     })
 }
 
@@ -84,17 +84,17 @@ mod tests {
     #[test]
     fn tight_prefix_counts_only_what_exceeds_other_requesters_of_the_clip() {
         let demands = [create_demand(0, 2.0, 500.0), create_demand(0, 3.0, 2500.0), create_demand(1, 18.0, 100.0)];
-        let expected = Obligation { transmission_count: 350, leaders: vec![(demands[0], 0), (demands[1], 2000)] };
+        let expected = Obligation { transmission_count: 350, targets: vec![(demands[0], 0), (demands[1], 2000)] };
         assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), Some(expected));
     }
 
     #[test]
-    fn restricted_leaders_keep_the_exclusive_counts_of_the_deadline_schedule() {
+    fn restricted_targets_keep_the_exclusive_counts_of_the_deadline_schedule() {
         let [small, large] =
             [(0, 500.0), (1, 2500.0)].map(|(request, count)| Demand { request, ..create_demand(0, 3.0, count) });
-        let deadline = Obligation { transmission_count: 350, leaders: vec![(small, 0), (large, 2000)] };
-        let playback = Obligation { transmission_count: 100, leaders: vec![(small, 500)] };
-        let expected = Obligation { transmission_count: 100, leaders: vec![(small, 0)] };
-        assert_eq!(deadline.restrict_leaders(Some(playback)), expected);
+        let deadline = Obligation { transmission_count: 350, targets: vec![(small, 0), (large, 2000)] };
+        let playback = Obligation { transmission_count: 100, targets: vec![(small, 500)] };
+        let expected = Obligation { transmission_count: 100, targets: vec![(small, 0)] };
+        assert_eq!(deadline.restrict_targets(Some(playback)), expected);
     }
 }

@@ -153,7 +153,8 @@ impl OpenGrants {
             None => self.relays.truncate_load(serial, fetched.len()),
         }
         if let Some(slot) = cell.find_request(grant.beneficiary).filter(|_| grant.work.class != Class::Deadline) {
-            *cell.requests[slot].allowances.select(grant.request == Some(slot)) += unfetched.len() as i64;
+            *cell.requests[slot].allowances.get_fetch_allowance_mut(grant.request == Some(slot)) +=
+                unfetched.len() as i64;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Finds XORs between pairs of accepted requests, which the admission model may count on.
 //!
-//! A piece of the later request rides on a transmission for the earlier one, so it needs no airtime of its own. The
+//! A piece of the later request is XORed into a transmission for the earlier one, so it needs no airtime itself. The
 //! pairs use different pieces, and count only as far as a sender would remain after the tolerated sharer loss. If
 //! either request ends early, the other needs no more airtime than both did.
 
@@ -13,7 +13,7 @@ use crate::segments::Part;
 /// Limit on the partners that are tested for one request.
 const MAX_PARTNER_COUNT: usize = 128;
 
-/// One request's riding segments, which are most of its work.
+/// One request's pairable segments, which are most of its work.
 struct Candidate<'a> {
     slot: RequestSlot,
     clip: &'a Clip,
@@ -21,11 +21,11 @@ struct Candidate<'a> {
     free_pieces: Vec<u64>,
     /// Pieces that the request needs and that no pair has taken.
     free_count: f64,
-    riding_count: f64,
+    paired_count: f64,
 }
 
-/// Returns, for some requests, the share of the riding segments' remainder that rides on other requests' transmissions.
-pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(RequestSlot, f64)> {
+/// Returns, for some requests, the share of the pairable segments' remainder that is XORed with other requests' pieces.
+pub fn find_paired_shares(cell: &Cell, survival_probability: f64) -> Vec<(RequestSlot, f64)> {
     let mut candidates: Vec<_> = cell.queue.iter().filter_map(|&slot| build_candidate(cell, slot)).collect();
     // Scarce clips have the fewest possible partners, so they choose first.
     candidates.sort_by(|left, right| left.clip.cached_fraction.total_cmp(&right.clip.cached_fraction));
@@ -56,21 +56,21 @@ pub fn find_riding_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
             second.take_pieces(first.slot, count);
             let is_first_later =
                 cell.requests[first.slot].delivery_deadline > cell.requests[second.slot].delivery_deadline;
-            *if is_first_later { &mut first.riding_count } else { &mut second.riding_count } += count;
+            *if is_first_later { &mut first.paired_count } else { &mut second.paired_count } += count;
         }
     }
     let to_share = |candidate: &Candidate| {
         let request = &cell.requests[candidate.slot];
         let remaining_count: f64 =
-            request.get_riding_segments().map(|segment| request.estimate_remaining(segment)).sum();
-        (candidate.slot, candidate.riding_count * request.delivery_ratio / remaining_count)
+            request.get_pairable_segments().map(|segment| request.estimate_remaining(segment)).sum();
+        (candidate.slot, candidate.paired_count * request.delivery_ratio / remaining_count)
     };
     candidates.iter().map(to_share).collect()
 }
 
 fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
     let request = &cell.requests[slot];
-    let (clip, segments) = (&cell.clips[request.clip], request.get_riding_segments());
+    let (clip, segments) = (&cell.clips[request.clip], request.get_pairable_segments());
     // The role groups of the `grouped` scheme leave most pairs without a sender.
     let is_usable =
         request.stage == Stage::Searched && cell.is_on_bus(request) && clip.get_role_group(request.phone).is_none();
@@ -88,7 +88,7 @@ fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
         {
             bits::subtract(&mut free_pieces, clip.segments.mask(segment));
         }
-        Candidate { slot, clip, free_pieces, free_count, riding_count: 0.0 }
+        Candidate { slot, clip, free_pieces, free_count, paired_count: 0.0 }
     })
 }
 

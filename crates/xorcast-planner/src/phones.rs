@@ -27,7 +27,7 @@ pub struct Phone {
     pub id: PhoneId,
     pub has_radio: bool,
     pub decode_mb_s: u32,
-    pub seeds: Vec<Seed>,
+    pub completed_clips: Vec<Seed>,
     is_consenting: bool,
     lease_expires_at: Timestamp,
 }
@@ -115,7 +115,7 @@ impl PhoneTable {
         self.change_count
     }
 
-    pub fn update(&mut self, now: Timestamp, id: PhoneId, status: &PhoneStatus) -> PhoneSlot {
+    pub fn update_phone(&mut self, now: Timestamp, id: PhoneId, status: &PhoneStatus) -> PhoneSlot {
         let is_consenting = status.is_sharing && status.has_radio;
         // A status can have been delayed, so it can only end a lease.
         let previous = self.find_slot(id).filter(|_| is_consenting).map(|slot| &self.phones[slot]);
@@ -123,7 +123,7 @@ impl PhoneTable {
             id,
             has_radio: status.has_radio,
             decode_mb_s: status.decode_mb_s,
-            seeds: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
+            completed_clips: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
         };
@@ -147,7 +147,7 @@ impl PhoneTable {
         slot
     }
 
-    pub fn remove(&mut self, slot: PhoneSlot) {
+    pub fn remove_phone(&mut self, slot: PhoneSlot) {
         self.set_sharer(slot, false);
         self.slots.remove(&self.phones.remove(slot).id);
     }

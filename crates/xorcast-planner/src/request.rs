@@ -59,7 +59,7 @@ pub struct Allowances {
 }
 
 impl Allowances {
-    pub fn select(&mut self, is_own_fetch: bool) -> &mut i64 {
+    pub fn get_fetch_allowance_mut(&mut self, is_own_fetch: bool) -> &mut i64 {
         if is_own_fetch { &mut self.grant } else { &mut self.relay }
     }
 }
@@ -132,8 +132,8 @@ pub struct Request {
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
     pub unsent: Vec<u64>,
-    /// The share of the riding segments' remainder that [`crate::pairing`] has found XORs for.
-    pub riding_share: f64,
+    /// The share of the pairable segments' remainder that [`crate::pairing`] has found XORs for.
+    pub paired_share: f64,
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
     pub reported_at: Timestamp,
@@ -189,7 +189,7 @@ impl Request {
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,
-            riding_share: 0.0,
+            paired_share: 0.0,
             delivery_ratio,
             samples: ReceptionSamples::default(),
             reported_at: now,
@@ -207,7 +207,7 @@ impl Request {
     }
 
     /// Returns the segments that can wait for an XOR partner: the last one, or all without playback times.
-    pub fn get_riding_segments(&self) -> Range<usize> {
+    pub fn get_pairable_segments(&self) -> Range<usize> {
         usize::from(self.is_timed()) * (self.segments.len() - 1)..self.segments.len()
     }
 

@@ -142,14 +142,14 @@ impl CellSchedule {
                 ..obligation
             });
         };
-        let leaders: Vec<_> = obligation.leaders.iter().map(|&(leader, _)| leader).collect();
-        Some(obligation.restrict_leaders(find(Class::Playback, &sort_by_due_time(&leaders))))
+        let targets: Vec<_> = obligation.targets.iter().map(|&(target, _)| target).collect();
+        Some(obligation.restrict_targets(find(Class::Playback, &sort_by_due_time(&targets))))
     }
 
-    /// Leaves the leaders of `obligation`, which no sharer can serve, to the origin.
-    pub fn remove_leaders(&mut self, obligation: &Obligation) {
-        let leaders = self.bus_demands.iter_mut().flatten().filter(|demand| obligation.has_leader(demand));
-        leaders.for_each(|demand| demand.bus_piece_count = 0.0);
+    /// Leaves the targets of `obligation`, which no sharer can serve, to the origin.
+    pub fn remove_targets(&mut self, obligation: &Obligation) {
+        let targets = self.bus_demands.iter_mut().flatten().filter(|demand| obligation.has_target(demand));
+        targets.for_each(|demand| demand.bus_piece_count = 0.0);
     }
 }
 

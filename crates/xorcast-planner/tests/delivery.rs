@@ -30,7 +30,11 @@ fn create_cell(parameters: VenueParameters, seed: u64) -> MockCell {
 fn drain_and_assert_all_served(cell: &mut MockCell) {
     cell.run_for(21.0, 0.0);
     let requesters = cell.open.iter().map(|download| &cell.phones[download.spec.id.phone.0 as usize]);
-    assert_eq!(requesters.filter(|phone| !phone.is_lying && !phone.is_crashed).count(), 0, "unfinished requests");
+    assert_eq!(
+        requesters.filter(|phone| !phone.is_misreporting && !phone.is_crashed).count(),
+        0,
+        "unfinished requests"
+    );
     assert_eq!(cell.finished.iter().filter(|download| !download.is_served()).count(), 0, "late requests");
     assert!(!cell.finished.is_empty());
 }
@@ -153,9 +157,9 @@ fn unplaced_clip_is_fetched_once_whether_or_not_its_requesters_share() {
 }
 
 #[test]
-fn lying_receiver_takes_bounded_airtime_and_origin_capacity() {
+fn misreporting_receiver_takes_bounded_airtime_and_origin_capacity() {
     let mut cell = create_cell(create_parameters(), 7);
-    cell.phones[0].is_lying = true;
+    cell.phones[0].is_misreporting = true;
     assert!(cell.request_clip(PhoneId(0), ContentId(30)));
     cell.run_for(60.0, 0.0);
     assert!(cell.get_statistics().transmission_counts[0] < 3 * u64::from(SOURCE_PIECE_COUNT));

@@ -97,9 +97,9 @@ impl Planner {
         }
     }
 
-    /// Adds `phone` to the cell, or updates its consent and seeds.
+    /// Adds `phone` to the cell, or updates its consent and completed clips.
     pub fn update_phone(&mut self, now: Timestamp, view: &dyn PlacementView, phone: PhoneId, status: &PhoneStatus) {
-        let slot = self.cell.phones.update(now, phone, status);
+        let slot = self.cell.phones.update_phone(now, phone, status);
         self.cell.reload_phone(view, slot);
     }
 
@@ -119,7 +119,7 @@ impl Planner {
         self.remove_requests(|request| request.phone == slot);
         self.issuer.open.remove_phone(slot);
         self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
-        self.cell.phones.remove(slot);
+        self.cell.phones.remove_phone(slot);
     }
 
     /// Counts a phone that has moved out of or into the cell, as opposed to connecting or disconnecting.
@@ -228,7 +228,7 @@ impl Planner {
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let count = clip.source_piece_count;
         Ok(Activation {
-            seed_piece_count: if clip.cached_supply < 2.0 { Clip::count_seed_pieces(count) } else { count },
+            seed_piece_count: if clip.cached_supply < 2.0 { Clip::count_encoded_pieces(count) } else { count },
             admitted_deficit: self.cell.requests[slot].sum_deficits(),
         })
     }

@@ -37,7 +37,7 @@ impl Planner {
         }
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
-        self.cell.refresh(now);
+        self.cell.update_estimates(now);
         let demands = self.cell.list_demands(&self.clock, now, |_| true);
         for demand in &demands {
             let segment = &mut self.cell.requests[demand.request].segments[demand.segment];

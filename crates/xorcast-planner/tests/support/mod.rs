@@ -66,7 +66,7 @@ pub struct MockPhone {
     pub is_crashed: bool,
     pub loss: f64,
     /// Reports a full deficit for ever.
-    pub is_lying: bool,
+    pub is_misreporting: bool,
     pub ordered_count: u64,
     renewed_at: Timestamp,
 }
@@ -125,7 +125,7 @@ pub struct MockCell {
     pub phones: Vec<MockPhone>,
     pub open: Vec<Download>,
     pub finished: Vec<Download>,
-    pub offers_seeds: bool,
+    pub offers_completed_clips: bool,
     pub request_count: u64,
     pub order_count: u64,
     pub origin_piece_count: usize,
@@ -188,7 +188,7 @@ impl MockCell {
             status,
             is_crashed: false,
             loss: parameters.bus_loss,
-            is_lying: false,
+            is_misreporting: false,
             ordered_count: 0,
             renewed_at: START,
         };
@@ -207,7 +207,7 @@ impl MockCell {
             phones: vec![phone; phone_count],
             open: Vec::new(),
             finished: Vec::new(),
-            offers_seeds: true,
+            offers_completed_clips: true,
             request_count: 0,
             order_count: 0,
             origin_piece_count: 0,
@@ -370,16 +370,16 @@ impl MockCell {
     fn report_progress(&mut self) {
         for mut download in std::mem::take(&mut self.open) {
             let id = download.spec.id;
-            let is_lying = self.phones[id.phone.0 as usize].is_lying;
+            let is_misreporting = self.phones[id.phone.0 as usize].is_misreporting;
             if self.phones[id.phone.0 as usize].is_crashed {
                 self.open.push(download);
                 continue;
             }
-            if download.progress.sum_deficits() == 0 && !is_lying {
+            if download.progress.sum_deficits() == 0 && !is_misreporting {
                 download.finished_at = Some(self.now);
                 self.planner.close_request(id);
-                if self.offers_seeds {
-                    self.offer_seed(id.phone, download.spec.content);
+                if self.offers_completed_clips {
+                    self.offer_completed_clip(id.phone, download.spec.content);
                 }
                 self.finished.push(download);
                 continue;
@@ -391,7 +391,7 @@ impl MockCell {
                 download.report_at = self.now + if is_urgent { URGENT_PROGRESS_INTERVAL } else { PROGRESS_INTERVAL };
                 let mut progress = download.progress.clone();
                 progress.pieces = download.is_piece_set_requested.then(|| download.pieces.clone());
-                if is_lying {
+                if is_misreporting {
                     progress.segments.iter_mut().for_each(|segment| segment.deficit = u32::MAX);
                     progress.pieces = Some(PieceSet::default());
                 }
@@ -401,7 +401,7 @@ impl MockCell {
         }
     }
 
-    fn offer_seed(&mut self, phone: PhoneId, content: ContentId) {
+    fn offer_completed_clip(&mut self, phone: PhoneId, content: ContentId) {
         let piece_count = self.source_piece_count;
         (0..piece_count).for_each(|piece| self.get_held(phone, content).insert(piece as PieceIndex));
         self.phones[phone.0 as usize].status.seeds.push(Seed { content, piece_count });
