@@ -1,10 +1,11 @@
 //! A venue with round numbers: 4 cells, pieces of 1,000 bytes, and an origin cap of 1,000 pieces per second.
 
 use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_admission::{Conditions, Demand};
-use xorcast_proto::{Geometry, VenueParameters};
+use xorcast_admission::{ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Conditions, Demand};
+use xorcast_proto::{CellId, Geometry, Timestamp, VenueParameters};
 
 pub const TIME_LEFT_S: f64 = 12.0;
+pub const FIRST_SECOND: u64 = 1000;
 
 /// Each bus carries 1,000 pieces per second without loss. The envelope has no outage and no moves.
 pub fn build_parameters() -> VenueParameters {
@@ -59,4 +60,34 @@ pub fn assert_near(actual: impl IntoIterator<Item = f64>, expected: &[f64]) {
     let actual = Vec::from_iter(actual);
     let is_near = actual.iter().zip(expected).all(|(actual, expected)| (actual - expected).abs() < 1e-6);
     assert!(is_near && actual.len() == expected.len(), "expected {expected:?}, got {actual:?}");
+}
+
+#[track_caller]
+pub fn assert_within(actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual - expected).abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+}
+
+/// Returns one request for each of `costs`, with work equal to its cost and no low rendition.
+pub fn build_counts(costs: &[f64]) -> ArrivalCounts {
+    let mut counts = ArrivalCounts::default();
+    costs.iter().for_each(|&cost| counts.add_request(cost, cost, 0.0));
+    counts
+}
+
+/// Returns a history in which cell 0 reports `request_counts` for consecutive seconds from [`FIRST_SECOND`], and the
+/// time half a second after the last one's end.
+pub fn build_history(request_counts: &[usize]) -> (ArrivalHistory, Timestamp) {
+    let (mut history, mut totals) = (ArrivalHistory::default(), ArrivalCounts::default());
+    for (second, &request_count) in (FIRST_SECOND..).zip(request_counts) {
+        (0..request_count).for_each(|_| totals.add_request(100.0, 100.0, 0.0));
+        history.record_report(&ArrivalReport { cell: CellId(0), second, totals: totals.clone() });
+    }
+    (history, Timestamp((FIRST_SECOND + request_counts.len() as u64) * 1_000_000 + 500_000))
+}
+
+/// Returns the forecast after [`build_history`] in a venue of one cell, whose bursts are configured to last 90 s.
+pub fn build_forecast(request_counts: &[usize]) -> ArrivalForecast {
+    let (history, now) = build_history(request_counts);
+    let parameters = VenueParameters { cell_count: 1, forecast_burst_s: 90.0, ..build_parameters() };
+    ArrivalForecast::new(&history, &parameters, CellId(0), 100, now)
 }

@@ -1,7 +1,10 @@
 //! Computed examples and properties of the admission model.
 
+mod arrivals;
 mod feasibility;
 mod fixtures;
+mod forecast;
 mod ledger;
+mod price;
 mod rate_meter;
 mod schedule;
