@@ -25,7 +25,7 @@ Shares are medians of all `perf record` samples of the benchmark on the slower m
 | Listing phones' cached pieces | 7% | 8% | None |
 | Counting each piece's holders | 3% | 3% | None |
 
-Rejected: sizing each word's output with `count_ones`. Baseline x86-64 has no instruction for it, and in one run on a loaded machine the planner took 24.6 µs against 19.3 µs.
+Rejected: sizing each word's output with `count_ones`. Baseline x86-64 has no instruction for it, most words are empty, and loading kept its 30% of the samples.
 
 ## Equal decisions
 
