@@ -15,7 +15,8 @@
 //!    ([`crate::grants`]).
 //! 4. **After a fault**, the measurements change, and 2 and 3 execute the schedule that 1 has tested for that scenario.
 //!    Until then pacing keeps requests about as far along as the booking assumes, cells rebook twice a second, and
-//!    admission stops while a scenario is over its limit. This step is statistical: the headroom absorbs the drift.
+//!    admission stops while a scenario is over its limit. This step is statistical: the headroom absorbs the drift,
+//!    and after it the bus's time for takeovers does ([`OriginLoad::Overloaded`]).
 //! 5. **The phone** fetches what it still lacks after its delivery deadline, or has no planner for, by itself. The
 //!    schedule counts those pieces as undelivered, so they are the ones that 1 has booked.
 
@@ -47,6 +48,16 @@ const MIN_PLAYBACK_COUNT: usize = 16;
 const SPARE_BACKLOG_SHARE: f64 = 0.25;
 /// Among segments of nearly equal price, the one that lags most gets the spare grant.
 const SPARE_PACE_EXPONENT: f64 = 0.05;
+
+/// What the venue's deadlines need from the origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OriginLoad {
+    /// It could make up for a slower bus, even after the tolerated sharer loss.
+    Slack,
+    Booked,
+    /// More than its cap, so it cannot give a bus its time reserve back.
+    Overloaded,
+}
 
 /// In descending priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,10 +111,12 @@ pub struct CellSchedule {
 }
 
 impl CellSchedule {
-    pub fn new(cell: &Cell, clock: &BusClock, demands: Vec<Demand>, has_origin_slack: bool) -> Self {
+    pub fn new(cell: &Cell, clock: &BusClock, demands: Vec<Demand>, origin_load: OriginLoad) -> Self {
         let (envelope, conditions) = (cell.envelope, clock.get_conditions(0.0));
-        // The origin starts only when a fault, or playback, has used a part of the time for takeovers.
-        let rescue_conditions = clock.get_conditions(FAULT_GAP_S / 2.0);
+        // The origin starts only when a fault, or playback, has used a part of the time for takeovers. An overloaded
+        // origin is left to what no sharer holds, until the bus has used the time of two takeovers.
+        let gap_count = if origin_load == OriginLoad::Overloaded { 2.0 } else { 0.5 };
+        let rescue_conditions = clock.get_conditions(gap_count * FAULT_GAP_S);
         let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &demands);
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
@@ -121,8 +134,9 @@ impl CellSchedule {
         if backlog_share > SPARE_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
         }
-        let conditions = [if has_origin_slack { rescue_conditions } else { conditions }, conditions];
-        Self { demands, backlog_share, origin_work, bus_demands: [by_deadline, by_due_time], envelope, conditions }
+        let conditions = [if origin_load == OriginLoad::Slack { rescue_conditions } else { conditions }, conditions];
+        let bus_demands = [by_deadline, by_due_time];
+        Self { demands, backlog_share, origin_work, bus_demands, envelope, conditions }
     }
 
     /// Returns the most pressing obligation, after limiting each segment to the transmissions that it can still use.

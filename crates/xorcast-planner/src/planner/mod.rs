@@ -20,6 +20,7 @@ use crate::groups::GroupPool;
 use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
+use crate::schedule::OriginLoad;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
 
 /// A cell refuses new requests above this many open ones.
@@ -404,7 +405,8 @@ impl Planner {
         if let Some(pieces) = &progress.pieces {
             // The origin's reserve has no replacements for the excess losses of a lossy receiver.
             let is_typical = request.delivery_ratio > TYPICAL_DELIVERY_SHARE * self.cell.delivery_ratio;
-            let is_airtime_scarce = self.admission.has_origin_slack() || self.backlog_share > SCARCE_BACKLOG_SHARE;
+            let is_airtime_scarce =
+                self.admission.get_origin_load() == OriginLoad::Slack || self.backlog_share > SCARCE_BACKLOG_SHARE;
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.issuer.open.mark_granted_pieces(now, &mut self.cell, slot);
         }

@@ -44,7 +44,7 @@ impl Planner {
             segment.is_supply_short = demand.is_supply_short;
             segment.peak_exposed_count = segment.peak_exposed_count.max(demand.shortfall_after_loss);
         }
-        let mut schedule = CellSchedule::new(&self.cell, &self.clock, demands, self.admission.has_origin_slack());
+        let mut schedule = CellSchedule::new(&self.cell, &self.clock, demands, self.admission.get_origin_load());
         self.backlog_share = schedule.backlog_share;
         self.issue_grants(now, &schedule, outputs);
         self.next_round_at = now + ROUND_DURATION;
