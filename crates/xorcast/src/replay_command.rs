@@ -1,5 +1,6 @@
 //! What `run` and `simulate` share.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use xorcast_proto::Scheme;
@@ -34,7 +35,7 @@ impl ReplayArguments {
 
 /// Prints `report`, and returns an error if it has a violation.
 pub fn print_report(report: &Report) -> anyhow::Result<()> {
-    println!("{report}");
+    writeln!(std::io::stdout(), "{report}")?;
     require_pass(report)
 }
 
