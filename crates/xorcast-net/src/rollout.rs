@@ -9,6 +9,8 @@ use crate::{ClusterConfig, ClusterSampler, ClusterSurvey, ConfigError, NodeRepor
 
 /// The interval at which whoever waits for a rollout samples the servers.
 pub const ROLLOUT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A server that has not answered for this long is down, and is not just restarting.
+pub const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 /// Phones get this long to reconnect to a server before the next restarts. It covers their first two attempts.
 const RECONNECTION_DELAY: Duration = Duration::from_millis(1500);
 /// With fewer replicas, a majority needs all of them.

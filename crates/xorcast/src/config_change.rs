@@ -6,15 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use xorcast_api::ApiClient;
 use xorcast_net::{
-    CA_FILE, ClusterConfig, ClusterSampler, ClusterSurvey, Dependency, ROLLOUT_POLL_INTERVAL, ServerId, ServerRole,
-    replace_file,
+    CA_FILE, ClusterConfig, ClusterSampler, ClusterSurvey, Dependency, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL,
+    ServerId, ServerRole, replace_file,
 };
 
 use crate::api_command::ApiArguments;
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
-
-/// A server that has not answered for this long is down, and is not just restarting.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct ConfigChange<'a> {
     api: &'a ApiArguments,

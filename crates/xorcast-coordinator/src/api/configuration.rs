@@ -1,6 +1,7 @@
 //! The handlers that change the cluster configuration and replace signatures.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Query, State};
@@ -8,7 +9,10 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use xorcast_api::Phase;
 use xorcast_control::{Command, CommandError, StoredConfig};
-use xorcast_net::{ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, ServerRole, build_client_tls};
+use xorcast_net::{
+    ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
+    build_client_tls,
+};
 use xorcast_proto::{ContentId, Manifest, Signed};
 
 use super::committer::Committer;
@@ -51,7 +55,7 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
     let changes = current.list_changes(&next).join(", ");
     committer.audit_entry.describe_request(format!("commit revision {}: {changes}", next.revision));
 
-    let survey = fetch_survey(&current).await?;
+    let survey = fetch_stable_survey(&current).await?;
     let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
@@ -69,6 +73,18 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
         false => committer.commit_command(command).await?,
     };
     Ok(Json(next.revision))
+}
+
+/// A server does not answer while it restarts with an earlier change, so it counts as down only after [`RESTART_TIMEOUT`].
+async fn fetch_stable_survey(config: &ClusterConfig) -> Result<ClusterSurvey, HttpError> {
+    let started_at = Instant::now();
+    loop {
+        let survey = fetch_survey(config).await?;
+        if survey.list_servers().all(|(_, report)| report.is_some()) || started_at.elapsed() >= RESTART_TIMEOUT {
+            return Ok(survey);
+        }
+        tokio::time::sleep(ROLLOUT_POLL_INTERVAL).await;
+    }
 }
 
 fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpError> {
