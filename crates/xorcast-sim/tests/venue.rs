@@ -201,6 +201,17 @@ fn stored_seeds_of_the_stress_families_pass() {
     ]);
 }
 
+/// Each is a generated workload that has had late requests. journal/schedule.md has the causes.
+#[test]
+fn stored_stress_failures_pass() {
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/stress")).unwrap();
+    let directories: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    assert!(!directories.is_empty());
+    directories.par_iter().for_each(|directory| {
+        assert_promises(&Workload::load(directory, &[], DEFAULT_SCALE).unwrap(), Scheme::Coded, directory);
+    });
+}
+
 /// The reserve would hide a delay that has made a request of `workload` late before.
 fn remove_stall_reserve(mut workload: Workload) -> Workload {
     workload.scenario.tolerated_stall_s = 0.0;
