@@ -470,3 +470,49 @@ Power loss, full disks, network partitions, clock skew, lying receivers, UDP mul
 simulated phones. That a phone verifies and syncs pieces before it reports them was only read in the code. The records of
 frames, orders and egress are the product's own logs. The review read the changed tests and ran the generator and the
 simulator; it did not run the tests' earlier versions.
+
+## Check of release 0.3.0 at 3f0f300
+
+A model that wrote none of the code checked the promises above, and the new stall reserve, on a release executable. Later
+commits change the planner again, and are not covered. Each scenario ran once, at load averages of 12 to 74 on 32 cores.
+
+**Own client.** The streaming client of the 0.2.0 check drove 60 phones in 2 cells, and compared every body with the published
+bytes. Each scenario ended by pausing all phones, killing all replicas, emptying the leader's disk and reading every placement record.
+
+| Faults | Completed | Refused | Longest wait | Violations |
+| --- | --- | --- | --- | --- |
+| The leader killed, paused or emptied six times; 15 replacements and 4 takedowns | 298 | 25 | 17.3 s | none |
+| 70% of the phones opted out, and the leader killed | 237 | 26 | 16.7 s | none |
+| 45 requesters and, twice, the radio paused for 1.4 s | 302 | 20 | 17.8 s | none |
+| Each origin killed and paused | 297 | 22 | 16.5 s | none |
+| Four clips published during the match, each followed by a leader crash and a phone crash | 93 | 0 | 6.4 s | none |
+
+**Generated workloads.** An independent scorer read the frame traces of 8 `run` and 4 `simulate` results, and agreed with the
+checker on each. All had seeks and low renditions.
+
+| Runs | Result |
+| --- | --- |
+| 8 on real processes, with 200 or 600 phones: leader crash, pause, wipe and partitions, rolling restart, origin crash, mass opt-out, crash and move, cell outage, stalls, malicious senders, radio placement | 1,693 completed, 98 refused, no violation; longest wait 19.1 s |
+| 15 simulations of `realistic` with 4,000 phones, a server fault and a fault of sharers or cells, 14 of them with a stall of every requester; one of a mass move with peaked arrivals | 1 late by 0.06 s, outside the envelope: 3 s of stalls, and 21% sharers |
+| `reference` with front-loaded arrivals and a mass move | None of 8,188 late |
+| 2,250 new seeds of six stress presets | **1 late inside the envelope** |
+| Seven seeds that failed at aaa09c1, from its generator | Four pass. `random-crowds` 300115 and `random-combinations` 409087 and 409162 are late, with too few sharers for the envelope. |
+| 17 scripts that reproduce faults of 0.2.0 | All pass. That of the reused revision now stops at the restore's confirmation; it also passes with that step added. |
+
+| Finding | Evidence |
+| --- | --- |
+| A tolerated stall makes a request late when the origin is at its cap | `workload stress --preset random-mixed --seed 7720081 --count 1`: 21.02 s, after 40 of 100 phones crash and the requester stalls for 1.5 s. It passes without requester stalls, and takes 20.14 s without malicious senders. The cause is not traced. |
+| `/clips/{id}` can serve the previous version just after a replacement or takedown has returned | Only while the phone has an open download of that clip: 5 of 10 tries, and never at the next read 50 ms later. The manual states it, and aaa09c1 does it too. |
+| Seeks wait for seconds in a small, overloaded venue | With 200 phones at three times the forecast demand, the median is 5 to 10 s in six of seven runs. It is 0.3 s with 600 phones at the forecast demand. This is a target, not a promise. |
+
+| Change since aaa09c1 | Verdict, from reading the diff |
+| --- | --- |
+| The checker | **Stricter**: it no longer excuses pauses of up to 1.5 s. Its notes on the envelope and on a late replay excuse nothing. |
+| `workload stress` | **Looser**: late requests that it classifies as outside the envelope are printed, but no longer fail the command. The tests' `test_fault_schedule` does not use that classification. |
+| The generator | No easier. The random presets add stalls; without them, the seven seeds above give identical clips, phones and events. |
+| `range_requests_reuse_the_download_and_are_never_stale` waits for the download before the takedown | The assertions are unchanged, but it no longer meets the second finding, which its name excludes. |
+| `playback_continues_after_a_seek_before_the_download_ends`, which is new | **Loosened twice.** 351c5a8 dropped the comparison with the file's bytes. bd6c168 dropped the `faststart` MP4, reports two of three seeks explicitly, and requires only one video to resume before its download ends; the others may instead wait under 1 s. |
+| Simulator tests of 3f0f300 | As strict. Stored workloads run without the stall reserve, which would hide their delays, and so do the admission counts: neither covers the default reserve. The crowds' 90% floor applies to the mean of three seeds instead of to one. |
+| Outage tests of 3f0f300 | Equally exact, for a less conservative model: it reserves the sum of the busiest cells instead of a multiple of the busiest, and no detection time. |
+
+Not checked: power loss, clock skew, several hosts, browsers, and more than 600 real phones.
