@@ -1,0 +1,64 @@
+# One schedule per cell
+
+## Problem
+
+In release 0.2.0, a guard for each fault scenario and the playback controllers changed the same rounds and grants, and undid each
+other. In `unforecast`, 71% of the requests started within 1 s and p99 was 5.8 s. At 3 times the demand, 26% started within 1 s.
+
+## Roofline
+
+| Reference venue | |
+| --- | --- |
+| Useful pieces per transmission, steady state | 2.3 (2.6 at the peak of `unforecast`) |
+| The same in the first and the last 10 s, when few requests are open | 1.7 |
+| The origin's share of the useful bytes | 7% |
+| Idle bus | from 100.5 s, although the last deadlines allow about 106 s |
+| Pieces sent beyond a request's need | none measurable |
+
+The ends of the burst are the largest loss that a schedule could win. A target backlog that rises as arrivals fall attacks the last one
+([price.md](price.md)), and gained nothing there. The bound for the open requests' cached fractions was not computed again.
+
+## Design
+
+`crates/xorcast-planner/src/schedule.rs` states it. One list in deadline order and one in playback order define three classes of work.
+Rounds and the one grant issuer only execute them.
+
+| Option | Result |
+| --- | --- |
+| Strict priority for deadlines over the whole time reserve | Startup p99 0.8 s |
+| Playback may use 0.3 s of the reserve while the origin has slack | About 0.55 s on the same seeds. Chosen |
+| Deadline work that starts earlier; a slower bus in the playback list; a larger window of spare grants | No gain; no gain; -0.2 points |
+| The third segment ends at 16.5 s | -0.55 points |
+| No pacing for the exposure to a sharer loss | No gain, and late requests |
+| The outage reserve is the sum of the busiest cells' peaks | Unsafe: cells book concurrently, and the commit tests no peaks. A cell that raises its own peak now assumes that the others do |
+| Costly requests leave a part of the outage reserve to cheap ones | It only blocked. Removing it gave 1.7 points |
+| A reserve of 1.5 s for stalls, released when a stall is reported | Costs 1.0 point. Chosen; `tolerated_stall_s = 0` removes it |
+
+## Late requests
+
+The stored workloads are in `crates/xorcast-sim/tests/workloads/stress`.
+
+| Workload | Cause | Fix |
+| --- | --- | --- |
+| `preempted-grants-*` | Preemptible grants used up the request's origin allowance | They leave what the deadline could need |
+| `stuck-preemptible-grant` | A preempted grant stayed open, and its pieces were withheld from the bus | The bus gets them back when the grant is overdue |
+| `mover-between-ledgers` | During a handover, no cell booked the mover's load | The old cell keeps it for 1.5 s |
+| `radio-stall-*` | The estimated bus rate recovered slowly, and unbounded deadline grants blocked the origin | The rate is restored when an interruption ends; grants are issued at the booked rate |
+| `exposure-to-sharer-loss` | Rounds favoured other requests, so the pieces that a sharer loss would leave to the origin exceeded their booking | A pace step in the playback list |
+| `crowd-overflow` | The origin sends an overflow to each requester of a crowd separately | The allowed overflow falls with the requesters per clip |
+| `overloaded-origin-*` | The bus drifted by a few percent. The origin, which was busy with pieces that no sharer holds, took the overflow too, while the bus kept its time reserve | With an overloaded origin, the bus first uses the time of two takeovers |
+
+Wrong guess for the last row: that rounds gave away the airtime of pieces that relays had yet to fetch. Keeping it free
+([schedule-unfetched.patch](schedule-unfetched.patch) has the obligation's part) fixed none of the three, and made two slightly worse.
+
+## Remaining failures
+
+Before the last fix, 8 of 19,180 seeds from 600000 up were late inside the envelope. These five still are, each by less than 1 s:
+
+| Preset and seed | What the late request met |
+| --- | --- |
+| `random-pauses` 600818, 601388; `random-crowds` 601165 | A stall of its phone and one of its radio. The reserve covers 1.5 s in total, and the check does not excuse the second. In 601388 the estimated bus rate also took 2 s to recover |
+| `random-pauses` 600593 | The same, and two partitions |
+| `random-unplaced` 600972 | An unplaced clip on a full origin, with malicious senders, two partitions, a sharer loss and a stall |
+
+A reserve for both stalls would cost about one more point. It was not tried.
