@@ -208,7 +208,9 @@ fn stored_stress_failures_pass() {
     let directories: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     assert!(!directories.is_empty());
     directories.par_iter().for_each(|directory| {
-        assert_promises(&Workload::load(directory, &[], DEFAULT_SCALE).unwrap(), Scheme::Coded, directory);
+        // They are far beyond their venue's capacity. The floor only rules out keeping the promises by refusing.
+        let workload = Workload::load(directory, &[], DEFAULT_SCALE).unwrap();
+        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.25, directory);
     });
 }
 

@@ -65,7 +65,11 @@ async fn playback_continues_after_a_seek_before_the_download_ends() -> Result<()
         assert!(lead_ms > 0 || report["waitMs"].as_f64().unwrap() < 1000.0, "video-{index} waited for its download");
         assert_eq!(report["stalls"], serde_json::json!([]), "video-{index}");
         max_lead_ms = max_lead_ms.max(lead_ms);
-        clip?;
+        let content = clip?.read_bytes(0, usize::MAX)?;
+        // An HLS clip is an archive of its directory, and equals no single file.
+        if let (suffix @ (".mp4" | ".mkv"), ..) = VIDEOS[index] {
+            assert!(content == std::fs::read(cluster.get_directory().join(format!("clips/video-{index}{suffix}")))?);
+        }
     }
     assert!(max_lead_ms > 0, "no video played on before the end of its download");
     Ok(())
