@@ -29,8 +29,9 @@ const CODING_MARGIN: f64 = 0.07;
 /// `MAX_COVERAGE_COST` of the served share. A quiet cell then needs no origin.
 const COVERAGE_FACTOR: f64 = 1.2;
 const MAX_COVERAGE_COST: f64 = 0.006;
-/// Measured in the simulator. The model prefers a flatter allocation, which serves fewer (journal/allocation.md).
-const PRIORITY_EXPONENT: f64 = 0.74;
+/// Measured in the simulator. For [`Scheme::Coded`], the model prefers a flatter allocation, which serves fewer
+/// (journal/allocation.md). The other schemes search their exponent.
+const CODED_PRIORITY_EXPONENT: f64 = 0.74;
 const MIN_CODE_EXPANSION: f64 = 1.2;
 
 /// The search multiplies each coordinate by these factors in turn.
@@ -45,7 +46,7 @@ pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) ->
         whole_rank_limit: 0,
         coded_rank_limit: 0,
         tail_start_rank: 0,
-        priority_exponent: PRIORITY_EXPONENT,
+        priority_exponent: if parameters.scheme == Scheme::Coded { CODED_PRIORITY_EXPONENT } else { 0.65 },
         code_expansion: MIN_CODE_EXPANSION,
         tail_copies_per_cell: covering_copy_count,
         copies_per_cell: 2.0 * covering_copy_count,
@@ -79,6 +80,7 @@ struct PolicySearch<'a> {
     clip_count: usize,
     /// More copies than a sharer loss needs would code the spread tier too, which is a poor local optimum.
     max_copy_count: f64,
+    is_exponent_fixed: bool,
 }
 
 impl<'a> PolicySearch<'a> {
@@ -96,6 +98,7 @@ impl<'a> PolicySearch<'a> {
             conditions,
             clip_count: catalog.clips.len(),
             max_copy_count,
+            is_exponent_fixed: parameters.scheme == Scheme::Coded,
         }
     }
 
@@ -120,6 +123,7 @@ impl<'a> PolicySearch<'a> {
                     for factor in [step_factor, step_factor.recip()] {
                         let candidate = coordinate.scale_policy(best, factor, self.clip_count);
                         let is_skipped = candidate == best
+                            || (self.is_exponent_fixed && candidate.priority_exponent != best.priority_exponent)
                             || candidate.copies_per_cell > self.max_copy_count.max(best.copies_per_cell);
                         let score = if is_skipped { best_score } else { self.score_policy(&candidate) };
                         if score > best_score + 1e-6 {
@@ -152,17 +156,19 @@ enum Coordinate {
     TailStartRank,
     CodedRankLimit,
     WholeRankLimit,
+    PriorityExponent,
     CodeExpansion,
 }
 
 impl Coordinate {
     /// Only the first three affect a policy without coded clips.
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::CopiesPerCell,
         Self::TailCopiesPerCell,
         Self::TailStartRank,
         Self::CodedRankLimit,
         Self::WholeRankLimit,
+        Self::PriorityExponent,
         Self::CodeExpansion,
     ];
 
@@ -179,6 +185,7 @@ impl Coordinate {
             Self::TailStartRank => scale_rank(&mut policy.tail_start_rank),
             Self::CodedRankLimit => scale_rank(&mut policy.coded_rank_limit),
             Self::WholeRankLimit => scale_rank(&mut policy.whole_rank_limit),
+            Self::PriorityExponent => policy.priority_exponent = (policy.priority_exponent * factor).min(2.0),
             Self::CodeExpansion => {
                 policy.code_expansion =
                     (policy.code_expansion * factor.sqrt()).clamp(MIN_CODE_EXPANSION, MAX_CODE_EXPANSION);
