@@ -9,6 +9,7 @@ use xorcast_proto::timing::estimate_decode_time;
 use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
+use crate::demands::MIN_DELIVERY_RATIO;
 use crate::pairing::find_paired_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
@@ -234,7 +235,10 @@ impl Cell {
             pooled.ordered += request.samples.ordered * scale;
             pooled.heard += request.samples.heard * scale;
         }
-        let (measured_ratio, elapsed) = (pooled.estimate_ratio(self.delivery_ratio), now - self.refreshed_at);
+        // A bus that is not counted on yields few samples, so such an estimate must not be its own prior.
+        let prior_ratio =
+            if self.delivery_ratio < MIN_DELIVERY_RATIO { self.long_term_ratio } else { self.delivery_ratio };
+        let (measured_ratio, elapsed) = (pooled.estimate_ratio(prior_ratio), now - self.refreshed_at);
         let weight = (elapsed.as_secs_f64().min(1.0) * pooled.ordered / LONG_TERM_SAMPLE_SECONDS).min(1.0);
         self.long_term_ratio += weight * (measured_ratio - self.long_term_ratio);
         self.refreshed_at = now;

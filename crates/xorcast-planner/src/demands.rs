@@ -14,7 +14,7 @@ use crate::weights::{estimate_price, estimate_receiver_count};
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
 const MIN_RELATIVE_DELIVERY_RATIO: f64 = 0.4;
 /// Nor is it counted on below this delivery ratio, at which a relayed piece would cost the origin more than a copy each.
-const MIN_DELIVERY_RATIO: f64 = 0.2;
+pub const MIN_DELIVERY_RATIO: f64 = 0.2;
 /// The share of a shortfall that is fetched twice, because relays opt out, crash or misreport before they have sent it.
 const RELAY_MARGIN: f64 = 0.12;
 /// A supply is short unless it exceeds the expected need by this factor.
