@@ -152,5 +152,5 @@ Three copies gain nothing measurable, and cannot be rebuilt after the tolerated 
 ## Refit to the priced schedule
 
 The price refuses large clips first, so their pieces are worth less. The size exponent went from 0.8 to 1.25; 1.4 is equal within the
-noise. The priority exponent is fixed at 0.74 instead of searched: 0.88 lost 0.25 points in the reference venue and in `unforecast`.
+noise. For `coded`, the priority exponent is fixed at 0.74 instead of searched: 0.88 lost 0.25 points in the reference venue and in `unforecast`.
 Coding 15% more or fewer clips, or storing 20% more tail copies, changed less than 0.3 points. These runs had 8 or 10 cells.

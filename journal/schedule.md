@@ -47,18 +47,31 @@ The stored workloads are in `crates/xorcast-sim/tests/workloads/stress`.
 | `exposure-to-sharer-loss` | Rounds favoured other requests, so the pieces that a sharer loss would leave to the origin exceeded their booking | A pace step in the playback list |
 | `crowd-overflow` | The origin sends an overflow to each requester of a crowd separately | The allowed overflow falls with the requesters per clip |
 | `overloaded-origin-*` | The bus drifted by a few percent. The origin, which was busy with pieces that no sharer holds, took the overflow too, while the bus kept its time reserve | With an overloaded origin, the bus first uses the time of two takeovers |
+| `stuck-delivery-ratio` | After a stall, the cell's delivery ratio fell to 0.02. The bus was then not used, so no samples came, and the estimate was its own prior for 15 s | Below the ratio at which the bus is used, the prior is the long-term ratio |
 
-Wrong guess for the last row: that rounds gave away the airtime of pieces that relays had yet to fetch. Keeping it free
-([schedule-unfetched.patch](schedule-unfetched.patch) has the obligation's part) fixed none of the three, and made two slightly worse.
+Wrong guess for `overloaded-origin-*`: that rounds gave away the airtime of pieces that relays had yet to fetch. Keeping it free
+([schedule-unfetched.patch](schedule-unfetched.patch) has the obligation's part) fixed none of them, and made two slightly worse.
+
+## The `random` scheme
+
+With this planner it serves 79.8%, and startup p99 is 3.2 s. In three cells on the same files, release 0.2.0 serves 85.2% and this
+planner 80.0%. So the comparison now flatters `coded`. Wrong guess: the fixed priority exponent of the allocation. Searching it again
+changed nothing. The cause is not traced; the pacing for a sharer loss is the next suspect, because `random` has no erasure code.
 
 ## Remaining failures
 
-Before the last fix, 8 of 19,180 seeds from 600000 up were late inside the envelope. These five still are, each by less than 1 s:
+| Seeds from | Code | Seeds | Late inside the envelope |
+| --- | --- | --- | --- |
+| 600000 | Before `overloaded-origin-*` was fixed | about 19,000 | 8 |
+| 700000 | Before `stuck-delivery-ratio` was fixed | 20,160 | 8 |
+| 800000 | After both | 19,992 | 8 |
 
-| Preset and seed | What the late request met |
+| Preset and seeds | What the first late request met |
 | --- | --- |
-| `random-pauses` 600818, 601388; `random-crowds` 601165 | A stall of its phone and one of its radio. The reserve covers 1.5 s in total, and the check does not excuse the second. In 601388 the estimated bus rate also took 2 s to recover |
-| `random-pauses` 600593 | The same, and two partitions |
-| `random-unplaced` 600972 | An unplaced clip on a full origin, with malicious senders, two partitions, a sharer loss and a stall |
+| `random-pauses` 600593, 600818, 601388, 700146, 700666, 701251, 701858, 801223, 801259, 801287, 802986; `random` 700884; `random-crowds` 601165, 702414; `random-unplaced` 801496 | A stall of its phone, and a stall or a fault of its radio. The reserve covers 1.5 s in total, and the check excuses neither. In 601388 the estimated bus rate also took 2 s to recover |
+| `random-combinations` 800827, 801213 | A slow or failed radio, a partition and a stall. 18 requests each, by up to 10 s. Not traced |
+| `random-unplaced` 600972, `random-pauses` 700141, `random-mixed` 7720081 | A clip that the phone has not cached, a full origin, partitions and a stall |
+| `random-crowds` 801836 | An unplaced clip, requested just before a long partition heals. 3.7 s late. Not traced |
 
-A reserve for both stalls would cost about one more point. It was not tried.
+With `tolerated_stall_s = 3`, 11 of 13 of these seeds pass, partly because other requests are admitted. A second reserve would cost
+about one more point in every venue. Separate reserves for the phone and the radio are the next thing to build.
