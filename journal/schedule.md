@@ -56,7 +56,8 @@ Wrong guess for `overloaded-origin-*`: that rounds gave away the airtime of piec
 
 With this planner it serves 79.8%, and startup p99 is 3.2 s. In three cells on the same files, release 0.2.0 serves 85.2% and this
 planner 80.0%. So the comparison now flatters `coded`. Wrong guess: the fixed priority exponent of the allocation. Searching it again
-changed nothing. The cause is not traced; the pacing for a sharer loss is the next suspect, because `random` has no erasure code.
+changed nothing. The cause is the pace step for a sharer loss: without it, the three cells serve 84.1% and p99 is 0.46 s.
+`random` has no erasure code, so a loss exposes a part of nearly every request. The step stays, because it prevents late requests.
 
 ## Remaining failures
 
