@@ -9,7 +9,7 @@ use xorcast_proto::*;
 
 const GEOMETRY: Geometry = Geometry { symbol_bytes: 4, stripe_count: 3 };
 const GRANTED_PIECES: u32 = 10;
-static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
+static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
 static CLIP: LazyLock<Arc<MemoryClip>> = LazyLock::new(|| Arc::new(MemoryClip::new(vec![7; 250], GEOMETRY).unwrap()));
 static GRANT: LazyLock<Signed<Grant>> = LazyLock::new(|| {
     let ((phone, serial, content, deadline), encoding_hash) = (Default::default(), CLIP.get_manifest().clip_hash);

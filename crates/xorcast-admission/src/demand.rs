@@ -19,9 +19,9 @@ pub struct Demand {
     pub bus_piece_count: f64,
     /// Limit on the pieces of `bus_piece_count` that the transmissions for earlier demands of the flow can deliver.
     /// It binds when the phones lack different pieces.
-    pub shareable_count: f64,
+    pub overlap_count: f64,
     /// The part of `bus_piece_count` that XORs with earlier demands deliver, even after the tolerated sharer loss.
-    pub riding_count: f64,
+    pub paired_count: f64,
     /// Share of transmissions that reach the receiver.
     pub delivery_ratio: f64,
     /// Pieces that the cell's sharers cannot supply now.
@@ -53,8 +53,8 @@ impl Demand {
         Self { request, segment, flow, time_left_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
     }
 
-    /// Returns the plain transmissions that deliver the pieces that ride on no XOR, after loss.
+    /// Returns the plain transmissions that deliver the pieces that no XOR carries, after loss.
     pub fn count_transmissions(&self) -> f64 {
-        (self.bus_piece_count - self.riding_count).max(0.0) / self.delivery_ratio
+        (self.bus_piece_count - self.paired_count).max(0.0) / self.delivery_ratio
     }
 }

@@ -53,23 +53,23 @@ pub enum SignatureError {
     InvalidSignature { domain: &'static str },
 }
 
-/// A private key. It serializes as the hexadecimal seed; its `Debug` output omits the seed.
+/// A private key. It serializes as the hexadecimal secret; its `Debug` output omits the secret.
 #[derive(Clone, Debug)]
 pub struct SigningKey(ed25519_dalek::SigningKey);
 
 impl SigningKey {
     /// Draws a key from the operating system's random generator.
     pub fn generate() -> Self {
-        let mut seed = [0; 32];
-        getrandom::fill(&mut seed).expect("the operating system provides random bytes");
-        Self::from_seed(seed)
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).expect("the operating system provides random bytes");
+        Self::from_secret_bytes(secret)
     }
 
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(ed25519_dalek::SigningKey::from_bytes(&seed))
+    pub fn from_secret_bytes(secret: [u8; 32]) -> Self {
+        Self(ed25519_dalek::SigningKey::from_bytes(&secret))
     }
 
-    pub fn to_seed(&self) -> [u8; 32] {
+    pub fn to_secret_bytes(&self) -> [u8; 32] {
         self.0.to_bytes()
     }
 
@@ -130,13 +130,13 @@ fn encode_signed_message<T: Signable>(payload: &T) -> Vec<u8> {
 
 impl Serialize for SigningKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hex::serialize(self.to_seed(), serializer)
+        hex::serialize(self.to_secret_bytes(), serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for SigningKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        hex::deserialize(deserializer).map(Self::from_seed)
+        hex::deserialize(deserializer).map(Self::from_secret_bytes)
     }
 }
 

@@ -51,7 +51,7 @@ pub struct ProposalId {
 
 impl ProposalId {
     /// The local [`crate::VenueState`] need not have applied the command yet.
-    pub fn complete(self, response: Response) -> Output {
+    pub fn into_output(self, response: Response) -> Output {
         let (serial, response) = (self.serial, Box::new(response));
         match self.cell {
             Some(cell) => Output::Cell { cell, input: CellInput::Committed { serial, response } },

@@ -1,7 +1,7 @@
 //! One phone's connection to one replica: validates each message, and routes it to the machine that handles it.
 
 use xorcast_proto::{
-    CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_REQUEST_REPORTS, MAX_SEEDS_PER_PHONE, MAX_SOURCE_PIECES,
+    CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_OFFERS_PER_PHONE, MAX_REQUEST_REPORTS, MAX_SOURCE_PIECES,
     PhoneId, PhoneMessage, VenueParameters,
 };
 
@@ -83,9 +83,9 @@ impl Session {
             | PhoneMessage::PlannerUnresponsive { cell, .. }
             | PhoneMessage::Superseded { cell, .. } => self.validate_cell(*cell),
             PhoneMessage::Status(status) => {
-                check_limit("the seed count", status.seeds.len(), MAX_SEEDS_PER_PHONE)?;
-                for seed in &status.seeds {
-                    check_limit("a seed's piece_count", seed.piece_count as usize, MAX_PIECE_COUNT)?;
+                check_limit("the offer count", status.offers.len(), MAX_OFFERS_PER_PHONE)?;
+                for offer in &status.offers {
+                    check_limit("an offer's piece_count", offer.piece_count as usize, MAX_PIECE_COUNT)?;
                 }
                 self.validate_cell(status.cell)
             }

@@ -161,7 +161,7 @@ impl Context {
                 self.proposer.submit_command(&command, move |response| {
                     if let Some(response) = response {
                         context.metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
-                        context.deliver_output(id.complete(response));
+                        context.deliver_output(id.into_output(response));
                     }
                 });
             }

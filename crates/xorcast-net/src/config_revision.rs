@@ -22,7 +22,7 @@ impl ClusterConfig {
     /// Describes the settings on which nodes must agree and that differ in `other`, or returns `None`.
     /// Addresses are not compared, because a node can reach another through a proxy.
     pub fn describe_differences(&self, other: &Self, other_name: &str) -> Option<String> {
-        let (own_settings, other_settings) = (self.list_shared_settings(), other.list_shared_settings());
+        let (own_settings, other_settings) = (self.list_replicated_settings(), other.list_replicated_settings());
         let describe_setting = |(key, own_value): (&String, &String)| match &other_settings[key] {
             other_value if other_value == own_value => None,
             _ if key.starts_with("trust.") => Some(format!("`{key}` is another one in {other_name}")),
@@ -35,7 +35,7 @@ impl ClusterConfig {
     /// Describes each change to `next`, such as "`venue.bus_mbit_s` from 1600.0 to 1200.0".
     pub fn list_changes(&self, next: &Self) -> Vec<String> {
         let list_settings = |config: &Self| {
-            let mut settings = config.list_shared_settings();
+            let mut settings = config.list_replicated_settings();
             settings.insert("replicas_per_phone".to_owned(), format!("{:?}", config.replicas_per_phone));
             settings.insert("emulate_control_rtt".to_owned(), config.emulate_control_rtt.to_string());
             settings.insert("radios".to_owned(), format!("a list of {}", config.radios.len()));
@@ -61,7 +61,7 @@ impl ClusterConfig {
         list_settings(next).into_iter().filter_map(describe_change).collect()
     }
 
-    pub(crate) fn list_shared_settings(&self) -> BTreeMap<String, String> {
+    pub(crate) fn list_replicated_settings(&self) -> BTreeMap<String, String> {
         let mut settings = BTreeMap::from([
             ("coordinators".to_owned(), format!("a list of {}", self.coordinators.len())),
             ("origins".to_owned(), format!("a list of {}", self.origins.len())),

@@ -96,8 +96,8 @@ impl ClusterConfig {
             "venue.cell_count" | "venue.forecast_request_share" | "venue.forecast_burst_s" => None,
             _ => Some("change"),
         };
-        let next_settings = next.list_shared_settings();
-        let mut changes: Vec<_> = (self.list_shared_settings().into_iter())
+        let next_settings = next.list_replicated_settings();
+        let mut changes: Vec<_> = (self.list_replicated_settings().into_iter())
             .filter(|(key, value)| key.starts_with("venue.") && next_settings[key] != *value)
             .filter_map(|(key, _)| Some(format!("{} `{key}`", find_unsafe_verb(&key)?)))
             .collect();

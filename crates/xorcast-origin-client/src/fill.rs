@@ -288,7 +288,7 @@ mod tests {
 
     #[test]
     fn signature_binds_each_byte_and_each_piece_to_its_index_and_clip() {
-        let (key, geometry) = (SigningKey::from_seed([1; 32]), Geometry { symbol_bytes: 4, stripe_count: 2 });
+        let (key, geometry) = (SigningKey::from_secret_bytes([1; 32]), Geometry { symbol_bytes: 4, stripe_count: 2 });
         let parts = [
             FillPart { encoding_hash: &[1; 32], pieces: &[3, 40] },
             FillPart { encoding_hash: &[2; 32], pieces: &[7] },

@@ -175,7 +175,7 @@ struct Allowance {
 }
 
 impl Allowances {
-    pub fn charge(
+    pub fn charge_amount(
         &mut self,
         now: Timestamp,
         permission: &Permission,
@@ -203,7 +203,7 @@ impl Allowances {
     }
 
     /// Returns the unsent part of a charged amount.
-    pub fn refund(&mut self, permission: &Permission, amount: u64) {
+    pub fn refund_amount(&mut self, permission: &Permission, amount: u64) {
         if let Some(allowance) = self.entries.get_mut(&permission.key) {
             allowance.used_amount = allowance.used_amount.saturating_sub(amount);
         }

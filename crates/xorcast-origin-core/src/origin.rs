@@ -194,7 +194,7 @@ impl<S: PieceSource> Origin<S> {
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);
-        } else if let Err(reason) = self.allowances.charge(now, &permission, byte_count, fill.byte_limit) {
+        } else if let Err(reason) = self.allowances.charge_amount(now, &permission, byte_count, fill.byte_limit) {
             self.reject_fetch(key, reason);
         } else {
             self.queue.insert(now, key, Entry::Ready(Transfer::for_fill(permission, byte_count, header_bytes)));
@@ -308,7 +308,7 @@ impl<S: PieceSource> Origin<S> {
             let symbol_limit = u64::from(piece_limit) * u64::from(clip.get_manifest().geometry.stripe_count);
             let symbol_bytes = self.config.charged_geometry.symbol_bytes;
             let transfer = Transfer::for_fetch(fetch.permission, clip, fetch.query, symbol_bytes)?;
-            self.allowances.charge(now, &fetch.permission, transfer.count_unsent(), symbol_limit)?;
+            self.allowances.charge_amount(now, &fetch.permission, transfer.count_unsent(), symbol_limit)?;
             Ok(transfer)
         });
         match transfer {
@@ -319,7 +319,7 @@ impl<S: PieceSource> Origin<S> {
 
     fn remove_transfer(&mut self, key: FetchKey) {
         if let Some(Entry::Ready(transfer)) = self.queue.remove(key) {
-            self.allowances.refund(&transfer.permission, transfer.count_unsent());
+            self.allowances.refund_amount(&transfer.permission, transfer.count_unsent());
         }
     }
 

@@ -67,7 +67,7 @@ struct Delivery {
 
 impl Delivery {
     fn new(scale: u64, is_segmented: bool) -> Self {
-        let (key, geometry) = (SigningKey::from_seed([0; 32]), VenueParameters::reference(scale).geometry);
+        let (key, geometry) = (SigningKey::from_secret_bytes([0; 32]), VenueParameters::reference(scale).geometry);
         let clip = generate_clip(0, "clip", 1, 150_000_000 / scale as usize);
         let playback =
             is_segmented.then(|| Playback::at_constant_rate(geometry, clip.len() as u64, Duration::from_secs(60)));
@@ -119,7 +119,7 @@ impl Delivery {
             acceptance,
             manifest: self.manifest.clone(),
             media_type: Default::default(),
-            seed_piece_count: 0,
+            offer_piece_count: 0,
             admitted_deficit: u32::MAX,
         });
         phone.request_clip(NOW, request.serial, String::new(), false, &mut Vec::new());

@@ -38,7 +38,7 @@ fn store_range(cache: &PieceCache, content: u32, positions: Range<u32>) {
 
 fn open_cache(directory: &Path) -> PieceCache {
     let cache = PieceCache::open(directory, PIECE_BYTES).unwrap();
-    cache.scrub();
+    cache.scrub_pieces();
     cache
 }
 
@@ -107,7 +107,7 @@ fn scrub_finds_exactly_the_damaged_pieces_and_storing_repairs_them() {
     let directory = tempdir().unwrap();
     let cache = create_cache(directory.path(), &[(1, 200)]);
     assert_eq!(damage_cache(directory.path(), 0.05, 7).unwrap(), 10);
-    cache.scrub();
+    cache.scrub_pieces();
     assert_eq!(verify_holdings(&cache), [(1, 190)].into());
     let mut pieces = Vec::new();
     cache.list_pieces(ContentId(1), &mut pieces);

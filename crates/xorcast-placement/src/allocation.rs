@@ -62,7 +62,7 @@ impl Allocation {
         Self { piece_bytes, typical_quota_bytes, prefers_whole_clips, clips, ..Self::default() }
     }
 
-    /// Renews the download limit of [`allocate`]. Call it when a match goes live. It changes no assignment.
+    /// Renews the download limit of [`allocate_storage`]. Call it when a match goes live. It changes no assignment.
     pub fn reset_download_limit(&mut self) {
         self.ledger = DownloadLedger::default();
     }
@@ -74,7 +74,11 @@ impl Allocation {
 /// piece becomes invalid, and the result approaches the optimum within a download limit. All revisions between two
 /// matches together download less than 20% of the quota, or twice the replaced share of the catalog if that is more.
 /// If the allocation has whole clips, that holds only for the typical quota: other phones keep the best clips that fit.
-pub fn allocate(parameters: &VenueParameters, clips: &[ClipForecast], previous: Option<&Allocation>) -> Allocation {
+pub fn allocate_storage(
+    parameters: &VenueParameters,
+    clips: &[ClipForecast],
+    previous: Option<&Allocation>,
+) -> Allocation {
     let (policy, optimum) = find_optimum(parameters, clips);
     match previous {
         Some(previous) => Revision::new(parameters, policy, optimum, previous).revise_between_matches(),

@@ -41,8 +41,8 @@ pub struct Calibration {
     pub sharer_loss_factor: f64,
     /// Share of a current shortfall that also loads the limit for sharer loss. The origin delivers it early.
     pub shortfall_exposure: f64,
-    /// Share of the earlier requesters of a clip that remove its shortfall by seeding it.
-    pub seeding_efficiency: f64,
+    /// Share of the earlier requesters of a clip that remove its shortfall by offering it.
+    pub offer_efficiency: f64,
 }
 
 impl Calibration {
@@ -65,6 +65,6 @@ impl Calibration {
         shortfall_factor: 1.031,
         sharer_loss_factor: 4.944,
         shortfall_exposure: 0.065,
-        seeding_efficiency: 0.097,
+        offer_efficiency: 0.097,
     };
 }

@@ -1,10 +1,10 @@
 //! Decides what each phone stores.
 //!
-//! - [`allocate`] divides a typical phone's quota among the clips.
+//! - [`allocate_storage`] divides a typical phone's quota among the clips.
 //! - [`Allocation::build_assignment`] turns that into one role's ordered entries for its own quota.
 //! - [`list_pieces`] names the pieces of an entry.
 //!
-//! The last two use only integers, so every platform computes the same result. [`allocate`] uses floating point:
+//! The last two use only integers, so every platform computes the same result. [`allocate_storage`] uses floating point:
 //! one replica computes an allocation, and the others receive it.
 
 mod allocation;

@@ -45,8 +45,8 @@ struct Flow {
     shortfall_after_loss: f64,
     /// Share of the delivery during which `shortfall_after_loss` falls to 0.
     exposed_share: f64,
-    /// Share of the requests that find no seed.
-    unseeded_share: f64,
+    /// Share of the requests that find no offered copy.
+    unoffered_share: f64,
 }
 
 /// One cell of a venue. Rates are in pieces per second.
@@ -165,8 +165,7 @@ impl<'a> CellModel<'a> {
             deficit,
             shortfall,
             shortfall_after_loss,
-            unseeded_share: 1.0
-                / (1.0 + self.calibration.seeding_efficiency * request_count / class.ranks.len() as f64),
+            unoffered_share: 1.0 / (1.0 + self.calibration.offer_efficiency * request_count / class.ranks.len() as f64),
             exposed_share: (shortfall_after_loss / (lost_share * deficit).max(1e-9)).min(1.0),
         }
     }
@@ -210,7 +209,7 @@ impl<'a> CellModel<'a> {
                             price_odds + calibration.base_refusal_odds * flow.deficit / mean_airtime,
                         )
                     }
-                    1 => (flow.shortfall, flow.shortfall * flow.unseeded_share, flow.shortfall * flow.unseeded_share),
+                    1 => (flow.shortfall, flow.shortfall * flow.unoffered_share, flow.shortfall * flow.unoffered_share),
                     _ => (
                         flow.shortfall_after_loss,
                         (flow.shortfall_after_loss - flow.shortfall) * flow.exposed_share * delay_share

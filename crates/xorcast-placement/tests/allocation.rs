@@ -19,7 +19,7 @@ fn build_clip(content: u32, rank: u32) -> ClipForecast {
 fn build_reference(scheme: Scheme) -> (VenueParameters, Vec<ClipForecast>, Allocation) {
     let parameters = VenueParameters { scheme, ..VenueParameters::reference(50) };
     let clips: Vec<_> = (1..=600).map(|rank| build_clip(rank, rank)).collect();
-    let allocation = allocate(&parameters, &clips, None);
+    let allocation = allocate_storage(&parameters, &clips, None);
     (parameters, clips, allocation)
 }
 
@@ -69,8 +69,8 @@ proptest! {
             ClipForecast { source_piece_count, forecast_weight, ..build_clip(content, 1) }
         };
         let clips: Vec<_> = (0..).zip(clips).map(build_forecast).collect();
-        let first = allocate(&parameters, &clips[clips.len() / 4..], None);
-        let revisions = [allocate(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first)];
+        let first = allocate_storage(&parameters, &clips[clips.len() / 4..], None);
+        let revisions = [allocate_storage(&parameters, &clips, Some(&first)), allocate_top_up(&parameters, &clips, &first)];
         prop_assert!(revisions.iter().all(|allocation| allocation.clips.len() == clips.len()));
         for allocation in revisions.iter().chain([&first]) {
             for quota_bytes in quotas {
@@ -104,7 +104,7 @@ fn assignments_fill_small_typical_and_large_quotas() {
 #[test]
 fn catalog_that_fits_the_quota_is_stored_as_source_pieces() {
     let (parameters, clips, _) = build_reference(Scheme::Coded);
-    let allocation = allocate(&parameters, &clips[..5], None);
+    let allocation = allocate_storage(&parameters, &clips[..5], None);
     let entries = allocation.build_assignment(Role(3), parameters.typical_quota_bytes);
     assert_eq!(entries.len(), 5);
     assert!(entries.iter().all(|entry| entry.piece_count == entry.layout.placed_piece_count));
@@ -150,9 +150,9 @@ fn coded_scheme_uses_whole_clips_only_on_a_slow_radio() {
     let count_whole = |allocation: &Allocation| allocation.clips.iter().filter(|clip| clip.is_whole()).count();
     assert!(count_whole(&allocation) <= 2);
     let slow = VenueParameters { bus_mbit_s: parameters.bus_mbit_s / 16.0, ..parameters };
-    let allocation = allocate(&slow, &clips, None);
+    let allocation = allocate_storage(&slow, &clips, None);
     assert!(count_whole(&allocation) >= 8);
-    assert_eq!(allocation, allocate(&VenueParameters { scheme: Scheme::Multicast, ..slow }, &clips, None));
+    assert_eq!(allocation, allocate_storage(&VenueParameters { scheme: Scheme::Multicast, ..slow }, &clips, None));
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn replacing_a_tenth_of_the_catalog_downloads_at_most_a_fifth_of_the_quota() {
                     clips.push(build_clip(1000 + offset, first_added + offset));
                 }
                 if (change_index + 1) % batch_size == 0 {
-                    revisions.push(allocate(&parameters, &clips, revisions.last()));
+                    revisions.push(allocate_storage(&parameters, &clips, revisions.last()));
                 }
             }
             let quota_percents = if scheme == Scheme::Coded { [100, 100, 30, 200] } else { [100; 4] };
@@ -184,7 +184,7 @@ fn replacing_a_tenth_of_the_catalog_downloads_at_most_a_fifth_of_the_quota() {
                     "{scheme} {case:?}: {download_bytes} of {quota_bytes} bytes"
                 );
             }
-            let optimum = allocate(&parameters, &clips, None);
+            let optimum = allocate_storage(&parameters, &clips, None);
             let [actual_count, optimal_count] = [revisions.last().unwrap(), &optimum].map(|allocation| {
                 let last_added = find_clip(allocation, 1000 + 59 * step);
                 last_added.estimate_available_pieces(1000, 0.3).min(last_added.layout.source_piece_count.into())
@@ -199,13 +199,13 @@ fn changed_forecast_keeps_layouts_and_converges_over_matches() {
     let (parameters, mut clips, mut allocation) = build_reference(Scheme::Coded);
     clips.iter_mut().for_each(|clip| *clip = build_clip(clip.content.0, 601 - clip.content.0));
     for _ in 0..12 {
-        let revised = allocate(&parameters, &clips, Some(&allocation));
+        let revised = allocate_storage(&parameters, &clips, Some(&allocation));
         let quota_bytes = parameters.typical_quota_bytes;
         assert!(count_download_bytes(&allocation, &revised, 0, quota_bytes) <= quota_bytes / 5);
         allocation = revised;
         allocation.reset_download_limit();
     }
-    let optimum = allocate(&parameters, &clips, None);
+    let optimum = allocate_storage(&parameters, &clips, None);
     assert_eq!(find_clip(&allocation, 600).millipiece_count, find_clip(&optimum, 600).millipiece_count);
 }
 
@@ -242,7 +242,7 @@ fn cell_can_rebuild_every_low_rendition_after_the_tolerated_sharer_loss() {
         let build_low_rendition =
             |rank| ClipForecast { rendition: Rendition::Low, source_piece_count: 280, ..build_clip(1000 + rank, rank) };
         clips.extend((1..=600).map(build_low_rendition));
-        let allocation = allocate(&parameters, &clips, None);
+        let allocation = allocate_storage(&parameters, &clips, None);
         let entries: Vec<_> = (0..1000)
             .flat_map(|role| allocation.build_assignment(Role(role), parameters.typical_quota_bytes))
             .collect();

@@ -36,7 +36,7 @@ pub struct Cell {
     pub queue: Vec<RequestSlot>,
     /// Measured share of ordered frames that reach a typical receiver.
     pub delivery_ratio: f64,
-    /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a crowd.
+    /// Follows `delivery_ratio` slowly, and limits it, because a few lossless samples must not admit a burst of requests.
     long_term_ratio: f64,
     pub refreshed_at: Timestamp,
     paired_at: Timestamp,
@@ -259,11 +259,11 @@ impl Cell {
     }
 
     /// Returns how many more pieces `part` needs than any requester with which it shares plain transmissions.
-    pub fn count_unshared_pieces(&self, Part { request: slot, segment }: Part) -> f64 {
+    pub fn count_exclusive_pieces(&self, Part { request: slot, segment }: Part) -> f64 {
         let requesters = &self.clips[self.requests[slot].clip].requesters;
         let others = requesters.iter().filter(|&&other| other != slot && self.is_multicast());
-        let shared_count = others.map(|&other| self.requests[other].estimate_remaining(segment)).fold(0.0, f64::max);
-        (self.requests[slot].estimate_remaining(segment) - shared_count).max(0.0)
+        let common_count = others.map(|&other| self.requests[other].estimate_remaining(segment)).fold(0.0, f64::max);
+        (self.requests[slot].estimate_remaining(segment) - common_count).max(0.0)
     }
 
     /// Returns whether transmissions may be ordered for `request`.

@@ -106,7 +106,7 @@ impl Clip {
     pub fn new(view: &dyn PlacementView, phones: &PhoneTable, spec: &RequestSpec, delivery_ratio: f64) -> Self {
         let (layout, source_piece_count) = (view.get_layout(spec.content), spec.count_source_pieces());
         let bus_piece_count = Self::count_bus_pieces(source_piece_count, layout, delivery_ratio);
-        let mut sources = vec![Source::default(); phones.sharers().len() * 64];
+        let mut sources = vec![Source::default(); phones.get_sharers().len() * 64];
         phones.iter().for_each(|(slot, phone)| sources[slot] = Source::from_view(view, phone, spec.content));
         let cached_count: f64 = sources.iter().map(|source| f64::from(source.count_cached_pieces())).sum();
         Self {
@@ -125,10 +125,10 @@ impl Clip {
             cached_supply: 0.0,
             bus_piece_count,
             layout,
-            holders: BitMatrix::new(0, phones.sharers().len()),
+            holders: BitMatrix::new(0, phones.get_sharers().len()),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             sources,
-            uncached_holders: vec![0; phones.sharers().len()],
+            uncached_holders: vec![0; phones.get_sharers().len()],
             refreshed_at: None,
             reload_count: 0,
             is_loaded: false,
@@ -179,7 +179,7 @@ impl Clip {
 
     /// Reloads one phone. Returns whether its record or its completed copy had changed.
     pub fn update_phone(&mut self, view: &dyn PlacementView, phones: &PhoneTable, slot: PhoneSlot) -> bool {
-        let word_count = phones.sharers().len();
+        let word_count = phones.get_sharers().len();
         self.holders.widen_rows(word_count);
         self.uncached_holders.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
@@ -271,7 +271,7 @@ impl Clip {
     }
 
     #[inline]
-    pub fn holders(&self, piece: PieceIndex) -> &[u64] {
+    pub fn get_holders(&self, piece: PieceIndex) -> &[u64] {
         self.holders.row(piece.into())
     }
 
@@ -307,7 +307,7 @@ impl Clip {
         survival_probability: f64,
     ) {
         self.cached_supply = self.cached_fraction * sharer_count as f64;
-        let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.sharers());
+        let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.get_sharers());
         let is_current = self.refreshed_at.is_some_and(|(time, old_change_count, old_uncached_holder_count)| {
             let change_count = phones.change_count() + self.reload_count - old_change_count;
             let can_wait = change_count * 12 <= sharer_count as u64 && now - time < MAX_REFRESH_DELAY;
@@ -318,13 +318,13 @@ impl Clip {
         }
         self.refreshed_at = Some((now, phones.change_count() + self.reload_count, uncached_holder_count));
         // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
-        let mut caching_sharers = phones.sharers().to_vec();
+        let mut caching_sharers = phones.get_sharers().to_vec();
         bits::subtract(&mut caching_sharers, &self.uncached_holders);
         let mut histogram = [0_u32; 32];
         self.available.fill(0);
         for (piece, row) in self.holders.rows().enumerate() {
             let holder_count = bits::count_common(row, &caching_sharers) as usize;
-            if holder_count > 0 || (uncached_holder_count > 0 && bits::intersects(row, phones.sharers())) {
+            if holder_count > 0 || (uncached_holder_count > 0 && bits::intersects(row, phones.get_sharers())) {
                 histogram[holder_count.min(histogram.len() - 1)] += 1;
                 bits::insert(&mut self.available, piece);
             }

@@ -30,7 +30,7 @@ impl Cell {
         is_included: impl Fn(RequestSlot) -> bool,
     ) -> Vec<Demand> {
         let start = clock.get_start_time(now);
-        let is_bus_usable = !bits::is_empty(self.phones.sharers()) && !clock.is_down();
+        let is_bus_usable = !bits::is_empty(self.phones.get_sharers()) && !clock.is_down();
         let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(MIN_DELIVERY_RATIO);
         let mut demands = Vec::with_capacity(2 * self.queue.len());
         let mut requester_counts = vec![0; self.clips.capacity()];
@@ -59,8 +59,8 @@ impl Cell {
                     piece_count,
                     in_flight_count: f64::from(state.reported_deficit) - piece_count,
                     bus_piece_count: 0.0,
-                    shareable_count: f64::INFINITY,
-                    riding_count: 0.0,
+                    overlap_count: f64::INFINITY,
+                    paired_count: 0.0,
                     delivery_ratio: request.delivery_ratio,
                     shortfall: piece_count,
                     shortfall_after_loss: piece_count,
@@ -83,7 +83,8 @@ impl Cell {
                     demands.push(direct);
                     continue;
                 }
-                let supply = bits::count_common_within(&request.unsent, &clip.available, clip.segments.mask(segment));
+                let supply =
+                    bits::count_common_within(&request.unsent, &clip.available, clip.segments.get_mask(segment));
                 let is_supply_short = f64::from(supply) * direct.delivery_ratio < piece_count * SUPPLY_MARGIN;
                 let direct = Demand { is_supply_short, ..direct };
                 demands.push(self.apply_supply(direct, requester_counts[request.clip], supply.into()));
@@ -116,10 +117,10 @@ impl Cell {
         let replacement_count =
             (supplied_count * fetches_per_piece - supply.max(supplied_count)).max(0.0) + RELAY_MARGIN * shortfall;
         let is_pairable = request.get_pairable_segments().contains(&direct.segment);
-        let riding_count = f64::from(is_pairable) * request.paired_share * bus_piece_count;
+        let paired_count = f64::from(is_pairable) * request.paired_share * bus_piece_count;
         Demand {
             bus_piece_count,
-            riding_count,
+            paired_count,
             replacement_count,
             shortfall,
             shortfall_after_loss,
@@ -130,7 +131,7 @@ impl Cell {
         }
     }
 
-    /// Sets each `shareable_count` from the pieces that the earlier demands of the flow lack too.
+    /// Sets each `overlap_count` from the pieces that the earlier demands of the flow lack too.
     fn limit_sharing(&self, demands: &mut [Demand]) {
         let mut flows: FxHashMap<usize, Flow> = FxHashMap::default();
         for demand in demands.iter_mut().filter(|demand| demand.bus_piece_count > 0.0 && self.is_multicast()) {

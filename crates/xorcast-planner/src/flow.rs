@@ -25,7 +25,7 @@ pub struct Flow {
 impl Flow {
     pub fn new(clip: &Clip, segment: usize) -> Self {
         let mut available = clip.available.clone();
-        bits::intersect(&mut available, clip.segments.mask(segment));
+        bits::intersect(&mut available, clip.segments.get_mask(segment));
         Self {
             lacked_by_all: available.clone(),
             lacked_by_any: vec![0; available.len()],
@@ -35,7 +35,7 @@ impl Flow {
         }
     }
 
-    /// Sets `demand.shareable_count`.
+    /// Sets `demand.overlap_count`.
     pub fn append_request(&mut self, request: &Request, demand: &mut Demand, cell_loss: f64) {
         let count_common = |left, right| f64::from(bits::count_common(left, right));
         let universal_count = count_common(&self.lacked_by_all, &request.unsent);
@@ -50,19 +50,19 @@ impl Flow {
         // them. Twice that allows for losses that are reported at different times.
         let loss = 1.0 - demand.delivery_ratio;
         let repeated_share = loss.min(2.0 / ((self.request_count + 1) as f64 * loss.recip().ln()));
-        let shared_ratio =
+        let common_ratio =
             if demand.is_supply_short && segment.are_losses_repeated { 1.0 - repeated_share } else { 1.0 };
-        demand.shareable_count =
-            (universal_count + sent_share * (useful_count - universal_count)) * shared_ratio + demand.shortfall;
+        demand.overlap_count =
+            (universal_count + sent_share * (useful_count - universal_count)) * common_ratio + demand.shortfall;
 
         self.request_count += 1;
         // The origin's reserve covers the excess losses of a few receivers.
         if self.request_count >= MANY_REQUESTERS {
             let spread_count = demand.bus_piece_count * cell_loss * LOSS_SPREAD / self.request_count as f64;
-            demand.shareable_count = demand.shareable_count.min(demand.bus_piece_count - spread_count);
+            demand.overlap_count = demand.overlap_count.min(demand.bus_piece_count - spread_count);
         }
 
-        self.piece_count += (demand.bus_piece_count - demand.shareable_count.min(self.piece_count)).max(0.0);
+        self.piece_count += (demand.bus_piece_count - demand.overlap_count.min(self.piece_count)).max(0.0);
         bits::intersect(&mut self.lacked_by_all, &request.unsent);
         bits::unite(&mut self.lacked_by_any, &request.unsent);
         bits::intersect(&mut self.lacked_by_any, &self.available);

@@ -99,7 +99,7 @@ pub struct Refusal {
 /// What the planner contributes to [`xorcast_proto::Accepted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Activation {
-    pub seed_piece_count: u32,
+    pub offer_piece_count: u32,
     pub admitted_deficit: u32,
 }
 

@@ -78,7 +78,7 @@ impl Candidates {
             }
             // Repeating a row pads the last batch, so that the compiler unrolls the loop over the rows.
             let rows: [_; ROW_BATCH_SIZE] =
-                std::array::from_fn(|index| clip.holders(batch[index.min(batch.len() - 1)]));
+                std::array::from_fn(|index| clip.get_holders(batch[index.min(batch.len() - 1)]));
             bits::subtract_all(non_holders, rows);
         }
         bits::subtract(phones, non_holders);
@@ -139,7 +139,7 @@ impl Matcher {
         if !self.collect_sets(cell, group) {
             return false;
         }
-        bits::assign(&mut self.senders, cell.phones.sharers());
+        bits::assign(&mut self.senders, cell.phones.get_sharers());
         if !self.confine_to_role_group(cell, group) {
             return false;
         }
@@ -149,10 +149,10 @@ impl Matcher {
             match filters.iter().find(|filter| filter.clip == term.clip) {
                 None => term.append_pieces(None, start, limit),
                 Some(filter) => (filter.segments.iter())
-                    .for_each(|&segment| term.append_pieces(Some(clip.segments.mask(segment)), start, limit)),
+                    .for_each(|&segment| term.append_pieces(Some(clip.segments.get_mask(segment)), start, limit)),
             }
             if loaded_count == self.term_count {
-                return term.pieces.iter().any(|&piece| bits::intersects(clip.holders(piece), &self.senders));
+                return term.pieces.iter().any(|&piece| bits::intersects(clip.get_holders(piece), &self.senders));
             }
             term.retain_holders(cell, &mut self.senders, &mut self.phone_set);
             !bits::is_empty(&self.senders)
@@ -201,7 +201,7 @@ impl Matcher {
         if !phones.all(is_inside) {
             return false;
         }
-        let outsiders = bits::iterate(cell.phones.sharers()).filter(|&phone| !is_inside(phone));
+        let outsiders = bits::iterate(cell.phones.get_sharers()).filter(|&phone| !is_inside(phone));
         outsiders.for_each(|phone| bits::remove(&mut self.senders, phone));
         true
     }
@@ -218,14 +218,14 @@ impl Matcher {
             bits::assign(&mut self.phone_set, &self.senders);
             bits::intersect(&mut self.phone_set, preferred);
             let has_preferred_holder =
-                |&piece: &PieceIndex| bits::intersects(cell.clips[scarcest.clip].holders(piece), &self.phone_set);
+                |&piece: &PieceIndex| bits::intersects(cell.clips[scarcest.clip].get_holders(piece), &self.phone_set);
             let piece = scarcest.pieces.remove(scarcest.pieces.iter().position(has_preferred_holder).unwrap_or(0));
-            bits::assign(&mut self.phone_set, cell.clips[scarcest.clip].holders(piece));
+            bits::assign(&mut self.phone_set, cell.clips[scarcest.clip].get_holders(piece));
             bits::intersect(&mut self.phone_set, &self.senders);
             while let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) {
                 let find_position = |term: &Candidates| {
                     let clip = &cell.clips[term.clip];
-                    term.pieces.iter().position(|&piece| bits::contains(clip.holders(piece), sender))
+                    term.pieces.iter().position(|&piece| bits::contains(clip.get_holders(piece), sender))
                 };
                 let positions: Option<ArrayVec<usize, MAX_TERMS>> = others.iter().map(find_position).collect();
                 if let Some(positions) = positions {
@@ -254,7 +254,7 @@ impl Matcher {
         let Candidates { set, pieces, .. } = &mut self.terms[0];
         bits::assign(set, &clip.available);
         bits::intersect(set, &cell.requests[target.request].unsent);
-        bits::intersect(set, clip.segments.mask(target.segment));
+        bits::intersect(set, clip.segments.get_mask(target.segment));
         if cell.is_multicast() {
             for other in clip.requesters.iter().map(|&slot| &cell.requests[slot]) {
                 if other.estimate_remaining(target.segment) > 0.0 && bits::intersects(set, &other.unsent) {
@@ -273,11 +273,12 @@ impl Matcher {
         }
         let mut matches = Vec::new();
         while matches.len() < limit {
-            let has_preferred_holder = |&piece: &usize| bits::intersects(clip.holders(piece as PieceIndex), preferred);
+            let has_preferred_holder =
+                |&piece: &usize| bits::intersects(clip.get_holders(piece as PieceIndex), preferred);
             let preferred_piece = bits::iterate(set).take(PREFERENCE_SEARCH_LIMIT).find(has_preferred_holder);
             let Some(first_piece) = preferred_piece.or_else(|| bits::iterate(set).next()) else { break };
-            bits::assign(&mut self.phone_set, clip.holders(first_piece as PieceIndex));
-            bits::intersect(&mut self.phone_set, cell.phones.sharers());
+            bits::assign(&mut self.phone_set, clip.get_holders(first_piece as PieceIndex));
+            bits::intersect(&mut self.phone_set, cell.phones.get_sharers());
             let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) else {
                 bits::remove(set, first_piece);
                 continue;

@@ -42,10 +42,10 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
     let is_tight = |&position: &usize| demands[position].bus_piece_count > 0.0 && schedule[position].bus_slack < 0.0;
     let (first, last) = ((0..demands.len()).find(is_tight)?, (0..demands.len()).rfind(is_tight)?);
     let build_target = |(position, demand): (usize, &Demand)| {
-        let shares_flow = |(index, other): &(usize, &Demand)| *index != position && other.flow == demand.flow;
-        let others = demands[..=last].iter().enumerate().filter(shares_flow);
-        let shared_count = others.map(|(_, other)| other.count_transmissions()).fold(0.0, f64::max);
-        (*demand, (demand.count_transmissions() - shared_count).ceil() as usize)
+        let has_same_flow = |(index, other): &(usize, &Demand)| *index != position && other.flow == demand.flow;
+        let others = demands[..=last].iter().enumerate().filter(has_same_flow);
+        let common_count = others.map(|(_, other)| other.count_transmissions()).fold(0.0, f64::max);
+        (*demand, (demand.count_transmissions() - common_count).ceil() as usize)
     };
     // The other segments of the request have the same deadline.
     let time_left_s = demands[first].time_left_s;
@@ -66,8 +66,8 @@ mod tests {
         Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
 
     fn create_demand(flow: usize, time_left_s: f64, count: f64) -> Demand {
-        let (piece_count, bus_piece_count, shareable_count) = (count, count, count);
-        let demand = Demand { flow, time_left_s, piece_count, bus_piece_count, shareable_count, ..Demand::default() };
+        let (piece_count, bus_piece_count, overlap_count) = (count, count, count);
+        let demand = Demand { flow, time_left_s, piece_count, bus_piece_count, overlap_count, ..Demand::default() };
         Demand { delivery_ratio: 1.0, fetches_per_piece: 1.0, is_reachable: true, ..demand }
     }
 

@@ -163,7 +163,7 @@ impl OpenGrants {
         let request = &cell.requests[part.request];
         let clip = &cell.clips[request.clip];
         let mut lacking = request.unsent.clone();
-        bits::intersect(&mut lacking, clip.segments.mask(part.segment));
+        bits::intersect(&mut lacking, clip.segments.get_mask(part.segment));
         let mut unavailable = lacking.clone();
         bits::subtract(&mut unavailable, &clip.available);
         let relaying = self.grants.iter().filter(|grant| grant.is_relaying(cell, request.clip));

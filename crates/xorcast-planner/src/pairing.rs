@@ -76,7 +76,7 @@ fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
         request.stage == Stage::Searched && cell.is_on_bus(request) && clip.get_role_group(request.phone).is_none();
     // What the clip's other requesters need as well has to reach them too.
     let free_count = if is_usable && clip.mean_holder_count > 1.0 {
-        segments.clone().map(|segment| cell.count_unshared_pieces(Part { request: slot, segment })).sum()
+        segments.clone().map(|segment| cell.count_exclusive_pieces(Part { request: slot, segment })).sum()
     } else {
         0.0
     };
@@ -86,7 +86,7 @@ fn build_candidate(cell: &Cell, slot: RequestSlot) -> Option<Candidate<'_>> {
         for segment in
             (0..segments.end).filter(|&segment| segment < segments.start || request.estimate_remaining(segment) <= 0.0)
         {
-            bits::subtract(&mut free_pieces, clip.segments.mask(segment));
+            bits::subtract(&mut free_pieces, clip.segments.get_mask(segment));
         }
         Candidate { slot, clip, free_pieces, free_count, paired_count: 0.0 }
     })

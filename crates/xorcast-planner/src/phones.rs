@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use xorcast_proto::timing::LEASE_DURATION;
-use xorcast_proto::{MAX_SEEDS_PER_PHONE, PhoneId, PhoneStatus, Seed, Timestamp};
+use xorcast_proto::{ClipOffer, MAX_OFFERS_PER_PHONE, PhoneId, PhoneStatus, Timestamp};
 
 use crate::bits;
 
@@ -27,7 +27,7 @@ pub struct Phone {
     pub id: PhoneId,
     pub has_radio: bool,
     pub decode_mb_s: u32,
-    pub completed_clips: Vec<Seed>,
+    pub completed_clips: Vec<ClipOffer>,
     is_consenting: bool,
     lease_expires_at: Timestamp,
 }
@@ -85,7 +85,7 @@ impl PhoneTable {
         self.phones.len()
     }
 
-    pub fn sharers(&self) -> &[u64] {
+    pub fn get_sharers(&self) -> &[u64] {
         &self.sharers
     }
 
@@ -123,7 +123,7 @@ impl PhoneTable {
             id,
             has_radio: status.has_radio,
             decode_mb_s: status.decode_mb_s,
-            completed_clips: status.seeds.iter().take(MAX_SEEDS_PER_PHONE).copied().collect(),
+            completed_clips: status.offers.iter().take(MAX_OFFERS_PER_PHONE).copied().collect(),
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
         };

@@ -35,7 +35,7 @@ impl Estimate {
         for (segment, state) in request.segments.iter().enumerate() {
             // Only the requests that arrive before a segment is due can share it.
             let time_share = state.start_time.map_or(1.0, |time| (time.as_secs_f64() / window_s).min(1.0));
-            let segment_work = cell.count_unshared_pieces(Part { request: slot, segment }) * airtime;
+            let segment_work = cell.count_exclusive_pieces(Part { request: slot, segment }) * airtime;
             work += segment_work;
             cost += segment_work / (1.0 + clip.expected_overlap * time_share);
         }

@@ -39,7 +39,7 @@ impl Prober {
         samples.silent.iter().for_each(|_| self.history = self.history << 1 | 1);
         if self.history.count_ones() >= SILENT_SAMPLE_THRESHOLD && now - self.started_at >= LEASE_DURATION / 2 {
             (self.history, self.started_at) = (0, now);
-            self.unprobed = bits::iterate(phones.sharers()).map(|slot| phones[slot].id).collect();
+            self.unprobed = bits::iterate(phones.get_sharers()).map(|slot| phones[slot].id).collect();
         }
         // An overloaded replica must not lose its sharers to its own delay.
         let round_trip = control_rtt + 2 * phones.get_round_trip().saturating_sub(control_rtt);

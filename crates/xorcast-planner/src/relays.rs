@@ -59,7 +59,7 @@ impl RelayBuffers {
 
     /// Returns a relay for `clip` that can store `piece_count` pieces without evicting any.
     pub fn find_free_relay(&self, cell: &Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
-        let relays = bits::iterate(cell.phones.sharers())
+        let relays = bits::iterate(cell.phones.get_sharers())
             .filter(|&phone| is_relay(cell, clip, phone) && self.has_space(phone, piece_count));
         cell.phones.select_least_used(relays.take(CANDIDATE_COUNT))
     }

@@ -160,7 +160,7 @@ impl Request {
         held_pieces.iter().for_each(|&piece| bits::remove(&mut unsent, piece.into()));
         let is_timed = spec.has_playback || clip.source_piece_count <= MAX_SMALL_FILE_PIECES;
         let build_segment = |(index, segment): (usize, &xorcast_proto::Segment)| {
-            let mask = clip.segments.mask(index);
+            let mask = clip.segments.get_mask(index);
             let held_count = bits::count_common(mask, mask) - bits::count_common(mask, &unsent);
             SegmentState {
                 source_piece_count: segment.source_piece_count,
@@ -334,7 +334,7 @@ impl Request {
         self.piece_set_reported_at = now;
         let can_replace = is_airtime_scarce && clip.can_replace_losses(clip.requesters.len());
         for (index, segment) in self.segments.iter_mut().enumerate() {
-            let mask = clip.segments.mask(index);
+            let mask = clip.segments.get_mask(index);
             let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);
             let count_new = || bits::count_common_within(&self.unsent, &bits::create_full(clip.bus_piece_count), mask);
             segment.are_losses_repeated = !can_replace

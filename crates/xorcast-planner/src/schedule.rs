@@ -183,7 +183,7 @@ fn find_pace_step(cell: &Cell, demand: &Demand) -> Option<Demand> {
     (demand.shortfall_after_loss >= demand.shortfall + 1.0 && due_in_s < demand.due_in_s).then_some(Demand {
         due_in_s,
         bus_piece_count,
-        riding_count: 0.0,
+        paired_count: 0.0,
         ..*demand
     })
 }
@@ -241,7 +241,7 @@ fn list_early_work(envelope: &Envelope, clock: &BusClock, by_due_time: &[Demand]
 fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = OriginWork> {
     let evaluate_demand = |demand: &Demand| {
         let (request, part) = (&cell.requests[demand.request], Part::from(demand));
-        let piece_count = cell.count_unshared_pieces(part);
+        let piece_count = cell.count_exclusive_pieces(part);
         let pace = piece_count / f64::from(request.segments[part.segment].source_piece_count) / demand.due_in_s;
         let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap)
             * pace.powf(SPARE_PACE_EXPONENT);

@@ -53,7 +53,7 @@ impl SegmentTable {
     }
 
     #[inline]
-    pub fn mask(&self, segment: usize) -> &[u64] {
+    pub fn get_mask(&self, segment: usize) -> &[u64] {
         self.masks.row(segment)
     }
 

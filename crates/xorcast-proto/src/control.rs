@@ -20,7 +20,7 @@ use crate::{
 /// A phone has at most this many open requests, within [`fits_phone_size_limit`]; further ones are refused.
 pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 64;
 /// A phone offers at most this many completed clips, within [`fits_phone_size_limit`].
-pub const MAX_SEEDS_PER_PHONE: usize = 64;
+pub const MAX_OFFERS_PER_PHONE: usize = 64;
 /// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
 pub const RELAY_BUFFER_PIECES: usize = 256;
 /// Limit on the UTF-8 length of a clip ID.
@@ -242,12 +242,12 @@ pub struct PhoneStatus {
     pub is_sharing: bool,
     /// The measured rate at which the phone decodes and verifies a clip, in MB/s.
     pub decode_mb_s: u32,
-    pub seeds: Vec<Seed>,
+    pub offers: Vec<ClipOffer>,
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seed {
+pub struct ClipOffer {
     pub content: ContentId,
     pub piece_count: u32,
 }
@@ -257,8 +257,8 @@ pub struct Accepted {
     pub acceptance: Signed<Acceptance>,
     pub manifest: Arc<Signed<Manifest>>,
     pub media_type: MediaType,
-    /// After completion, the phone encodes this many pieces (at least the source pieces) and offers a [`Seed`].
-    pub seed_piece_count: u32,
+    /// After completion, the phone encodes this many pieces (at least the source pieces) and sends a [`ClipOffer`].
+    pub offer_piece_count: u32,
     /// The admission has reserved capacity for this many pieces. A phone that lacks more repeats its `Request`.
     pub admitted_deficit: u32,
 }

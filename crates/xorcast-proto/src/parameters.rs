@@ -191,7 +191,7 @@ impl VenueParameters {
         ]
     }
 
-    pub fn deadline(&self) -> Duration {
+    pub fn get_deadline(&self) -> Duration {
         Duration::from_secs_f64(self.deadline_s)
     }
 

@@ -197,7 +197,7 @@ impl Bus {
     }
 
     /// Delivers every frame that has ended by `now`, and drops those that have expired.
-    pub fn advance(&mut self, now: Timestamp, sink: &mut impl BusSink) {
+    pub fn advance_time(&mut self, now: Timestamp, sink: &mut impl BusSink) {
         for (time, sender, id) in self.overflows.drain(..) {
             sink.deliver_event(time, sender, RadioEvent::Confirmation { id, outcome: TransmitOutcome::Dropped });
         }

@@ -54,7 +54,7 @@ fn state_machine(bencher: Bencher) {
     bencher.counter(ItemsCount::new(commands.len())).bench_local(|| {
         (100..).zip(&commands).for_each(|(phone, command)| bus.handle_command(now, PhoneId(phone), command.clone()));
         now += Duration::from_millis(110);
-        bus.advance(now, &mut NullSink);
+        bus.advance_time(now, &mut NullSink);
     });
 }
 

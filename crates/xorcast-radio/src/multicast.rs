@@ -174,9 +174,9 @@ impl MulticastLink {
                 },
                 Some(_) = async { Some(self.sockets.as_ref()?.receiver.readable().await) } => {
                     self.receive_datagrams(commands);
-                    pacer.advance(get_timestamp(), &mut self);
+                    pacer.advance_time(get_timestamp(), &mut self);
                 }
-                () = sleep_until(pacer.next_timeout()) => pacer.advance(get_timestamp(), &mut self),
+                () = sleep_until(pacer.next_timeout()) => pacer.advance_time(get_timestamp(), &mut self),
             }
             if self.sockets.is_none() && self.cell.take().is_some() {
                 commands.push_command(RadioCommand::Purge);

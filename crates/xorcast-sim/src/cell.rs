@@ -271,8 +271,10 @@ impl<'a> Cell<'a> {
 
     fn advance_bus(&mut self, now: Timestamp) {
         let bytes_per_second = to_bytes_per_second(self.bus_mbit_s);
-        self.bus
-            .advance(now, &mut Receivers { phones: &mut self.phones, runtime: &mut self.runtime, bytes_per_second });
+        self.bus.advance_time(
+            now,
+            &mut Receivers { phones: &mut self.phones, runtime: &mut self.runtime, bytes_per_second },
+        );
         self.flush_radio_commands(now);
     }
 

@@ -43,7 +43,8 @@ impl<'a> Context<'a> {
         let seek_symbol_bytes = SEEK_PIECE_BYTES.div_ceil(parameters.geometry.stripe_count.into());
         let symbol_bytes = if has_seeks { seek_symbol_bytes.next_multiple_of(SYMBOL_BYTES) } else { SYMBOL_BYTES };
         let payload_geometry = Geometry { symbol_bytes, ..parameters.geometry };
-        let (coordinator_key, origin_key) = (SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32]));
+        let (coordinator_key, origin_key) =
+            (SigningKey::from_secret_bytes([1; 32]), SigningKey::from_secret_bytes([2; 32]));
         Self {
             workload,
             options,

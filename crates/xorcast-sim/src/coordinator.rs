@@ -213,7 +213,7 @@ impl<'a> Coordinator<'a> {
         for (_, replica, id, command) in committed {
             let response = self.view.state.apply(&command);
             if self.has_leader() && !self.view.statuses[usize::from(replica.0)].is_inbound_blocked {
-                self.send_outputs(now, replica, &mut vec![id.complete(response)]);
+                self.send_outputs(now, replica, &mut vec![id.into_output(response)]);
             }
         }
     }

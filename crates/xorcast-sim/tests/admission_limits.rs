@@ -10,8 +10,8 @@ use xorcast_workload::*;
 const CELL_SIZE: usize = 100;
 const CLIP_MB: f64 = 50.0;
 /// The clips with the lowest indexes are in every cache, so no test requests them.
-const FIRST_SHARED_CLIP: usize = 4;
-/// A cell's phones hold the clips from `FIRST_SHARED_CLIP` to here between them. The others are published at time 0.
+const FIRST_PLACED_CLIP: usize = 4;
+/// A cell's phones hold the clips from `FIRST_PLACED_CLIP` to here between them. The others are published at time 0.
 const FIRST_NEW_CLIP: usize = 30;
 /// The rate that carries one clip in a deadline.
 const CLIP_MBIT_S: f64 = CLIP_MB * 8.0 / 20.0;
@@ -85,7 +85,7 @@ impl Venue {
 #[test]
 fn distinct_clips_are_limited_by_the_airtime() {
     let mut venue = Venue::new(1, 16.0, 2.0);
-    venue.add_requests(1.0, 0..26, |index| FIRST_SHARED_CLIP + index);
+    venue.add_requests(1.0, 0..26, |index| FIRST_PLACED_CLIP + index);
     venue.assert_accepted_counts([(1.0, 11..20)]);
 }
 
@@ -98,7 +98,7 @@ fn work_beyond_the_airtime_goes_to_the_origin() {
 
 #[test]
 fn requesters_of_one_clip_cost_one_copy() {
-    for clip in [FIRST_SHARED_CLIP, FIRST_NEW_CLIP] {
+    for clip in [FIRST_PLACED_CLIP, FIRST_NEW_CLIP] {
         let mut venue = Venue::new(1, 4.0, 4.0);
         venue.add_requests(1.0, 0..60, |_| clip);
         venue.assert_accepted_counts([(1.0, 60..61)]);
@@ -112,7 +112,7 @@ fn tolerated_outages_limit_the_requesters_of_one_clip() {
         venue.0.scenario.tolerated_cell_outages = Some(outage_count);
         for cell in 0..outage_count {
             let first_phone = cell as usize * CELL_SIZE;
-            venue.add_requests(1.0, first_phone..first_phone + 60, |_| FIRST_SHARED_CLIP);
+            venue.add_requests(1.0, first_phone..first_phone + 60, |_| FIRST_PLACED_CLIP);
             venue.stop_radio(1.5, cell);
         }
         venue.assert_accepted_counts([(1.0, 20..45)]);
@@ -123,7 +123,7 @@ fn tolerated_outages_limit_the_requesters_of_one_clip() {
 fn tolerated_loss_of_every_sharer_costs_a_copy_for_each_requester() {
     let mut venue = Venue::new(1, 16.0, 10.0);
     venue.0.scenario.tolerated_sharer_loss = 1.0;
-    venue.add_requests(1.0, 0..60, |_| FIRST_SHARED_CLIP);
+    venue.add_requests(1.0, 0..60, |_| FIRST_PLACED_CLIP);
     (0..CELL_SIZE).for_each(|phone| venue.add_event(1.5, EventKind::OptOut { phone }));
     venue.assert_accepted_counts([(1.0, 5..12)]);
 }
@@ -150,7 +150,7 @@ fn full_origin_refuses_only_the_requests_that_need_it() {
     (venue.0.scenario.tolerated_moving_share, venue.0.scenario.tolerated_sharer_loss) = (0.0, 0.0);
     venue.add_requests(1.0, 0..10, |index| FIRST_NEW_CLIP + index);
     venue.add_requests(1.4, CELL_SIZE..CELL_SIZE + 5, |index| FIRST_NEW_CLIP + 10 + index);
-    venue.add_requests(1.5, CELL_SIZE + 5..CELL_SIZE + 10, |index| FIRST_SHARED_CLIP + index);
+    venue.add_requests(1.5, CELL_SIZE + 5..CELL_SIZE + 10, |index| FIRST_PLACED_CLIP + index);
     venue.assert_accepted_counts([(1.0, 1..4), (1.4, 0..1), (1.5, 5..6)]);
 }
 
@@ -158,7 +158,7 @@ fn full_origin_refuses_only_the_requests_that_need_it() {
 fn work_that_no_admission_has_booked_closes_the_origin() {
     let mut venue = Venue::new(2, 16.0, 4.0);
     venue.0.scenario.tolerated_moving_share = 0.0;
-    venue.add_requests(1.0, 0..10, |index| FIRST_SHARED_CLIP + index);
+    venue.add_requests(1.0, 0..10, |index| FIRST_PLACED_CLIP + index);
     // The venue tolerates no outage, so those requests are late.
     venue.stop_radio(2.0, 0);
     venue.add_requests(6.0, CELL_SIZE..CELL_SIZE + 1, |_| FIRST_NEW_CLIP);
@@ -171,7 +171,7 @@ fn only_an_empty_cell_makes_the_origin_refuse_requests_for_movers() {
     for (has_empty_cell, expected) in [(false, 20..21), (true, 1..20)] {
         let mut venue = Venue::new(2, 40.0, 2.0);
         venue.0.phones.truncate(if has_empty_cell { CELL_SIZE } else { 2 * CELL_SIZE });
-        venue.add_requests(1.0, 0..20, |index| FIRST_SHARED_CLIP + index);
+        venue.add_requests(1.0, 0..20, |index| FIRST_PLACED_CLIP + index);
         venue.add_event(2.0, EventKind::Move { phone: 0, cell: CellId(1) });
         venue.assert_accepted_counts([(1.0, expected)]);
     }

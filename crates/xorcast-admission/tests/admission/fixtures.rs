@@ -39,7 +39,7 @@ pub fn build_demand(request: usize, flow: usize, piece_count: f64) -> Demand {
         due_in_s: TIME_LEFT_S,
         piece_count,
         bus_piece_count: piece_count,
-        shareable_count: piece_count,
+        overlap_count: piece_count,
         delivery_ratio: 1.0,
         fetches_per_piece: 1.0,
         is_reachable: true,

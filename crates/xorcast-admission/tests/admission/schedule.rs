@@ -27,11 +27,11 @@ fn requesters_of_one_flow_share_transmissions() {
 }
 
 #[test]
-fn loss_and_unshareable_pieces_add_transmissions_and_xor_removes_them() {
+fn loss_and_disjoint_pieces_add_transmissions_and_xor_removes_them() {
     let demands = [
         Demand { delivery_ratio: 0.8, ..build_demand(0, 0, 100.0) },
-        Demand { shareable_count: 70.0, ..build_demand(1, 0, 100.0) },
-        Demand { riding_count: 40.0, ..build_demand(2, 1, 100.0) },
+        Demand { overlap_count: 70.0, ..build_demand(1, 0, 100.0) },
+        Demand { paired_count: 40.0, ..build_demand(2, 1, 100.0) },
     ];
     let schedule = schedule_demands(build_conditions(1000.0), Scenario::Nominal, &demands);
     assert_near(schedule.iter().map(|work| work.transmission_count), &[125.0, 30.0, 60.0]);
@@ -49,9 +49,9 @@ fn overflow_goes_to_the_origin() {
 
 #[test]
 fn full_bus_serves_the_flow_with_the_most_receivers_first() {
-    let build_shared_demand = |request| Demand { receiver_count: 2.0, ..build_demand(request, 1, 100.0) };
+    let build_common_demand = |request| Demand { receiver_count: 2.0, ..build_demand(request, 1, 100.0) };
     let early_demand = Demand { time_left_s: TIME_LEFT_S - 1.0, ..build_demand(0, 0, 100.0) };
-    let demands = [early_demand, build_shared_demand(1), build_shared_demand(2)];
+    let demands = [early_demand, build_common_demand(1), build_common_demand(2)];
     let schedule = schedule_demands(build_conditions(120.0), Scenario::Nominal, &demands);
     assert_near(schedule.iter().map(|work| work.origin_count), &[80.0, 0.0, 0.0]);
 }
@@ -145,15 +145,15 @@ prop_compose! {
     fn generate_demand()(
         (flow, time_left_s, piece_count) in (0..5usize, -1.0..30.0, 1.0..500.0),
         (delivery_ratio, receiver_count, in_flight_count) in (0.2..=1.0, 1.0..20.0, 0.0..50.0),
-        [shareable_share, riding_share, uncached_share, lost_share] in prop::array::uniform4(0.0..=1.0),
+        [overlap_share, paired_share, uncached_share, lost_share] in prop::array::uniform4(0.0..=1.0),
     ) -> Demand {
         Demand {
             time_left_s,
             delivery_ratio,
             receiver_count,
             in_flight_count,
-            shareable_count: shareable_share * piece_count,
-            riding_count: riding_share * piece_count,
+            overlap_count: overlap_share * piece_count,
+            paired_count: paired_share * piece_count,
             shortfall: uncached_share * piece_count,
             shortfall_after_loss: lost_share * piece_count,
             ..build_demand(0, flow, piece_count)

@@ -219,18 +219,18 @@ impl XorSearch<'_> {
         requests().for_each(|request| senders.remove(request.phone));
         for (clip, candidates) in &terms {
             let mut holders = FixedBitSet::with_capacity(senders.len());
-            holders.extend(self.list_seeders(clip));
+            holders.extend(self.list_earlier_requesters(clip));
             candidates.ones().for_each(|piece| holders.union_with(&clip.holders[piece]));
             senders.intersect_with(&holders);
         }
         let count_sendable = |(clip, candidates): &(&ClipIndex, FixedBitSet)| {
-            let has_seeder = self.list_seeders(clip).any(|phone| senders.contains(phone));
-            candidates.ones().filter(|&piece| has_seeder || !clip.holders[piece].is_disjoint(&senders)).count()
+            let has_complete_copy = self.list_earlier_requesters(clip).any(|phone| senders.contains(phone));
+            candidates.ones().filter(|&piece| has_complete_copy || !clip.holders[piece].is_disjoint(&senders)).count()
         };
         terms.iter().map(count_sendable).min().unwrap_or(0)
     }
 
-    fn list_seeders(&self, clip: &ClipIndex) -> impl Iterator<Item = usize> {
+    fn list_earlier_requesters(&self, clip: &ClipIndex) -> impl Iterator<Item = usize> {
         clip.request_times_s.iter().filter(|&(_, &time_s)| time_s <= self.end_s).map(|(&phone, _)| phone)
     }
 }

@@ -97,7 +97,7 @@ impl OpenRequests {
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {
         let low_rendition = version.as_ref().and_then(|version| self.find_low_rendition(context, id, version));
         let request = self.pending_requests.get_mut(&id).expect("the caller passes a pending request");
-        let deadline = request.requested_at + context.shared.config.parameters.deadline();
+        let deadline = request.requested_at + context.shared.config.parameters.get_deadline();
         let spec = version.as_ref().map(|version| {
             let intact = request.intact_pieces.as_ref().filter(|intact| intact.content == version.content);
             RequestSpec {
@@ -139,7 +139,7 @@ impl OpenRequests {
     }
 
     fn activate_request(&mut self, context: &mut Context, id: RequestId, version: ClipVersion) {
-        let Activation { seed_piece_count, admitted_deficit } =
+        let Activation { offer_piece_count, admitted_deficit } =
             match self.planner.activate_request(context.now, context.state, id) {
                 Ok(activation) => activation,
                 Err(refusal) => return self.downgrade_or_refuse(context, id, Some(version), refusal),
@@ -152,13 +152,13 @@ impl OpenRequests {
             version: version.version,
             rendition: version.rendition,
             encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
-            deadline: request.requested_at + config.parameters.deadline(),
+            deadline: request.requested_at + config.parameters.get_deadline(),
         });
         let accepted = Accepted {
             acceptance,
             manifest: version.manifest,
             media_type: version.media_type,
-            seed_piece_count,
+            offer_piece_count,
             admitted_deficit,
         };
         context.shared.counters.accepted_count += 1;

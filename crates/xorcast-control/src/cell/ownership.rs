@@ -116,7 +116,7 @@ impl Ownership {
             expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
             report_backoff: Duration::ZERO,
             peer_claimed_at: now,
-            busy_hold_down: config.parameters.deadline()
+            busy_hold_down: config.parameters.get_deadline()
                 + MOVE_BACK_SPACING * (cell.0 / u32::from(config.replica_count)),
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),

@@ -60,12 +60,12 @@ impl OpenRequests {
             self.pending_requests.remove(&id);
             self.planner.close_request(id);
             let manifest = version.manifest.clone();
-            let seed_piece_count = manifest.payload.source_piece_count;
+            let offer_piece_count = manifest.payload.source_piece_count;
             let accepted = Accepted {
                 acceptance,
                 manifest,
                 media_type: version.media_type,
-                seed_piece_count,
+                offer_piece_count,
                 admitted_deficit: progress.sum_deficits(),
             };
             self.active_requests.insert(id, ActiveRequest { accepted, last_progress_at: context.now });

@@ -77,7 +77,7 @@ fn anonymize_report(
     let RequestReport { serial, clip_id, cell, mut stage } = report;
     let version = state.get_current_version(&clip_id);
     let compute_tag = |message: Vec<u8>| {
-        let hash = hash_bytes(&[b"xorcast report tag", &config.report_key.to_seed()[..], &message].concat());
+        let hash = hash_bytes(&[b"xorcast report tag", &config.report_key.to_secret_bytes()[..], &message].concat());
         u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
     };
     let stage_index: u8 = match &mut stage {

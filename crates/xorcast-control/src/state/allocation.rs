@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate, allocate_top_up};
+use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate_storage, allocate_top_up};
 use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, VenueParameters};
 
@@ -46,7 +46,7 @@ impl AllocationJob {
         let allocation = if self.update.is_top_up {
             allocate_top_up(&self.parameters, &self.clips, previous)
         } else {
-            allocate(&self.parameters, &self.clips, self.has_frozen_layouts.then_some(previous))
+            allocate_storage(&self.parameters, &self.clips, self.has_frozen_layouts.then_some(previous))
         };
         Box::new(AllocationUpdate { allocation, ..self.update })
     }

@@ -47,11 +47,11 @@ pub struct Cluster {
 }
 
 pub fn create_previous_key() -> SigningKey {
-    SigningKey::from_seed([0xfe; 32])
+    SigningKey::from_secret_bytes([0xfe; 32])
 }
 
 pub fn create_signing_key() -> SigningKey {
-    SigningKey::from_seed([7; 32])
+    SigningKey::from_secret_bytes([7; 32])
 }
 
 impl Cluster {
@@ -216,7 +216,7 @@ impl Cluster {
                 }
             }
             Output::Propose { id, command } => {
-                outputs.extend(self.is_log_available.then(|| id.complete(self.state.apply(&command))));
+                outputs.extend(self.is_log_available.then(|| id.into_output(self.state.apply(&command))));
             }
             Output::Optimize(job) => outputs.push(job.run()),
         }
@@ -267,7 +267,7 @@ impl Cluster {
             cell: self.phones[phone].cell,
             has_radio: true,
             is_sharing: self.phones[phone].is_sharing,
-            seeds: Vec::new(),
+            offers: Vec::new(),
         };
         self.send_message(phone, replica, PhoneMessage::Status(status));
     }

@@ -96,7 +96,7 @@ fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpErr
 fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Result<bool, HttpError> {
     let start_times = survey.replicas.0.iter().map(|sample| Some(sample.as_ref().ok()?.report.started_at));
     let Some(start_times) = start_times.collect::<Option<Vec<_>>>() else { return Ok(true) };
-    let last_deadline = start_times.into_iter().max().unwrap_or_default() + context.config.venue.deadline();
+    let last_deadline = start_times.into_iter().max().unwrap_or_default() + context.config.venue.get_deadline();
     match context.venue.read_state().count_requests_due_by(last_deadline) {
         0 => Ok(false),
         count => Err(HttpError::for_wait(format_args!(

@@ -11,7 +11,7 @@ use xorcast_proto::*;
 pub const START: Timestamp = Timestamp(1_000_000_000);
 pub const CAP_BYTES_PER_SECOND: u64 = 1_000_000;
 pub const SOURCE_PIECE_COUNT: u16 = 1000;
-pub static COORDINATOR_KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
+pub static COORDINATOR_KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
 pub static CLIP: LazyLock<Arc<MemoryClip>> = LazyLock::new(|| {
     let content = generate_clip(1, "clip", 1, 8 * usize::from(SOURCE_PIECE_COUNT));
     Arc::new(MemoryClip::new(content, Geometry { symbol_bytes: 4, stripe_count: 2 }, None).unwrap())

@@ -177,7 +177,7 @@ fn responses_hold_the_queried_stripes_in_piece_order() {
 #[test]
 fn forged_altered_and_borrowed_grants_are_unauthorized() {
     let grant = create_grant(1, 10, Priority::Spare, get_time(9000));
-    let forged = SigningKey::from_seed([2; 32]).sign(grant.clone());
+    let forged = SigningKey::from_secret_bytes([2; 32]).sign(grant.clone());
     let borrowed = COORDINATOR_KEY.sign(Grant { phone: PhoneId(2), ..grant.clone() });
     let altered =
         Signed { payload: Grant { priority: Priority::Rescue, ..grant.clone() }, ..COORDINATOR_KEY.sign(grant) };

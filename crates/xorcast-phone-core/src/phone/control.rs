@@ -105,7 +105,7 @@ impl Phone {
             has_radio,
             is_sharing: self.is_sharing(),
             decode_mb_s: self.decode_rate.get_mb_s(),
-            seeds: self.retained.list_offers(),
+            offers: self.retained.list_offers(),
         }
     }
 

@@ -25,7 +25,7 @@ impl Phone {
         let (id, content, manifest) = (self.allocate_id(), accepted.acceptance.payload.content, &accepted.manifest);
         let completed_clip = self.retained.find_completed_clip(content, &manifest.payload);
         let mut download = Download::new(now, id, content, manifest.clone(), completed_clip, &*self.storage)?;
-        download.offered_piece_count = accepted.seed_piece_count.min(manifest.payload.code_piece_count);
+        download.offered_piece_count = accepted.offer_piece_count.min(manifest.payload.code_piece_count);
         download.fetch_jitter = self.draw_jitter(MAX_FETCH_JITTER);
         // Damage that is found after the acceptance must not make the request late, even if no peer has the pieces.
         if !self.config.can_origin_supply(download.count_unchecked_bytes(), self.config.deadline / 2) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ContentId, FILL_RELAY_PIECES, MAX_SEEDS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES, Seed,
+    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES,
     Signed, Term, Timestamp, fits_phone_size_limit,
 };
 
@@ -86,10 +86,10 @@ impl RetainedPieces {
         pieces.map(|(term, data)| (term.piece, &**data))
     }
 
-    pub fn list_offers(&self) -> Vec<Seed> {
+    pub fn list_offers(&self) -> Vec<ClipOffer> {
         self.offered_clips
             .iter()
-            .map(|offer| Seed { content: offer.content, piece_count: offer.count_pieces() })
+            .map(|offer| ClipOffer { content: offer.content, piece_count: offer.count_pieces() })
             .collect()
     }
 
@@ -126,8 +126,8 @@ fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) 
     while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {
         clips.remove(0);
     }
-    if clips.len() > MAX_SEEDS_PER_PHONE {
-        let smallest = (0..MAX_SEEDS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
+    if clips.len() > MAX_OFFERS_PER_PHONE {
+        let smallest = (0..MAX_OFFERS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
         clips.remove(smallest.unwrap_or(0));
     }
     clips.len() < previous_count

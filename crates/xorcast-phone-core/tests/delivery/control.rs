@@ -19,7 +19,7 @@ fn new_phone_reports_its_ticket_cell_and_does_not_share() {
                 has_radio,
                 is_sharing: false,
                 decode_mb_s: 300,
-                seeds: Vec::new(),
+                offers: Vec::new(),
             }),
         )
     };

@@ -31,7 +31,7 @@ pub const MICROSECOND: Duration = Duration::from_micros(1);
 pub const DECODE_MB_S: u32 = 300;
 pub const SEGMENT_DURATION: Duration = Duration::from_secs(4);
 const ORIGIN_MBIT_S: f64 = 200.0;
-static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_seed([1; 32]));
+static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
 
 pub struct Clip {
     pub content: ContentId,
@@ -98,12 +98,12 @@ impl Clip {
             encoding_hash: hash_encoding(&self.manifest.payload),
             deadline: Timestamp(1),
         };
-        let seed_piece_count = 2 * source_piece_count;
+        let offer_piece_count = 2 * source_piece_count;
         Accepted {
             acceptance: KEY.sign(acceptance),
             manifest: self.manifest.clone(),
             media_type: Default::default(),
-            seed_piece_count,
+            offer_piece_count,
             admitted_deficit: self.manifest.payload.source_piece_count,
         }
     }

@@ -57,7 +57,7 @@ fn suspects_are_audited_at_once_and_only_malicious_senders_are_excluded() {
 }
 
 #[test]
-fn malicious_seed_is_found_by_a_sample_before_the_download_is_complete() {
+fn malicious_offer_is_found_by_a_sample_before_the_download_is_complete() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 100));
     fixture.start_download(1, &clip);
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..70);

@@ -91,7 +91,7 @@ fn repeated_request_uses_the_completed_clip_unless_it_is_damaged() {
     let Some(RequestEvent::Completed(completed)) = fixture.get_last_event(2) else { unreachable!() };
     TestBuffer::downcast(&completed.buffer).bytes.write_at(100, b"damage").unwrap();
     fixture.start_download(3, &clip);
-    assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.phone.get_status().seeds.len()), (4, 0));
+    assert_eq!((fixture.get_last_progress().sum_deficits(), fixture.phone.get_status().offers.len()), (4, 0));
     fixture.deliver_pieces(PEER, &clip, 0..4);
     assert_eq!(fixture.verify_completion(3, &clip), [0.0, 0.0, 0.0, 4.0]);
 }
@@ -210,15 +210,15 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
         for clip in clips {
             fixture.deliver_pieces(PEER, clip, 0..clip.manifest.payload.source_piece_count as PieceIndex);
         }
-        Vec::from_iter(fixture.phone.get_status().seeds.iter().map(|seed| seed.content.0))
+        Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0))
     };
     finish_downloads(&mut fixture, &clips[..8]);
-    let mut seeds = finish_downloads(&mut fixture, &posters[..20]);
+    let mut offers = finish_downloads(&mut fixture, &posters[..20]);
     for group in posters[20..].chunks(20) {
         start_downloads(&mut fixture, group);
-        seeds = finish_downloads(&mut fixture, group);
+        offers = finish_downloads(&mut fixture, group);
     }
-    assert_eq!(seeds, Vec::from_iter((0..8).chain(53..109)));
+    assert_eq!(offers, Vec::from_iter((0..8).chain(53..109)));
     fixture.start_download(109, &clips[8]);
     assert_eq!(finish_downloads(&mut fixture, &clips[8..]), Vec::from_iter((1..8).chain(53..109).chain([8])));
 }

@@ -125,18 +125,20 @@ fn relay_buffer_keeps_the_newest_pieces() {
 }
 
 #[test]
-fn newest_seeds_are_offered_and_encoded_only_with_consent() {
+fn newest_clips_are_offered_and_encoded_only_with_consent() {
     let mut fixture = Fixture::new();
     fixture.set_consent(false);
-    for content in 0..=MAX_SEEDS_PER_PHONE as u32 {
+    for content in 0..=MAX_OFFERS_PER_PHONE as u32 {
         let clip = Clip::new(content, 2);
         fixture.start_download(content.into(), &clip);
         fixture.deliver_pieces(PEER, &clip, 0..2);
     }
     fixture.set_consent(true);
     for piece_count in [2, 4] {
-        let seeds = (1..=MAX_SEEDS_PER_PHONE as u32).map(|content| Seed { content: ContentId(content), piece_count });
-        let status = PhoneStatus { seeds: seeds.collect(), is_sharing: piece_count == 4, ..fixture.phone.get_status() };
+        let offers =
+            (1..=MAX_OFFERS_PER_PHONE as u32).map(|content| ClipOffer { content: ContentId(content), piece_count });
+        let status =
+            PhoneStatus { offers: offers.collect(), is_sharing: piece_count == 4, ..fixture.phone.get_status() };
         assert!(fixture.has_sent(2, PhoneMessage::Status(status)));
     }
 }

@@ -49,7 +49,7 @@ impl StoredClip {
         self.positions.iter().map(|&(piece, _)| piece).filter(|piece| self.damaged.binary_search(piece).is_err())
     }
 
-    fn get_checksum_seed(&self, piece: PieceIndex) -> u32 {
+    fn get_initial_checksum(&self, piece: PieceIndex) -> u32 {
         u64::from_le_bytes(self.fingerprint) as u32 ^ u32::from(piece)
     }
 
@@ -79,10 +79,10 @@ impl Index {
         self.clips.values().flat_map(|clip| clip.slots.iter().copied())
     }
 
-    /// Returns the slot and the checksum seed of a piece that is not known to be damaged.
+    /// Returns the slot and the initial checksum of a piece that is not known to be damaged.
     pub fn locate_piece(&self, Term { content, piece }: Term) -> Option<(Slot, u32)> {
         let clip = self.clips.get(&content).filter(|clip| clip.damaged.binary_search(&piece).is_err())?;
-        Some((clip.slots[find_position(&clip.positions, piece)?], clip.get_checksum_seed(piece)))
+        Some((clip.slots[find_position(&clip.positions, piece)?], clip.get_initial_checksum(piece)))
     }
 
     pub fn mark_damaged(&mut self, Term { content, piece }: Term) {
@@ -94,7 +94,7 @@ impl Index {
         }
     }
 
-    /// Returns the clip as it is after storing the list's `positions`, and their slots and checksum seeds.
+    /// Returns the clip as it is after storing the list's `positions`, and their slots and initial checksums.
     pub fn plan_store(
         &self,
         role: Role,
@@ -112,7 +112,7 @@ impl Index {
         for &(piece, position) in &clip.positions {
             let position = usize::from(position);
             if positions.contains(&position) {
-                locations[position - positions.start] = (clip.slots[position], clip.get_checksum_seed(piece));
+                locations[position - positions.start] = (clip.slots[position], clip.get_initial_checksum(piece));
             } else if damaged.binary_search(&piece).is_ok() {
                 clip.damaged.push(piece);
             }

@@ -38,7 +38,7 @@ pub struct PieceCache {
 
 impl PieceCache {
     /// Opens or creates the cache in `directory`. A cache with a damaged index or another piece size starts empty.
-    /// Call [`Self::scrub`] before reporting its holdings.
+    /// Call [`Self::scrub_pieces`] before reporting its holdings.
     pub fn open(directory: &Path, piece_bytes: usize) -> io::Result<Self> {
         let stored = index_file::load_index(directory)?.filter(|(stored_bytes, _)| *stored_bytes == piece_bytes);
         let cache = Self::from_index(directory, piece_bytes, stored.map(|(_, index)| index).unwrap_or_default())?;
@@ -74,11 +74,11 @@ impl PieceCache {
     pub fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
         // The lock is held during the read, so that an eviction cannot reuse the slot.
         let index = self.index.read();
-        let Some((slot, seed)) = index.locate_piece(term) else { return PieceRead::Absent };
+        let Some((slot, initial_checksum)) = index.locate_piece(term) else { return PieceRead::Absent };
         let mut checksum = [0; CHECKSUM_BYTES];
         let buffers = &mut [io::IoSliceMut::new(output), io::IoSliceMut::new(&mut checksum)];
         let read_bytes = rustix::io::retry_on_intr(|| rustix::io::preadv(&self.file, buffers, self.get_offset(slot)));
-        if read_bytes == Ok(self.get_slot_bytes()) && checksum == compute_checksum(seed, output) {
+        if read_bytes == Ok(self.get_slot_bytes()) && checksum == compute_checksum(initial_checksum, output) {
             return PieceRead::Intact;
         }
         drop(index);
@@ -87,7 +87,7 @@ impl PieceCache {
     }
 
     /// Verifies every piece. [`Self::list_holdings`] then has the damaged ones as retractions.
-    pub fn scrub(&self) {
+    pub fn scrub_pieces(&self) {
         let (mut pieces, mut output) = (Vec::new(), vec![0; self.piece_bytes]);
         for Holding { content, .. } in self.list_holdings() {
             self.list_pieces(content, &mut pieces);
@@ -124,9 +124,9 @@ impl PieceCache {
         for run in runs.flat_map(|run| run.chunks(WRITE_BYTES.div_ceil(self.get_slot_bytes()))) {
             buffer.clear();
             buffer.reserve_exact(run.len() * self.get_slot_bytes());
-            for (&(_, seed), piece) in run.iter().zip(&mut pieces) {
+            for (&(_, initial_checksum), piece) in run.iter().zip(&mut pieces) {
                 buffer.extend_from_slice(piece);
-                buffer.extend_from_slice(&compute_checksum(seed, piece));
+                buffer.extend_from_slice(&compute_checksum(initial_checksum, piece));
             }
             self.file.write_all_at(&buffer, self.get_offset(run[0].0))?;
         }
@@ -190,8 +190,8 @@ impl PieceCache {
     }
 }
 
-fn compute_checksum(seed: u32, piece: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+fn compute_checksum(initial_checksum: u32, piece: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(initial_checksum);
     hasher.update(piece);
     hasher.finalize().to_le_bytes()
 }

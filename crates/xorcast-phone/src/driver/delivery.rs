@@ -28,13 +28,13 @@ const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The tasks that perform outputs. The first two move each item to a bounded queue at once, and the state machine
-/// has at most one job per download or seed.
+/// has at most one job per download or offered clip.
 pub(super) struct OutputQueues {
     pub radio: mpsc::UnboundedSender<RadioCommand>,
     pub origins: mpsc::UnboundedSender<(OriginIndex, OriginRequest)>,
     pub urgent_jobs: mpsc::UnboundedSender<Job>,
-    /// Seeds are encoded separately, so that no request waits for one.
-    pub seed_jobs: mpsc::UnboundedSender<Job>,
+    /// Offered clips are encoded separately, so that no request waits for one.
+    pub offer_jobs: mpsc::UnboundedSender<Job>,
 }
 
 pub(super) struct DeliveryState {
@@ -110,7 +110,7 @@ impl Driver {
             }
             Output::Radio(command) => _ = state.queues.radio.send(command),
             Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
-            Output::RunJob(job) => _ = state.queues.seed_jobs.send(job),
+            Output::RunJob(job) => _ = state.queues.offer_jobs.send(job),
             Output::Request { serial, event } => {
                 if state.requests.get(&serial).is_some_and(|request| request.publish_event(event)) {
                     state.requests.remove(&serial);

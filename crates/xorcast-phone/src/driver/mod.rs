@@ -76,7 +76,7 @@ impl Driver {
             ticket_cell: options.ticket_cell,
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
-            deadline: cluster.venue.deadline(),
+            deadline: cluster.venue.get_deadline(),
             tolerated_stall: std::time::Duration::from_secs_f64(cluster.venue.tolerated_stall_s),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,
@@ -86,11 +86,11 @@ impl Driver {
         };
         let machine = xorcast_phone_core::Phone::new(config, storage.clone());
         let ((radio, radio_queue), (origins, origin_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let [(urgent_jobs, urgent_queue), (seed_jobs, seed_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let [(urgent_jobs, urgent_queue), (offer_jobs, offer_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
         let credentials = Credentials::new(cluster.clone(), token.clone())?;
         let driver = Arc::new(Self {
-            delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, seed_jobs })),
+            delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, offer_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
             catalog: Catalog::open(&options, &storage, gateway.get_registry()).await,
             quota: Mutex::new(Quota { total_bytes: options.quota_bytes, poster_bytes: 0 }),
@@ -126,7 +126,7 @@ impl Driver {
         tasks.spawn(driver.clone().run_placement_timer());
         tasks.spawn(driver.clone().run_delivery_timer(cluster.get_emulated_rtt()));
         tasks.spawn(driver.clone().run_jobs(urgent_queue));
-        tasks.spawn(driver.clone().run_jobs(seed_queue));
+        tasks.spawn(driver.clone().run_jobs(offer_queue));
         tasks.spawn(driver.gateway.clone().serve(listener, driver.clone()));
         Ok(driver)
     }

@@ -156,7 +156,7 @@ impl Driver {
     pub(super) async fn run_scrubber(self: Arc<Self>) {
         loop {
             let (storage, started_at) = (self.storage.clone(), Instant::now());
-            run_blocking(move || storage.cache.scrub()).await;
+            run_blocking(move || storage.cache.scrub_pieces()).await;
             self.update_placement_state(|state, _| {
                 state.is_cache_verified = true;
                 self.retract_damaged_pieces(&mut state.machine);

@@ -12,7 +12,7 @@ use futures_util::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use xorcast_net::{get_timestamp, sleep_until};
-use xorcast_proto::{Geometry, MAX_SEEDS_PER_PHONE, Timestamp, fits_phone_size_limit};
+use xorcast_proto::{Geometry, MAX_OFFERS_PER_PHONE, Timestamp, fits_phone_size_limit};
 
 use crate::request::VersionData;
 use crate::urls::VersionKey;
@@ -155,7 +155,7 @@ impl Pins {
                 }
             }
             piece_counts.push(pin.version.size_bytes.div_ceil(self.piece_bytes) as u32);
-            piece_counts.len() <= MAX_SEEDS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied())
+            piece_counts.len() <= MAX_OFFERS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied())
         });
         entries.reverse();
         entries.iter().filter_map(Entry::get_expiry).min()

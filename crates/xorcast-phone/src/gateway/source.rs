@@ -29,17 +29,17 @@ pub(super) struct RouteContext {
     pub registry: Arc<Registry>,
     pub pins: Arc<Pins>,
     /// The latest request for each clip ID, which a player's probes, ranges and reconnections share while it is open.
-    shared_requests: Mutex<BTreeMap<String, Weak<RequestHandle>>>,
+    requests_by_clip: Mutex<BTreeMap<String, Weak<RequestHandle>>>,
 }
 
 impl RouteContext {
     pub fn new(source: impl ClipSource, registry: Arc<Registry>, pins: Arc<Pins>) -> Self {
-        Self { source: Box::new(source), registry, pins, shared_requests: Mutex::default() }
+        Self { source: Box::new(source), registry, pins, requests_by_clip: Mutex::default() }
     }
 
     /// Joins the clip's open download, or else waits for a new admission, which alone tells the current version.
     pub async fn request_current_version(&self, clip_id: &str) -> Result<(ClipVersion, VersionData), RequestError> {
-        let request = self.share_request(clip_id);
+        let request = self.find_or_open_request(clip_id);
         let (version, data) = (request.wait_for_acceptance().await?.clip, VersionData::Request(request));
         data.get_error().map_or(Ok((version, data)), Err)
     }
@@ -50,8 +50,8 @@ impl RouteContext {
         (request.method == Method::HEAD && catalog.is_synchronized()).then(|| catalog.find_current_version(clip_id))?
     }
 
-    fn share_request(&self, clip_id: &str) -> Arc<RequestHandle> {
-        let mut requests = self.shared_requests.lock();
+    fn find_or_open_request(&self, clip_id: &str) -> Arc<RequestHandle> {
+        let mut requests = self.requests_by_clip.lock();
         requests.retain(|_, request| request.strong_count() > 0);
         let is_outdated =
             |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_outdated(clip_id, &version));

@@ -229,7 +229,7 @@ impl Planner {
         let clip = &self.cell.clips[self.cell.requests[slot].clip];
         let count = clip.source_piece_count;
         Ok(Activation {
-            seed_piece_count: if clip.cached_supply < 2.0 { Clip::count_encoded_pieces(count) } else { count },
+            offer_piece_count: if clip.cached_supply < 2.0 { Clip::count_encoded_pieces(count) } else { count },
             admitted_deficit: self.cell.requests[slot].sum_deficits(),
         })
     }
@@ -260,7 +260,7 @@ impl Planner {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         if known_slot.is_none() {
-            self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.deadline();
+            self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.get_deadline();
         }
         self.handle_progress(now, slot, progress);
         if was_suspended || spec.deadline <= now {
@@ -269,7 +269,7 @@ impl Planner {
                 if self.check_request(now, view, slot, Occasion::Resumption).is_ok() {
                     break;
                 }
-                spec.deadline = start + self.cell.parameters.deadline().mul_f64(postponement);
+                spec.deadline = start + self.cell.parameters.get_deadline().mul_f64(postponement);
                 self.cell.postpone_request(slot, spec.deadline);
             }
         }

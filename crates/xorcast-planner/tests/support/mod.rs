@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use xorcast_admission::{ArrivalHistory, OriginLedger};
-use xorcast_placement::{ClipForecast, allocate, list_pieces};
+use xorcast_placement::{ClipForecast, allocate_storage, list_pieces};
 use xorcast_planner::{PlacementRecord, PlacementView, Planner, PlannerOutput, PlannerStatistics, RequestSpec, Tuning};
 use xorcast_proto::timing::{FRAME_LIFETIME, LEASE_DURATION, PROGRESS_INTERVAL, URGENT_PROGRESS_INTERVAL};
 use xorcast_proto::*;
@@ -166,7 +166,8 @@ impl MockCell {
             source_piece_count,
             forecast_weight,
         };
-        let allocation = allocate(&parameters, &(0..).zip(&forecast).map(create_forecast).collect::<Vec<_>>(), None);
+        let allocation =
+            allocate_storage(&parameters, &(0..).zip(&forecast).map(create_forecast).collect::<Vec<_>>(), None);
         let phone_count = parameters.phones_per_cell as usize;
         let mut placement = Placement {
             layouts: vec![None; clip_count as usize],
@@ -183,7 +184,7 @@ impl MockCell {
             }
         }
         let status =
-            PhoneStatus { cell: CellId(0), has_radio: true, is_sharing: false, decode_mb_s: 300, seeds: Vec::new() };
+            PhoneStatus { cell: CellId(0), has_radio: true, is_sharing: false, decode_mb_s: 300, offers: Vec::new() };
         let phone = MockPhone {
             status,
             is_crashed: false,
@@ -249,7 +250,7 @@ impl MockCell {
     pub fn request_clip(&mut self, phone: PhoneId, content: ContentId) -> bool {
         self.request_count += 1;
         let id = RequestId { phone, serial: RequestSerial(self.request_count) };
-        let deadline = self.now + self.parameters.deadline();
+        let deadline = self.now + self.parameters.get_deadline();
         let whole = Segment { source_piece_count: self.source_piece_count, start_time: Duration::ZERO };
         let spec = RequestSpec {
             id,
@@ -384,7 +385,7 @@ impl MockCell {
                 self.finished.push(download);
                 continue;
             }
-            let lag_s = download.measure_lag_s(self.now + STEP, self.parameters.deadline());
+            let lag_s = download.measure_lag_s(self.now + STEP, self.parameters.get_deadline());
             download.startup_s = download.startup_s.max(lag_s);
             if self.now >= download.report_at {
                 let is_urgent = download.spec.has_playback && lag_s > -1.0;
@@ -404,7 +405,7 @@ impl MockCell {
     fn offer_completed_clip(&mut self, phone: PhoneId, content: ContentId) {
         let piece_count = self.source_piece_count;
         (0..piece_count).for_each(|piece| self.get_held(phone, content).insert(piece as PieceIndex));
-        self.phones[phone.0 as usize].status.seeds.push(Seed { content, piece_count });
+        self.phones[phone.0 as usize].status.offers.push(ClipOffer { content, piece_count });
         self.send_status(phone.0 as usize);
     }
 

@@ -159,7 +159,7 @@ impl Cell {
     fn lock_current_state(&self) -> (MutexGuard<'_, CellState>, Timestamp) {
         let mut guard = self.lock_state();
         let (state, now) = (&mut *guard, get_timestamp());
-        state.bus.advance(now, &mut state.outboxes);
+        state.bus.advance_time(now, &mut state.outboxes);
         (guard, now)
     }
 

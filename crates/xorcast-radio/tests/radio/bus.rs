@@ -46,7 +46,7 @@ impl Fixture {
     }
 
     fn advance_to(&mut self, time_us: u64) -> Timestamp {
-        self.bus.advance(Timestamp(time_us), &mut self.log);
+        self.bus.advance_time(Timestamp(time_us), &mut self.log);
         Timestamp(time_us)
     }
 

@@ -144,7 +144,7 @@ impl Findings {
     }
 
     /// Records a violation of `rule` unless `is_satisfied`.
-    fn require(&mut self, is_satisfied: bool, promise: Promise, rule: &str, describe: impl FnOnce() -> String) {
+    fn check_rule(&mut self, is_satisfied: bool, promise: Promise, rule: &str, describe: impl FnOnce() -> String) {
         if is_satisfied {
             return;
         }

@@ -27,9 +27,9 @@ pub(super) fn check_placement(
                 ack.piece_count
             )
         };
-        findings.require(sequence >= ack.sequence, DurablePlacement, "placement_forgotten", describe);
+        findings.check_rule(sequence >= ack.sequence, DurablePlacement, "placement_forgotten", describe);
         let is_equal = sequence != ack.sequence || piece_count == ack.piece_count;
-        findings.require(is_equal, DurablePlacement, "placement_mismatch", describe);
+        findings.check_rule(is_equal, DurablePlacement, "placement_mismatch", describe);
     })?;
     findings.require_file(has_acks, PlacementAckRecord::FILE_NAME, &[DurablePlacement]);
     Ok(())

@@ -61,7 +61,7 @@ pub(super) fn check_seeks(
             let is_decided = request.decided_at_s.is_some_and(|decided_s| decided_s <= playable_at_s);
             time_s <= playable_at_s && (is_decided || request.finished_at_s.is_none())
         });
-        findings.require(is_valid, Promise::ConsistentRecords, "invalid_seek", || format!("{seek:?}"));
+        findings.check_rule(is_valid, Promise::ConsistentRecords, "invalid_seek", || format!("{seek:?}"));
         waits_s.extend(is_valid.then_some(playable_at_s - time_s));
     })?;
     Ok(waits_s)

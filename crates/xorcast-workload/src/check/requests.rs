@@ -56,7 +56,7 @@ pub(super) fn check_requests<'a>(
     let (version_records, progress) = (read_records(directory)?, read_progress(directory)?);
     let versions = check_versions(workload, &version_records, findings);
     let request_count = workload.list_requests().count();
-    findings.require(records.len() == request_count, NoSilentDrop, "request_count_mismatch", || {
+    findings.check_rule(records.len() == request_count, NoSilentDrop, "request_count_mismatch", || {
         format!("requests.csv has {} rows; events.csv has {request_count} requests", records.len())
     });
     // Keyed by phone and clip; a crash has no clip.
@@ -149,7 +149,7 @@ fn check_request(
     let mut is_played = record.outcome == Outcome::Completed && is_on_time;
     let mut require = |is_satisfied, promise, rule| {
         is_played &= is_satisfied;
-        findings.require(is_satisfied, promise, rule, || {
+        findings.check_rule(is_satisfied, promise, rule, || {
             let ending = record.finished_at_s.map(|time_s| format!(" at {time_s:.3} s")).unwrap_or_default();
             let (clip_id, outcome) = (&clip.id, record.outcome);
             let label = workload.phone_labels.get_label(phone_id);

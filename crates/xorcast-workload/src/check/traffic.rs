@@ -46,7 +46,7 @@ impl PhoneHistory {
         findings: &mut Findings,
     ) {
         let is_satisfied = is_permitted(&self.is_sharing);
-        findings.require(is_satisfied, Consent, rule, describe);
+        findings.check_rule(is_satisfied, Consent, rule, describe);
         if !is_satisfied && is_permitted(&self.is_confirmed_sharing) {
             findings.attribute_to_replay(Consent, rule);
         }
@@ -130,7 +130,7 @@ pub(crate) fn get_window_index(time_s: f64) -> i64 {
 
 fn check_window(rule: &str, source: &str, window_index: i64, byte_count: f64, mbit_s: f64, findings: &mut Findings) {
     let cap_bytes = to_bytes_per_second(mbit_s) * RATE_WINDOW_S;
-    findings.require(byte_count <= cap_bytes * RATE_TOLERANCE, RateCaps, rule, || {
+    findings.check_rule(byte_count <= cap_bytes * RATE_TOLERANCE, RateCaps, rule, || {
         let start_s = window_index as f64 * RATE_WINDOW_S;
         format!("{source} sent {byte_count} bytes in the {RATE_WINDOW_S} s from {start_s} s; the cap is {cap_bytes:.0}")
     });
@@ -151,7 +151,7 @@ fn check_origin(
     }
     figures.origin_sent_bytes = window_bytes.values().sum::<f64>() as u64;
     let (received, sent) = (figures.source_bytes.origin, figures.origin_sent_bytes);
-    findings.require(received <= sent, ConsistentRecords, "origin_bytes_not_sent", || {
+    findings.check_rule(received <= sent, ConsistentRecords, "origin_bytes_not_sent", || {
         format!("clients report {received} bytes from the origin, which sent {sent}")
     });
     Ok(())
@@ -176,7 +176,7 @@ fn check_bus(
         };
         let phone = history.phones.get(&sender);
         let is_present = phone.is_some_and(|phone| phone.is_present.get_value(first_frame_s));
-        findings.require(is_present, ConsistentRecords, "absent_sender", describe);
+        findings.check_rule(is_present, ConsistentRecords, "absent_sender", describe);
         if let Some(phone) = phone {
             let is_permitted = |is_sharing: &_| {
                 [first_frame_s, last_frame_s]
@@ -186,7 +186,7 @@ fn check_bus(
             phone.check_consent("opted_out_sender", is_permitted, describe, findings);
         }
         let has_valid_size = (1..=MAX_FRAME_BYTES as u32).contains(&max_frame_bytes);
-        findings.require(has_valid_size, RateCaps, "invalid_frame_size", describe);
+        findings.check_rule(has_valid_size, RateCaps, "invalid_frame_size", describe);
         *window_bytes.entry((cell, get_window_index(first_frame_s))).or_default() += sent_bytes as f64;
         let total_bytes = sender_bytes.entry(sender).or_default();
         *total_bytes = total_bytes.saturating_add(sent_bytes);
@@ -207,7 +207,7 @@ fn check_bus(
         ("xor_bytes_not_on_bus", figures.source_bytes.xor, xor_bytes),
         ("plain_bytes_not_on_bus", figures.source_bytes.plain, plain_bytes),
     ] {
-        findings.require(received as f64 <= delivered, ConsistentRecords, rule, || {
+        findings.check_rule(received as f64 <= delivered, ConsistentRecords, rule, || {
             format!("clients report {received} bytes; the bus delivered {delivered}")
         });
     }
@@ -232,7 +232,7 @@ fn check_orders(
             format!("the planner of cell {cell} ordered phone {label} to transmit at {time_s} s")
         };
         let Some(phone) = history.phones.get(&phone_id) else {
-            return findings.require(false, Consent, RULE, describe);
+            return findings.check_rule(false, Consent, RULE, describe);
         };
         let is_blocked = had_value(&phone.is_running, false, time_s, lease_s)
             || had_value(&history.is_replica_paused, true, time_s, message_delay_s)

@@ -29,7 +29,7 @@ pub(super) fn check_versions<'a>(
     let mut hashes = FxHashSet::default();
     for record in records {
         by_clip.entry((record.clip_id.as_str(), record.rendition)).or_default().push(record);
-        findings.require(hashes.insert(&record.hash), ConsistentRecords, "duplicate_hash", || describe(record));
+        findings.check_rule(hashes.insert(&record.hash), ConsistentRecords, "duplicate_hash", || describe(record));
     }
     let quorum_losses = list_quorum_losses(workload);
     let check_rendition = |(index, rendition): (usize, Rendition)| {
@@ -37,7 +37,7 @@ pub(super) fn check_versions<'a>(
         let times = if size_bytes > 0 { &expected_times[index][..] } else { &[] };
         let mut versions = by_clip.remove(&(clip.id.as_str(), rendition)).unwrap_or_default();
         versions.sort_by_key(|record| record.version);
-        findings.require(versions.len() == times.len(), ConsistentRecords, "version_count_mismatch", || {
+        findings.check_rule(versions.len() == times.len(), ConsistentRecords, "version_count_mismatch", || {
             format!(
                 "{:?} has {} versions in the rendition {rendition:?}; expected {}",
                 clip.id,
@@ -52,10 +52,11 @@ pub(super) fn check_versions<'a>(
                 true => "publish_delayed_by_quorum_loss",
                 false => "publish_time_mismatch",
             };
-            findings.require(is_within(time_s + MAX_PUBLISH_DELAY_S), ConsistentRecords, rule, || {
+            findings.check_rule(is_within(time_s + MAX_PUBLISH_DELAY_S), ConsistentRecords, rule, || {
                 format!("{} was due at {time_s} s and published at {published_s:.3} s", describe(record))
             });
-            findings.require(record.size_bytes == size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
+            findings
+                .check_rule(record.size_bytes == size_bytes, ConsistentRecords, "size_mismatch", || describe(record));
         }
         ((index, rendition), versions)
     };

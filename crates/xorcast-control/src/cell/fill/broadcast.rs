@@ -96,7 +96,7 @@ impl Broadcast {
     }
 
     /// Enters the next stage if it is due. Returns the outcome when the broadcast has ended.
-    pub fn advance(
+    pub fn advance_stage(
         &mut self,
         context: &mut Context,
         sharers: &Sharers,

@@ -177,7 +177,7 @@ impl FillScheduler {
     fn advance_broadcasts(&mut self, context: &mut Context, sharers: &Sharers) {
         let Self { broadcasts, demands, relays, pacer, backoffs, next_selection_at, .. } = self;
         broadcasts.retain_mut(|broadcast| {
-            let Some(outcome) = broadcast.advance(context, sharers, demands, relays, pacer) else { return true };
+            let Some(outcome) = broadcast.advance_stage(context, sharers, demands, relays, pacer) else { return true };
             let content = broadcast.content;
             relays.release_content(content, outcome == Outcome::Stalled);
             let delay = backoffs.get(&content).map_or(BACKOFF_RANGE.0, |last| (last.delay * 2).min(BACKOFF_RANGE.1));

@@ -20,7 +20,7 @@ const CLIP_COUNT: u64 = 9;
 fn scrub_cache(cluster: &LocalCluster) -> Result<Vec<Holding>> {
     let piece_bytes = cluster.setup.config.venue.geometry.piece_bytes() as usize;
     let cache = PieceCache::open(&cluster.phone_launcher.get_data_directory(PHONE), piece_bytes)?;
-    cache.scrub();
+    cache.scrub_pieces();
     Ok(cache.list_holdings())
 }
 

@@ -139,7 +139,7 @@ async fn download_survives_a_change_of_interface() -> Result<()> {
         let event = phone.wait_for_event(|event| matches!(event, Event::Completed { .. })).await?;
         println!("has_radio {has_radio}: after {:.2?}, {event:?}", requested_at.elapsed());
         let Event::Completed { url, sources, .. } = event else { unreachable!() };
-        assert!(requested_at.elapsed() < config.venue.deadline());
+        assert!(requested_at.elapsed() < config.venue.get_deadline());
         assert_eq!(sources.plain > CLIP_BYTES as u64 / 4, has_radio, "{sources:?}");
         assert!(device.run_script(&format!("curl --fail --silent {url}")).await? == content);
         device.run_script(&format!("ip link delete wlan{}", number + 1)).await?;
