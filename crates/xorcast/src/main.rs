@@ -9,6 +9,7 @@ mod harness_command;
 mod logging;
 mod replay_command;
 mod server_command;
+mod stress;
 mod wait_arguments;
 
 mod commands {
@@ -133,7 +134,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            error.downcast_ref().map_or(ExitCode::FAILURE, stress::StressError::get_exit_code)
         }
     }
 }

@@ -2,11 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
-use clap::{ArgMatches, FromArgMatches, ValueEnum};
-use rayon::prelude::*;
-use xorcast_sim::{has_schedule_failed, simulate_schedule};
-use xorcast_workload::{FaultKind, Figures, GeneratorOptions, Preset, generate_workload};
+use clap::{ArgMatches, FromArgMatches};
+use xorcast_workload::{FaultKind, GeneratorOptions, Preset, generate_workload};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,6 +26,9 @@ enum Command {
         overrides: GeneratorOverrides,
     },
     /// Simulate seeded random fault schedules in a small venue, and list the ones that break a promise.
+    ///
+    /// The exit status is 1 if a schedule is FAILED. It is 3 if none is, but one is OUTSIDE: each of its late requests
+    /// met a fault beyond the envelope.
     Stress {
         /// The number of schedules. Their seeds are consecutive, from --seed or 1.
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -99,49 +99,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 (_, true) => Preset::RandomPauses,
                 _ => preset,
             };
-            run_schedules(count, preset, brief, &overrides.0)
+            crate::stress::run_schedules(count, preset, brief, &overrides.0)
         }
     }
-}
-
-fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &ArgMatches) -> anyhow::Result<()> {
-    let preset_value = preset.to_possible_value().expect("every preset has a name");
-    let (preset_name, is_inside_envelope) = (preset_value.get_name(), preset != Preset::RandomExcessive);
-    let progress = indicatif::ProgressBar::new(count.into());
-    let run_schedule = |seed| {
-        let mut options = GeneratorOptions::from_seeded_preset(preset, seed);
-        options.update_from_arg_matches(overrides)?;
-        let report = simulate_schedule(&GeneratorOptions { seed, ..options })
-            .with_context(|| format!("--preset {preset_name} --seed {seed}"))?;
-        let has_failed = has_schedule_failed(&report, is_inside_envelope && report.get_envelope_excess().is_none());
-        let is_outside = !has_failed && has_schedule_failed(&report, is_inside_envelope);
-        if has_failed || is_outside {
-            let (label, summary) = (if has_failed { "FAILED" } else { "OUTSIDE" }, report.summarize_violations());
-            let details = if is_brief || is_outside { String::new() } else { format!("\n{report}\n") };
-            progress.suspend(|| println!("{label}: --preset {preset_name} --seed {seed}: {summary}{details}"));
-        }
-        progress.inc(1);
-        anyhow::Ok((has_failed, is_outside, report.figures))
-    };
-    // Unlike a parallel range, a bridge starts no second schedule on a thread that waits inside a simulation.
-    let seeds = (*overrides.get_one("seed").unwrap_or(&1)..=u64::MAX).take(count as usize).par_bridge();
-    let results = seeds.map(run_schedule).collect::<anyhow::Result<Vec<_>>>()?;
-    progress.finish_and_clear();
-    let compute_mean = |get_share: fn(&Figures) -> f64| {
-        100.0 * results.iter().map(|(.., figures)| get_share(figures)).sum::<f64>() / f64::from(count)
-    };
-    println!(
-        "Mean shares: {:.2}% served, {:.2}% played, {:.2}% started within 1 s",
-        compute_mean(|figures| figures.served_share),
-        compute_mean(|figures| figures.played_share),
-        compute_mean(|figures| figures.started_share)
-    );
-    let outside_count = results.iter().filter(|(_, is_outside, _)| *is_outside).count();
-    if outside_count > 0 {
-        println!("{outside_count} of {count} schedules have late requests outside the envelope");
-    }
-    let failure_count = results.iter().filter(|(has_failed, ..)| *has_failed).count();
-    anyhow::ensure!(failure_count == 0, "{failure_count} of {count} schedules failed");
-    println!("All {count} schedules passed");
-    Ok(())
 }

@@ -15,6 +15,7 @@ mod phone;
 mod placement_durability;
 mod run_command;
 mod shell;
+mod stress;
 mod upgrade;
 mod video_playback;
 
