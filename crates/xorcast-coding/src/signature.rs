@@ -109,6 +109,10 @@ impl VerifyingKey {
         Self { previous: None, ..self }
     }
 
+    pub fn get_previous_key(&self) -> Option<Self> {
+        Self::from_bytes(self.previous?).ok()
+    }
+
     pub fn accepts_signer(&self, signer: &SigningKey) -> bool {
         [Some(self.to_bytes()), self.previous].contains(&Some(signer.verifying_key().to_bytes()))
     }

@@ -20,6 +20,8 @@ pub struct ControlConfig {
     pub signing_key: SigningKey,
     /// Verifies acceptances. During a rotation, other replicas sign with another key.
     pub verifying_key: VerifyingKey,
+    /// An acceptance that one of these has signed is renewed, but authorizes nothing itself.
+    pub retired_keys: Vec<VerifyingKey>,
     /// The key of all replicas for the tags of an [`crate::AnonymousReport`]. A rotation keeps it.
     pub report_key: SigningKey,
 }

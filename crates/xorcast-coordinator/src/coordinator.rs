@@ -119,6 +119,7 @@ impl Coordinator {
                 replica_count: replica_count as u8,
                 signing_key: secrets.signing_key.clone(),
                 verifying_key: config.trust.coordinator_key,
+                retired_keys: config.trust.retired_coordinator_keys.clone(),
                 report_key: secrets.get_report_key().clone(),
             }),
             venue: Arc::default(),

@@ -24,7 +24,7 @@ pub enum PhoneError {
     /// The clip or its manifest cannot be verified.
     #[error("{detail}")]
     Verification { detail: String },
-    /// The token has expired or was revoked, or the acceptance expired while the app was suspended.
+    /// No replica accepts the phone. An accepted request ends this way only if its token is revoked.
     #[error("{detail}")]
     Unauthorized { detail: String },
     #[error("the phone has stopped")]
@@ -60,9 +60,7 @@ impl From<RequestError> for PhoneError {
             RequestError::Refused { reason, .. } => Self::Refused { reason, retry_after: error.get_retry_delay() },
             RequestError::Cancelled => Self::Cancelled,
             RequestError::Failed(DownloadError::Storage(_)) => Self::Storage { detail: error.to_string() },
-            RequestError::Unauthorized(_) | RequestError::Failed(DownloadError::AcceptanceExpired) => {
-                Self::Unauthorized { detail: error.to_string() }
-            }
+            RequestError::Unauthorized(_) => Self::Unauthorized { detail: error.to_string() },
             RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
             RequestError::Stopped => Self::Stopped,
         }

@@ -8,7 +8,7 @@ use xorcast_phone::{Battery, CellId, SharingLimits};
 use crate::catalog::Catalog;
 use crate::error::PhoneError;
 use crate::request::{Clip, ClipRequest, ClipStream};
-use crate::types::{PhoneOptions, Status};
+use crate::types::{PhoneOptions, Status, parse_cluster_config};
 use crate::{run_final_task, run_task};
 
 /// A running phone. Destroying it stops the phone.
@@ -44,6 +44,13 @@ impl Phone {
         let mut receiver = self.call_phone(|phone| phone.watch_status())?;
         let status = receiver.wait_for(|status| Status::from(status.clone()) != previous).await;
         status.map(|status| status.clone().into()).map_err(|_| PhoneError::Stopped)
+    }
+
+    /// Replaces the configuration and the token after a `Status.rejection`. Accepted requests then continue.
+    pub fn update_credentials(&self, cluster_config: &str, token: &str) -> Result<(), PhoneError> {
+        let cluster = parse_cluster_config(cluster_config)?;
+        let result = self.call_phone(|phone| phone.update_credentials(cluster, token.into()))?;
+        result.map_err(|error| PhoneError::InvalidOptions { detail: error.to_string() })
     }
 
     /// Returns the gateway's base URL. It contains a secret that changes at each start.

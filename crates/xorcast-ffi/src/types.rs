@@ -38,13 +38,17 @@ fn parse_option<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, P
     text.parse().map_err(|error| PhoneError::InvalidOptions { detail: format!("{name} is {text:?}: {error}") })
 }
 
+pub(crate) fn parse_cluster_config(text: &str) -> Result<ClusterConfig, PhoneError> {
+    ClusterConfig::parse(text)
+        .map_err(|error| PhoneError::InvalidOptions { detail: format!("cluster_config: {error}") })
+}
+
 impl TryFrom<PhoneOptions> for xorcast_phone::PhoneOptions {
     type Error = PhoneError;
 
     fn try_from(options: PhoneOptions) -> Result<Self, PhoneError> {
         let PhoneOptions { cluster_config, token, data_directory, ticket_cell, quota_bytes, radio } = options;
-        let cluster = ClusterConfig::parse(&cluster_config)
-            .map_err(|error| PhoneError::InvalidOptions { detail: format!("cluster_config: {error}") })?;
+        let cluster = parse_cluster_config(&cluster_config)?;
         let radio = match radio {
             Radio::Disabled => RadioBackEnd::None,
             Radio::Bus => RadioBackEnd::Bus,

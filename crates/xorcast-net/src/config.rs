@@ -80,6 +80,9 @@ pub struct TrustAnchors {
     pub origin_key: VerifyingKey,
     /// Verifies what coordinators sign: acceptances and grants.
     pub coordinator_key: VerifyingKey,
+    /// They identify the version of a request that has outlasted its key, so that its acceptance can be renewed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_coordinator_keys: Vec<VerifyingKey>,
     /// Verifies tokens.
     pub token_key: VerifyingKey,
     /// The certificate of the cluster's certificate authority, in PEM. During a rotation, the previous one follows.

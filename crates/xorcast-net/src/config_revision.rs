@@ -23,11 +23,12 @@ impl ClusterConfig {
     /// Addresses are not compared, because a node can reach another through a proxy.
     pub fn describe_differences(&self, other: &Self, other_name: &str) -> Option<String> {
         let (own_settings, other_settings) = (self.list_replicated_settings(), other.list_replicated_settings());
-        let describe_setting = |(key, own_value): (&String, &String)| match &other_settings[key] {
-            other_value if other_value == own_value => None,
-            _ if key.starts_with("trust.") => Some(format!("`{key}` is another one in {other_name}")),
-            other_value => Some(format!("`{key}` is {own_value}, but {other_value} in {other_name}")),
-        };
+        let describe_setting =
+            |(key, own_value): (&String, &String)| match other_settings.get(key).map_or("absent", String::as_str) {
+                other_value if other_value == own_value => None,
+                _ if key.starts_with("trust.") => Some(format!("`{key}` is another one in {other_name}")),
+                other_value => Some(format!("`{key}` is {own_value}, but {other_value} in {other_name}")),
+            };
         let differences: Vec<_> = own_settings.iter().filter_map(describe_setting).collect();
         (!differences.is_empty()).then(|| differences.join("; "))
     }

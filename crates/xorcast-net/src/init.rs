@@ -109,6 +109,7 @@ impl ClusterSetup {
             cluster_id: None,
             origin_key: origin.signing_key.verifying_key(),
             coordinator_key: coordinator.signing_key.verifying_key(),
+            retired_coordinator_keys: Vec::new(),
             token_key: coordinator.token_key.verifying_key(),
             ca_certificate: authority.certificate.clone(),
         };

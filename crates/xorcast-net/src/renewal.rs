@@ -26,6 +26,11 @@ impl TrustAnchors {
             cluster_id: self.cluster_id.clone(),
             origin_key: self.origin_key.without_previous_key(),
             coordinator_key: self.coordinator_key.without_previous_key(),
+            retired_coordinator_keys: [
+                &self.retired_coordinator_keys[..],
+                self.coordinator_key.get_previous_key().as_slice(),
+            ]
+            .concat(),
             token_key: self.token_key.without_previous_key(),
             ca_certificate,
         }
@@ -42,6 +47,7 @@ impl ClusterSetup {
             cluster_id: Some(config.get_cluster_id()),
             origin_key: next.origin_key.with_previous_key(previous.origin_key),
             coordinator_key: next.coordinator_key.with_previous_key(previous.coordinator_key),
+            retired_coordinator_keys: previous.retired_coordinator_keys,
             token_key: next.token_key.with_previous_key(previous.token_key),
             ca_certificate: next.ca_certificate + &previous.ca_certificate,
         };

@@ -151,8 +151,6 @@ pub enum DownloadError {
     Storage(Arc<io::Error>),
     #[error("verified symbols did not give the published hash in {attempt_count} attempts; the storage is faulty")]
     RepeatedHashMismatch { attempt_count: u32 },
-    #[error("the acceptance expired while the phone was suspended or offline; request the clip again")]
-    AcceptanceExpired,
 }
 
 impl From<io::Error> for DownloadError {

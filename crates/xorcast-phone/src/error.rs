@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use xorcast_net::{ConfigError, Rejection, TokenError};
 use xorcast_phone_core::DownloadError;
-use xorcast_proto::{CellId, RefusalReason};
+use xorcast_proto::{CellId, PhoneId, RefusalReason};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -28,6 +28,19 @@ pub enum StartError {
     Radio(io::Error),
 }
 
+/// The phone keeps its previous configuration and token.
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("invalid phone token: {0}")]
+    Token(#[from] TokenError),
+    #[error("the token is for phone {actual}; expected one for phone {expected}")]
+    OtherPhone { expected: PhoneId, actual: PhoneId },
+    #[error("the configuration belongs to another cluster; restart the phone to change the cluster")]
+    OtherCluster,
+}
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RequestError {
     /// The request was never accepted.
@@ -37,7 +50,7 @@ pub enum RequestError {
     Cancelled,
     #[error(transparent)]
     Failed(#[from] DownloadError),
-    /// No replica accepts the phone, for example because its token has expired or was revoked.
+    /// No replica accepts the phone. An accepted request ends this way only if its token is revoked.
     #[error("the coordinators refuse this phone: {0}")]
     Unauthorized(Rejection),
     #[error("the phone has stopped")]

@@ -36,7 +36,7 @@ mod urls;
 pub use buffer::create_buffer;
 pub use cache::damage_cache;
 pub use catalog::{Catalog, CatalogClip, CatalogEvent, CatalogEvents, CatalogRendition, Poster, PosterError};
-pub use error::{FillError, InvalidOrigin, RequestError, StartError};
+pub use error::{CredentialError, FillError, InvalidOrigin, RequestError, StartError};
 pub use options::{PhoneOptions, PlacementRecord, RadioBackEnd};
 pub use phone::Phone;
 pub use request::{Clip, ClipRequest, ClipStream};

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use xorcast_net::Token;
 use xorcast_proto::{Holding, RefusalReason, Rendition, RequestSerial, Role, SourceBytes};
 
 /// Names a request in commands and events. The client chooses it.
@@ -28,6 +29,8 @@ pub enum Command {
     Seek { tag: RequestTag, position_ms: u64 },
     /// See [`crate::Phone::prefetch_clip`].
     Prefetch { clip_id: String },
+    /// See [`crate::Phone::update_credentials`]. `cluster_config` is the text of `cluster.toml`.
+    UpdateCredentials { cluster_config: String, token: Token },
     /// Answered by `ConsentChanged`.
     SetConsent { is_sharing: bool },
     /// Allows or forbids storing pieces, and changes `--fill-fraction`. It lasts until the phone restarts.

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::get_timestamp;
+use xorcast_net::{ClusterConfig, Token, get_timestamp};
 use xorcast_phone_core::Battery;
 use xorcast_proto::CellId;
 
 use crate::driver::Driver;
-use crate::{Catalog, Clip, ClipRequest, InvalidOrigin, PhoneOptions, RequestError, SharingLimits, StartError, Status};
+use crate::{
+    Catalog, Clip, ClipRequest, CredentialError, InvalidOrigin, PhoneOptions, RequestError, SharingLimits, StartError,
+    Status,
+};
 
 /// A running phone. Dropping it stops the phone.
 pub struct Phone {
@@ -49,6 +52,12 @@ impl Phone {
 
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.driver.status.subscribe()
+    }
+
+    /// Replaces the configuration and the token after a [`Status::rejection`]. Accepted requests then continue.
+    /// `token` must be for the same phone. Pass both to the next [`Self::start`] too.
+    pub fn update_credentials(&self, cluster: ClusterConfig, token: Token) -> Result<(), CredentialError> {
+        self.driver.update_credentials(cluster, token)
     }
 
     /// Returns the gateway's base URL. It contains a secret that changes at each start.

@@ -74,6 +74,7 @@ impl<'a> Coordinator<'a> {
                 report_key: signing_key.clone(),
                 signing_key,
                 verifying_key: context.coordinator_public_key,
+                retired_keys: Vec::new(),
             })
         };
         let view = ClusterView {

@@ -6,6 +6,7 @@
 use xorcast_proto::{Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed};
 
 use super::context::Context;
+use super::renewal::renew_acceptance;
 use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, build_request_spec, get_request_range};
 
 /// One planner takes over or reschedules one request at most this often. A takeover resets the planner's limit on the
@@ -33,10 +34,17 @@ impl OpenRequests {
         was_suspended: bool,
     ) -> bool {
         let Acceptance { request: id, content, encoding_hash, .. } = acceptance.payload;
-        let Some(version) = context.state.get_version(content) else { return false };
-        if id.phone != phone || xorcast_coding::hash_encoding(&version.manifest.payload) != encoding_hash {
+        if id.phone != phone {
             return false;
         }
+        let version = context.state.get_version(content);
+        let Some(version) =
+            version.filter(|known| xorcast_coding::hash_encoding(&known.manifest.payload) == encoding_hash)
+        else {
+            // The origins keep a version for longer than the catalog does.
+            renew_acceptance(context, &acceptance);
+            return false;
+        };
         // A later deadline for the same version is a `Rescheduled` that the phone has not received yet.
         let is_known = self.planner.has_request(id)
             && self.active_requests.get(&id).is_some_and(|request| {
@@ -54,7 +62,8 @@ impl OpenRequests {
         let has_new_allowance = !is_known && !self.planner.is_returning(context.now, id);
         if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
-                return false;
+                return renew_acceptance(context, &acceptance)
+                    .is_some_and(|renewed| self.handle_resume(context, phone, renewed, progress, true));
             }
             // Two planners can both have admitted the request. The acceptance that the phone took prevails.
             self.pending_requests.remove(&id);

@@ -46,6 +46,10 @@ pub struct Cluster {
     outputs: [Vec<Output>; 3],
 }
 
+pub fn create_retired_key() -> SigningKey {
+    SigningKey::from_secret_bytes([0xfd; 32])
+}
+
 pub fn create_previous_key() -> SigningKey {
     SigningKey::from_secret_bytes([0xfe; 32])
 }
@@ -96,6 +100,7 @@ impl Cluster {
             replica_count: 3,
             signing_key: create_signing_key(),
             report_key: create_signing_key(),
+            retired_keys: vec![create_retired_key().verifying_key()],
             verifying_key: create_signing_key()
                 .verifying_key()
                 .with_previous_key(create_previous_key().verifying_key()),

@@ -10,7 +10,7 @@ use super::Phone;
 use super::seeks::SEEK_RETRY_DELAY;
 use crate::download::Download;
 use crate::fetcher::{Fetch, Purpose};
-use crate::{DownloadError, OriginIndex, Output};
+use crate::{OriginIndex, Output};
 
 /// A grant that arrives while this many fetches are open ends at once, with no pieces.
 const MAX_OPEN_FETCHES: usize = 256;
@@ -30,11 +30,13 @@ impl Phone {
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
             OriginResponse::BlockHashes { hashes, .. } => self.receive_block_hashes(index, hashes),
             OriginResponse::Rejected { reason: FetchRejection::Unavailable | FetchRejection::UnknownClip, .. } => false,
-            // An acceptance also expires with the retirement of its key.
+            // The acceptance has expired, or its key has been retired. A planner answers a `Resume` with a new one.
             OriginResponse::Rejected { reason: FetchRejection::Expired | FetchRejection::Unauthorized, .. }
                 if purpose == Purpose::Own =>
             {
-                self.fail_requests(now, content, DownloadError::AcceptanceExpired, outputs);
+                let ended = self.fetcher.remove_fetch(index);
+                self.end_fetches(now, [ended], outputs);
+                self.schedule_resume(content);
                 true
             }
             _ => {

@@ -54,6 +54,7 @@ pub(super) struct ProgressState {
     /// The time of the first periodic report since the last acknowledgement or `Resume`.
     unacknowledged_since: Option<Timestamp>,
     is_piece_set_requested: bool,
+    is_resume_due: bool,
 }
 
 impl ProgressState {
@@ -65,6 +66,7 @@ impl ProgressState {
             stalled_time: Duration::ZERO,
             unacknowledged_since: None,
             is_piece_set_requested: false,
+            is_resume_due: false,
         }
     }
 }
@@ -92,7 +94,8 @@ impl Phone {
                 download.is_fetch_delayed = false;
                 download.permit_audits(false);
             }
-            if now - *request.progress.unacknowledged_since.get_or_insert(now) >= ACKNOWLEDGEMENT_TIMEOUT {
+            let unacknowledged_time = now - *request.progress.unacknowledged_since.get_or_insert(now);
+            if unacknowledged_time >= ACKNOWLEDGEMENT_TIMEOUT || request.progress.is_resume_due {
                 self.send_resume(now, index, outputs);
             } else {
                 self.send_progress(now, index, outputs);
@@ -104,6 +107,12 @@ impl Phone {
     pub(super) fn schedule_piece_set_report(&mut self, content: ContentId) {
         let requests = self.accepted_requests.iter_mut().filter(|request| request.content == content);
         requests.for_each(|request| request.progress.is_piece_set_requested = true);
+    }
+
+    /// Makes the next periodic report of each request for `content` a `Resume`.
+    pub(super) fn schedule_resume(&mut self, content: ContentId) {
+        let requests = self.accepted_requests.iter_mut().filter(|request| request.content == content);
+        requests.for_each(|request| request.progress.is_resume_due = true);
     }
 
     /// Reports the progress of each request for `content` at once.
@@ -145,7 +154,7 @@ impl Phone {
         self.detect_suspension(now, index);
         let request = &mut self.accepted_requests[index];
         request.progress.frames = FrameCounter::default();
-        request.progress.unacknowledged_since = None;
+        (request.progress.unacknowledged_since, request.progress.is_resume_due) = (None, false);
         request.progress.is_piece_set_requested = true;
         let (acceptance, was_suspended) =
             (request.acceptance.clone(), now < request.progress.suspension_reported_until);

@@ -124,15 +124,38 @@ fn accepted_request_finishes_after_an_outage_of_every_server() {
 }
 
 #[test]
-fn expired_or_retired_acceptance_fails_its_request() {
+fn request_with_an_expired_or_retired_acceptance_completes_with_the_renewed_one() {
+    use xorcast_proto::{Acceptance, CoordinatorMessage, PhoneMessage, RefusalReason};
     for reason in [FetchRejection::Expired, FetchRejection::Unauthorized] {
-        use xorcast_phone_core::{DownloadError::AcceptanceExpired, RequestEvent::Failed};
         let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
         fixture.start_download(1, &clip);
         fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
-        let id = fixture.take_fetch().id;
-        fixture.send_response(0, OriginResponse::Rejected { id, reason });
-        assert!(matches!(fixture.log.events.last(), Some((1, Failed(AcceptanceExpired)))));
+        for _ in 0..3 {
+            let id = fixture.take_fetch().id;
+            fixture.log.messages.clear();
+            fixture.send_response(0, OriginResponse::Rejected { id, reason });
+            fixture.advance_time(PROGRESS_INTERVAL);
+            assert!(fixture.log.messages.iter().any(|(_, message)| matches!(message, PhoneMessage::Resume { .. })));
+        }
+        fixture.log.fetches.clear();
+        let acceptance = clip.build_accepted(1).acceptance.payload;
+        let renewed = Acceptance { deadline: acceptance.deadline + DEADLINE, ..acceptance };
+        let renewed = xorcast_coding::SigningKey::generate().sign(renewed);
+        fixture.send_message(0, CoordinatorMessage::Rescheduled(Box::new(renewed.clone())));
+        fixture.advance_time(DEADLINE);
+        let is_renewed =
+            |message: &_| matches!(message, PhoneMessage::Resume { acceptance, .. } if **acceptance == renewed);
+        fixture.send_message(
+            0,
+            CoordinatorMessage::Refused {
+                serial: acceptance.request.serial,
+                reason: RefusalReason::Unavailable,
+                retry_after: DEADLINE,
+            },
+        );
+        assert!(fixture.log.messages.iter().any(|(_, message)| is_renewed(message)));
+        fixture.serve_fetch(&clip);
+        assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 0.0]);
     }
 }
 

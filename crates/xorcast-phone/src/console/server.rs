@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use crate::messages::{Command, Event, RequestTag, encode_line};
 use crate::request::RequestHandle;
 use crate::request_events::report_request;
-use crate::{Clip, ClipRequest, FillProgress, Phone, PlacementRecord, Status};
+use crate::{Clip, ClipRequest, ClusterConfig, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 /// When this many events wait for the parent to read, the console stops reading commands.
@@ -117,6 +117,11 @@ impl Interpreter<'_> {
                 if let Some(request) = self.requests.get(&tag).and_then(Weak::upgrade) {
                     request.seek_to(Duration::from_millis(position_ms));
                 }
+            }
+            Command::UpdateCredentials { cluster_config, token } => {
+                let cluster =
+                    ClusterConfig::parse(&cluster_config).map_err(|error| format!("cluster_config: {error}"))?;
+                self.phone.update_credentials(cluster, token).map_err(|error| error.to_string())?;
             }
             Command::Prefetch { clip_id } => self.phone.prefetch_clip(&clip_id),
             Command::SetConsent { is_sharing } => {

@@ -7,8 +7,8 @@ use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, repl
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
-use crate::PhoneOptions;
 use crate::files::run_blocking;
+use crate::{CredentialError, PhoneOptions};
 
 const RENEWED_TOKEN_FILE: &str = "renewed-token";
 
@@ -57,12 +57,40 @@ impl Driver {
 
     /// The update is in effect before the connection's next message is read.
     pub(super) fn handle_config_update(&self, update: ConfigUpdate) -> Result<(), ConfigError> {
-        let offered = ClusterConfig::parse(&update.config)?;
+        let renewed_token = update.renewed_token.as_deref().map(Token::from);
+        self.replace_credentials(ClusterConfig::parse(&update.config)?, |cluster, token| {
+            select_token(cluster, token, renewed_token)
+        })
+    }
+
+    /// Takes the app's `token`, and its `cluster` if that is later than the phone's, and connects with them at once.
+    pub fn update_credentials(&self, cluster: ClusterConfig, token: Token) -> Result<(), CredentialError> {
+        let current = self.get_credentials();
+        let get_phone = |token: &Token| token.read_unverified_claims()?.require_phone();
+        let (expected, actual) = (get_phone(&current.token)?, get_phone(&token)?);
+        if actual != expected {
+            return Err(CredentialError::OtherPhone { expected, actual });
+        }
+        if cluster.get_cluster_id() != current.cluster.get_cluster_id() {
+            return Err(CredentialError::OtherCluster);
+        }
+        self.replace_credentials(cluster, |cluster, current| select_token(cluster, &token, Some(current.clone())))?;
+        self.update_status(|status| status.rejection = None);
+        self.network_changes.send_replace(());
+        Ok(())
+    }
+
+    /// `choose_token` gets the later one of `offered` and the phone's configuration, and the phone's token.
+    fn replace_credentials(
+        &self,
+        offered: ClusterConfig,
+        choose_token: impl FnOnce(&ClusterConfig, &Token) -> Token,
+    ) -> Result<(), ConfigError> {
         // The lock orders the updates of several replicas.
         self.update_delivery(|delivery, _, _| {
             let current = self.get_credentials();
             let cluster = if current.cluster.is_superseded_by(&offered) { offered } else { current.cluster.clone() };
-            let token = select_token(&cluster, &current.token, update.renewed_token.as_deref().map(Token::from));
+            let token = choose_token(&cluster, &current.token);
             if cluster.revision > current.cluster.revision || token != current.token {
                 let credentials = Credentials::new(cluster, token)?;
                 let ClusterConfig { venue, origins, trust, .. } = &credentials.cluster;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::get_timestamp;
+use xorcast_net::{Rejection, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{OriginRequest, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::RadioCommand;
@@ -141,22 +141,27 @@ impl Driver {
         self.update_delivery(|delivery, now, outputs| delivery.prefetch_clip(now, clip_id.to_owned(), outputs));
     }
 
-    fn fail_requests(&self, error: RequestError) {
-        let serials: Vec<_> = self.delivery.lock().requests.keys().copied().collect();
-        serials.into_iter().for_each(|serial| self.cancel_request(serial, error.clone()));
+    fn fail_requests(&self, error: RequestError, is_affected: impl Fn(&RequestPublisher) -> bool) {
+        self.update_delivery_state(|state, now| {
+            for (serial, request) in state.requests.extract_if(.., |_, request| is_affected(request)) {
+                state.machine.cancel_request(now, serial, &mut state.outputs);
+                request.publish_error(error.clone());
+            }
+        });
     }
 
-    /// The origins refuse such a phone too, so its requests would wait forever.
+    /// Accepted requests wait for [`Self::update_credentials`], unless the operator has revoked the token.
     pub(super) fn fail_requests_if_rejected(&self) {
         let Status { rejection: Some(rejection), connected_replica_count: 0, .. } = *self.status.borrow() else {
             return;
         };
-        self.fail_requests(RequestError::Unauthorized(rejection));
+        let is_revoked = rejection == Rejection::Token(TokenError::Revoked);
+        self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
     }
 
     /// Tells the planner that the phone neither receives nor transmits any longer.
     pub fn close_requests(&self) {
-        self.fail_requests(RequestError::Stopped);
+        self.fail_requests(RequestError::Stopped, |_| true);
         self.update_delivery(|delivery, now, outputs| delivery.set_consent(now, false, outputs));
     }
 

@@ -57,6 +57,10 @@ impl RequestPublisher {
         self.state.borrow().result.is_some()
     }
 
+    pub(crate) fn is_accepted(&self) -> bool {
+        self.state.borrow().acceptance.is_some()
+    }
+
     pub fn publish_error(&self, error: RequestError) {
         self.state.send_modify(|state| state.result = Some(Err(error)));
     }

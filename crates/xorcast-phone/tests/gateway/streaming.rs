@@ -57,7 +57,7 @@ async fn failed_download_ends_each_reader_with_an_error() {
     let (response, download) = (send_request(Method::GET, &stream.url, &[]).await, source.take_download());
     publish_prefix(&download, TRAILER_BYTES + 5000);
     assert_eq!(stream.read_bytes(4000, 2000).await.unwrap(), generate_content()[4000..5000]);
-    download.publisher.publish_event(RequestEvent::Failed(DownloadError::AcceptanceExpired));
+    download.publisher.publish_event(RequestEvent::Failed(DownloadError::RepeatedHashMismatch { attempt_count: 3 }));
     assert!(response.bytes().await.is_err());
     assert!(stream.read_bytes(5000, 1).await.is_err());
     assert_eq!(send_request(Method::GET, &stream.url, &[]).await.status(), 502);

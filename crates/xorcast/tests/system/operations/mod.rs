@@ -1,6 +1,7 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
 mod access;
+mod renewal;
 mod safe_changes;
 mod under_load;
 
