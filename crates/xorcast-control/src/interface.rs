@@ -107,7 +107,7 @@ pub struct OwnershipView {
     /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
     /// One that has phones takes precedence over one that has none.
     pub peer_planner: Option<PlannerSummary>,
-    /// Heartbeats are delayed, so late replies to phones do not show that a planner has failed.
+    /// Heartbeats are delayed or the peer planner's replica is overloaded, so late replies to phones do not show that a planner has failed.
     pub is_congested: bool,
 }
 
@@ -117,7 +117,7 @@ pub struct PlannerSummary {
     pub epoch: Epoch,
     pub phone_count: u32,
     pub has_open_requests: bool,
-    /// Phones have just answered the planner, or overload explains why they have not.
+    /// Phones have just answered the planner.
     pub is_answered: bool,
     /// The replica is unavailable, and waits for a successor.
     pub is_leaving: bool,
@@ -147,6 +147,8 @@ pub enum ReplicaInput {
         cell: CellId,
         summary: Option<PlannerSummary>,
     },
+    /// The replica's planners make progress, but late.
+    Overloaded,
     Optimized(Box<crate::AllocationUpdate>),
     OriginReport(xorcast_api::OriginReport),
 }
@@ -163,6 +165,8 @@ pub struct Heartbeat {
     /// Among the sender and the replicas that it reaches, those that are available and reach a majority.
     pub(crate) eligible_replicas: Vec<ReplicaIndex>,
     pub(crate) is_leader: bool,
+    /// The sender has recently had a [`ReplicaInput::Overloaded`].
+    pub(crate) is_overloaded: bool,
     /// The sender is the leader or reaches it, and can therefore commit.
     pub(crate) reaches_leader: bool,
     /// The origins whose reports the sender receives.

@@ -13,10 +13,11 @@ use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
 use crate::context::Context;
 use crate::mailbox::MailboxReceiver;
 use crate::metrics::Metrics;
+use crate::phone_server::forward_datagram;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
 /// No round is planned while the phone threads lag by more than this, because an opt-out could be unread.
-const MAX_INPUT_LAG: Duration = Duration::from_millis(200);
+const MAX_INPUT_LAG: Duration = Duration::from_millis(150);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Fails only if the order log cannot be written.
@@ -28,9 +29,9 @@ pub async fn drive_cell(
     context.wait_until_ready().await;
     let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
     let (mut batch, mut outputs) = (Vec::new(), Vec::new());
-    let mut statistics_due_at = get_timestamp();
+    let mut statistics_due_at = Some(get_timestamp());
     loop {
-        let wakeup_time = controller.next_timeout().map_or(statistics_due_at, |time| time.min(statistics_due_at));
+        let wakeup_time = controller.next_timeout().into_iter().chain(statistics_due_at).min();
         tokio::select! {
             biased;
             input = inputs.recv() => batch.extend(input),
@@ -39,17 +40,24 @@ pub async fn drive_cell(
         let (now, is_lagging) = {
             let state = context.venue.read_state();
             // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
-            let polled_at = *context.phones_polled_at.lock();
+            let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
+            if controller.is_planning() && wakeup_time.is_some_and(|time| time <= read_at) {
+                context
+                    .phones
+                    .read_queued_datagrams(|connection, message| forward_datagram(&context, connection, message));
+            }
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
             let input_time = get_timestamp();
             for (input, _) in batch.drain(..) {
                 controller.handle_input(input_time, &state, input, &mut outputs);
             }
             let now = get_timestamp();
-            let is_lagging = now - polled_at > MAX_INPUT_LAG;
+            let input_lag = input_lag + (now - read_at);
+            let is_lagging = input_lag > MAX_INPUT_LAG;
             if let Some(due_at) = controller.next_timeout().filter(|&due_at| due_at <= now && !is_lagging) {
                 // An input can make a round due in the past; that is no sign of a CPU shortage.
-                let timer = RoundTimer::start(due_at.max(wakeup_time.min(input_time)), now);
+                let timer =
+                    RoundTimer::start(due_at.max(wakeup_time.map_or(input_time, |time| time.min(input_time))), now);
                 controller.handle_timeout(now, &state, &mut outputs);
                 if let Some(delay) = timer.record_round(&context.metrics, &outputs) {
                     context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
@@ -57,7 +65,7 @@ pub async fn drive_cell(
                 }
             }
             if is_lagging {
-                controller.record_round_delay(now - polled_at);
+                controller.record_round_delay(input_lag);
             }
             context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
             (now, is_lagging)
@@ -67,8 +75,9 @@ pub async fn drive_cell(
             order_log.append_orders(now, &outputs).map_err(describe_error)?;
         }
         outputs.drain(..).for_each(|output| context.deliver_output(output));
-        if now >= statistics_due_at {
-            statistics_due_at = now + STATISTICS_INTERVAL;
+        // A standby's statistics change only with its inputs.
+        if now >= *statistics_due_at.get_or_insert(now + STATISTICS_INTERVAL) {
+            statistics_due_at = None;
             *context.cells[cell.0 as usize].statistics.lock() = controller.get_statistics();
         }
         if is_lagging {

@@ -12,6 +12,7 @@ use xorcast_net::{
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
+use crate::input_lag::InputLag;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
@@ -69,8 +70,7 @@ pub struct Context {
     pub raft: RaftNode<SharedVenue>,
     pub proposer: Proposer<SharedVenue>,
     pub phones: PhoneTable,
-    /// The phone threads have polled their sockets since this time.
-    pub phones_polled_at: Mutex<Timestamp>,
+    pub input_lag: InputLag,
     pub cells: Vec<CellHandle>,
     pub replica_mailbox: Mailbox<ReplicaInput>,
     pub replica_view: watch::Sender<ReplicaView>,

@@ -126,7 +126,7 @@ impl Coordinator {
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,
             proposer,
             phones: Default::default(),
-            phones_polled_at: Mutex::default(),
+            input_lag: Default::default(),
             cells,
             replica_mailbox,
             replica_view: watch::Sender::default(),

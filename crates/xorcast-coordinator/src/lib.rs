@@ -18,6 +18,7 @@ mod cell_driver;
 mod context;
 mod coordinator;
 mod heartbeats;
+mod input_lag;
 mod leadership;
 mod mailbox;
 mod metrics;

@@ -24,11 +24,15 @@ impl<T> Mailbox<T> {
     }
 
     pub fn send_internal(&self, input: T) {
-        drop(self.sender.send((input, None)));
+        self.send_with_permit(input, None);
     }
 
     pub async fn send_from_phone(&self, input: T) {
-        let permit = self.capacity.clone().acquire_owned().await.ok();
+        self.send_with_permit(input, self.capacity.clone().acquire_owned().await.ok());
+    }
+
+    /// The receiver releases `permit` when it has handled `input`.
+    pub fn send_with_permit(&self, input: T, permit: Option<OwnedSemaphorePermit>) {
         drop(self.sender.send((input, permit)));
     }
 }

@@ -8,11 +8,12 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use xorcast_control::{Session, SessionId};
+use xorcast_control::{Output, Session, SessionId};
 use xorcast_net::{
     Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp,
 };
@@ -20,6 +21,7 @@ use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
+use crate::input_lag::measure_input_lag;
 use crate::phone_table::{Connection, Transport};
 use crate::phone_updates::{push_configs, send_config};
 
@@ -36,8 +38,6 @@ const MAX_PENDING_HANDSHAKES: usize = 2048;
 /// Connections whose token has expired or been revoked are closed at this interval.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-const POLL_TIME_INTERVAL: Duration = Duration::from_millis(25);
-
 /// Accepts phones once the replica is ready; until then they wait in the listen backlog.
 /// Handshakes run on `handshake_runtime`, so that a burst of them does not delay orders and opt-outs.
 pub async fn serve_phones(
@@ -49,10 +49,13 @@ pub async fn serve_phones(
     context.wait_until_ready().await;
     context.venue.wait_for_restore_confirmation().await;
     tokio::spawn(close_unauthorized_connections(context.clone()));
-    tokio::spawn(record_poll_times(context.clone()));
+    tokio::spawn(measure_input_lag(context.clone()));
     tokio::spawn(push_configs(context.clone()));
     if let (Ok(address), context) = (listener.local_addr(), context.clone()) {
-        tokio::spawn(async move { context.phones.receive_datagrams(address).await });
+        tokio::spawn(async move {
+            let forward = |connection: &_, message| forward_datagram(&context, connection, message);
+            context.phones.receive_datagrams(address, forward).await
+        });
     }
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
@@ -90,7 +93,8 @@ async fn serve_connection(
     writer: MessageWriter,
 ) {
     let sender = writer.spawn_sender(MAX_QUEUED_BYTES);
-    let ((path, key), (datagram_messages, datagrams)) = (DatagramPath::generate(), mpsc::channel(MAX_QUEUED_DATAGRAMS));
+    let ((path, key), mut outputs) = (DatagramPath::generate(), Vec::new());
+    let session = Arc::new(Mutex::new(Session::open(&context.config.venue, phone, session_id, &mut outputs)));
     let (path, channel_id) = (Arc::new(path), key.channel_id);
     let connection = Connection {
         session: session_id,
@@ -98,33 +102,31 @@ async fn serve_connection(
         sender: sender.clone(),
         channel_id,
         path: path.clone(),
-        datagram_messages,
+        router: session.clone(),
+        datagram_permits: Arc::new(Semaphore::new(MAX_QUEUED_DATAGRAMS)),
     };
     if !context.phones.insert_connection(phone, connection) {
         return;
     }
     sender.send(&CoordinatorMessage::DatagramKey(key));
     send_config(&context, &context.get_latest_config(), claims, &sender);
-    let mut outputs = Vec::new();
-    let mut session = Session::open(&context.config.venue, phone, session_id, &mut outputs);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());
-    if let Err(error) = forward_messages(&context, &catalog, &mut session, (reader, &sender), (datagrams, &path)).await
-    {
+    if let Err(error) = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await {
         tracing::debug!(%phone, %error, "closing a phone's connection");
     }
     sender.close();
     context.phones.remove_connection(phone, session_id);
-    session.close(&mut outputs);
+    session.lock().clone().close(&mut outputs);
     context.deliver_session_outputs(&mut outputs).await;
 }
 
 async fn forward_messages(
     context: &Arc<Context>,
     catalog: &CatalogFeed,
-    session: &mut Session,
+    session: &Mutex<Session>,
     (mut reader, sender): (MessageReader, &MessageSender),
-    (mut datagrams, path): (mpsc::Receiver<Box<PhoneMessage>>, &DatagramPath),
+    path: &DatagramPath,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let mut outputs = Vec::new();
     let mut closure = std::pin::pin!(sender.wait_until_closed());
@@ -132,16 +134,15 @@ async fn forward_messages(
         let window_end = Instant::now() + Duration::from_secs(1);
         let mut window_cost = 0;
         while window_cost < MAX_COST_PER_SECOND {
-            let (message, transport) = tokio::select! {
+            let message: PhoneMessage = tokio::select! {
                 biased;
                 () = &mut closure => return Ok(()),
-                Some(message) = datagrams.recv() => (*message, Transport::Datagram),
-                message = reader.receive() => (message?, Transport::Stream),
+                message = reader.receive() => message?,
             };
-            if transport == Transport::Stream && message.tolerates_loss() {
+            if message.tolerates_loss() {
                 path.close_path();
             }
-            context.metrics.received_traffic.record_message(&message, transport);
+            context.metrics.received_traffic.record_message(&message, Transport::Stream);
             window_cost += get_message_cost(&message);
             if let PhoneMessage::Catalog(request) = &message {
                 let response = catalog.answer_request(request);
@@ -149,10 +150,22 @@ async fn forward_messages(
                 sender.send(&response);
                 continue;
             }
-            session.handle_message(message, &mut outputs)?;
+            session.lock().handle_message(message, &mut outputs)?;
             context.deliver_session_outputs(&mut outputs).await;
         }
         tokio::time::sleep_until(window_end).await;
+    }
+}
+
+/// Passes `message` to its cell directly, so that it waits for no earlier message of the connection.
+pub fn forward_datagram(context: &Context, connection: &Connection, message: PhoneMessage) {
+    context.metrics.received_traffic.record_message(&message, Transport::Datagram);
+    let mut outputs = Vec::new();
+    if let Ok(permit) = connection.datagram_permits.clone().try_acquire_owned()
+        && connection.router.lock().handle_message(message, &mut outputs).is_ok()
+        && let Some(Output::Cell { cell, input }) = outputs.pop()
+    {
+        context.cells[cell.0 as usize].mailbox.send_with_permit(input, Some(permit));
     }
 }
 
@@ -163,15 +176,6 @@ fn get_message_cost(message: &PhoneMessage) -> usize {
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
         PhoneMessage::Catalog(_) => 4,
         _ => 1,
-    }
-}
-
-/// The runtime polls its sockets before its timers, so their tasks run before this one does.
-async fn record_poll_times(context: Arc<Context>) {
-    loop {
-        let tick_time = get_timestamp() + POLL_TIME_INTERVAL;
-        xorcast_net::sleep_until(tick_time).await;
-        *context.phones_polled_at.lock() = tick_time;
     }
 }
 

@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc;
-use xorcast_control::SessionId;
+use tokio::sync::Semaphore;
+use xorcast_control::{Session, SessionId};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
@@ -17,8 +17,10 @@ pub struct Connection {
     pub sender: MessageSender,
     pub channel_id: u64,
     pub path: Arc<DatagramPath>,
-    /// Passes the messages of datagrams to the connection's task. They are dropped while it is full.
-    pub datagram_messages: mpsc::Sender<Box<PhoneMessage>>,
+    /// Routes the messages of both transports.
+    pub router: Arc<Mutex<Session>>,
+    /// One for each datagram that may wait in a cell's mailbox. Further ones are dropped.
+    pub datagram_permits: Arc<Semaphore>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,16 +82,31 @@ impl PhoneTable {
     }
 
     /// Receives the datagrams of all phones on the UDP port of `address`.
-    pub async fn receive_datagrams(&self, address: SocketAddr) -> Infallible {
-        let forward_datagram = |channel_id, source, datagram: &mut [u8]| {
+    pub async fn receive_datagrams(
+        &self,
+        address: SocketAddr,
+        forward: impl Fn(&Connection, PhoneMessage),
+    ) -> Infallible {
+        self.datagrams.receive_datagrams(address, self.create_datagram_handler(forward)).await
+    }
+
+    /// Forwards the datagrams that have arrived, even if the task of [`Self::receive_datagrams`] gets no CPU time.
+    pub fn read_queued_datagrams(&self, forward: impl Fn(&Connection, PhoneMessage)) {
+        self.datagrams.read_queued_datagrams(self.create_datagram_handler(forward));
+    }
+
+    fn create_datagram_handler(
+        &self,
+        forward: impl Fn(&Connection, PhoneMessage),
+    ) -> impl Fn(u64, SocketAddr, &mut [u8]) {
+        move |channel_id, source, datagram| {
             let Connections { by_phone, phones_by_channel } = &*self.connections.read();
             if let Some(connection) = phones_by_channel.get(&channel_id).map(|phone| &by_phone[phone])
                 && let Some(message) = connection.path.receive_datagram(&self.datagrams, source, datagram)
                 && PhoneMessage::tolerates_loss(&message)
             {
-                drop(connection.datagram_messages.try_send(Box::new(message)));
+                forward(connection, message);
             }
-        };
-        self.datagrams.receive_datagrams(address, forward_datagram).await
+        }
     }
 }

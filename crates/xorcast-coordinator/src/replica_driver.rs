@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::restore::{check_geometry, finish_restore};
 const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
 /// A commit waits for every reader of the state, including planners that get no CPU. Heartbeats wait only this long.
 const STATE_TIMEOUT: Duration = Duration::from_millis(5);
+/// The planners' threads are overloaded if they lag by this much. With a longer lag, they hang or have been suspended.
+const OVERLOAD_LAGS: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(600);
 /// A replica that cannot compare its clock within this time becomes ready without the comparison.
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -62,6 +65,9 @@ pub async fn drive_replica(
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
             replica.set_origin_count(context.config.origins.len() as u8);
             replica.set_available(context.is_available());
+            if OVERLOAD_LAGS.contains(&context.input_lag.get_lag()) {
+                replica.record_overload(get_timestamp());
+            }
             match context.venue.try_read_state(STATE_TIMEOUT) {
                 Some(state) => replica.handle_timeout(get_timestamp(), &state, &mut outputs),
                 None => replica.send_heartbeats(get_timestamp(), &mut outputs),

@@ -22,6 +22,9 @@ impl ClusterConfig {
     /// Describes the settings on which nodes must agree and that differ in `other`, or returns `None`.
     /// Addresses are not compared, because a node can reach another through a proxy.
     pub fn describe_differences(&self, other: &Self, other_name: &str) -> Option<String> {
+        if self == other {
+            return None;
+        }
         let (own_settings, other_settings) = (self.list_replicated_settings(), other.list_replicated_settings());
         let describe_setting =
             |(key, own_value): (&String, &String)| match other_settings.get(key).map_or("absent", String::as_str) {

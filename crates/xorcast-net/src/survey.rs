@@ -105,6 +105,11 @@ pub enum SampleError {
 
 impl NodeSample {
     pub async fn fetch(client: &Client, address: &Address) -> Result<Self, SampleError> {
+        Self::fetch_next(client, address, None).await
+    }
+
+    /// Reuses the parsed configuration of `previous` if its text is unchanged.
+    async fn fetch_next(client: &Client, address: &Address, previous: Option<Self>) -> Result<Self, SampleError> {
         let sent_at = get_timestamp();
         let request = client.get(address.format_url(NODE_REPORT_PATH)).timeout(REQUEST_TIMEOUT);
         let response = request.send().await.map_err(|error| {
@@ -113,7 +118,10 @@ impl NodeSample {
         let clock_error_s = get_timestamp().seconds_since(sent_at) / 2.0;
         let body = response.bytes().await.map_err(|_| SampleError::Unreachable)?;
         let report: NodeReport = serde_json::from_slice(&body).map_err(|_| SampleError::Incompatible)?;
-        let config = Arc::new(ClusterConfig::parse(&report.latest_config).map_err(|_| SampleError::Incompatible)?);
+        let config = match previous.filter(|previous| previous.report.latest_config == report.latest_config) {
+            Some(previous) => previous.config,
+            None => Arc::new(ClusterConfig::parse(&report.latest_config).map_err(|_| SampleError::Incompatible)?),
+        };
         Ok(Self {
             clock_offset_s: report.timestamp.seconds_since(sent_at) - clock_error_s,
             clock_error_s,
@@ -197,7 +205,8 @@ impl Surveyor {
             let (client, address, sender) = (client.clone(), address.clone(), sender.clone());
             async move {
                 loop {
-                    let sample = NodeSample::fetch(&client, &address).await;
+                    let previous = sender.borrow().0[index].clone().ok();
+                    let sample = NodeSample::fetch_next(&client, &address, previous).await;
                     let interval =
                         if matches!(sample, Err(SampleError::Unreachable)) { RETRY_INTERVAL } else { SAMPLE_INTERVAL };
                     sender.send_modify(|survey| survey.0[index] = sample);

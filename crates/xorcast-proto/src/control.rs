@@ -84,6 +84,9 @@ pub enum PhoneMessage {
     Catalog(CatalogRequest),
     /// To the planner: the fan may soon request this clip. It is neither a request nor demand.
     Prefetch { clip_id: String },
+    /// To the planner when the phone stops sharing, and to the issuer of each later order. Unlike the `Status` that
+    /// follows it, it does not wait behind the connection's other messages or retransmissions.
+    EndLease,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
@@ -168,7 +171,7 @@ pub enum CoordinatorMessage {
 impl PhoneMessage {
     /// Returns whether the message may travel as a datagram, which can be lost or overtake other messages.
     pub fn tolerates_loss(&self) -> bool {
-        matches!(self, Self::RenewLease { .. } | Self::OrderResult { .. })
+        matches!(self, Self::RenewLease { .. } | Self::EndLease | Self::OrderResult { .. })
     }
 }
 

@@ -10,6 +10,7 @@ use xorcast_proto::timing::LEASE_DURATION;
 use xorcast_proto::{CoordinatorMessage, PhoneId, Timestamp};
 
 use super::context::Context;
+use super::path_monitor::PathMonitor;
 use super::warm_up::WarmUp;
 
 /// A renewal is requested this long, plus one round trip, before the lease expires.
@@ -26,6 +27,8 @@ const REQUIRED_LEASE_SHARE: f64 = 0.9;
 
 struct Lease {
     expires_at: Timestamp,
+    /// A renewal of an earlier request can precede the phone's `EndLease`.
+    ended_at: Timestamp,
     next_request_at: Timestamp,
     /// Requests since the last renewal.
     unanswered_count: u32,
@@ -35,7 +38,10 @@ struct Lease {
 }
 
 impl Lease {
-    fn record_request(&mut self, context: &Context) {
+    fn record_request(&mut self, context: &Context, path: &mut PathMonitor) {
+        if self.unanswered_count == 0 {
+            path.record_request(context.now);
+        }
         let delay = RETRY_DELAY * (1 << self.unanswered_count.min(MAX_DOUBLING_COUNT));
         self.next_request_at = context.now + context.shared.config.parameters.control_rtt() + delay;
         self.unanswered_count = self.unanswered_count.saturating_add(1);
@@ -53,12 +59,13 @@ pub(super) struct Leases {
     leases: FxHashMap<PhoneId, Lease>,
     is_renewing: bool,
     poll: Option<Poll>,
+    pub(super) path: PathMonitor,
 }
 
 impl Leases {
     /// The answers to the term's `Announce` start the first leases.
     pub(super) fn new() -> Self {
-        Self { leases: FxHashMap::default(), is_renewing: true, poll: None }
+        Self { leases: FxHashMap::default(), is_renewing: true, poll: None, path: PathMonitor::default() }
     }
 
     pub(super) fn set_consent(&mut self, now: Timestamp, phone: PhoneId, is_sharing: bool) {
@@ -67,6 +74,7 @@ impl Leases {
         }
         self.leases.entry(phone).or_insert(Lease {
             expires_at: now,
+            ended_at: Timestamp(0),
             next_request_at: now,
             unanswered_count: 0,
             is_awaited: false,
@@ -78,12 +86,20 @@ impl Leases {
         self.leases.remove(&phone);
     }
 
+    /// The phone's `Status` decides whether it consents. If it does, a later request renews the lease.
+    pub(super) fn end_lease(&mut self, now: Timestamp, phone: PhoneId) {
+        if let Some(lease) = self.leases.get_mut(&phone) {
+            (lease.expires_at, lease.ended_at) = (now, now);
+            lease.next_request_at = lease.next_request_at.min(now + RETRY_DELAY);
+        }
+    }
+
     pub(super) fn is_running(&self, now: Timestamp, phone: PhoneId) -> bool {
         self.leases.get(&phone).is_some_and(|lease| now < lease.expires_at)
     }
 
-    pub(super) fn has_placement_budget(&self, phone: PhoneId) -> bool {
-        self.leases.get(&phone).is_some_and(|lease| lease.has_placement_budget)
+    pub(super) fn permits_placement(&self, now: Timestamp, phone: PhoneId) -> bool {
+        self.leases.get(&phone).is_some_and(|lease| lease.has_placement_budget && now < lease.expires_at)
     }
 
     pub(super) fn set_placement_budget(&mut self, phone: PhoneId, has_placement_budget: bool) {
@@ -92,7 +108,11 @@ impl Leases {
 
     pub(super) fn record_renewal(&mut self, context: &mut Context, phone: PhoneId, requested_at: Timestamp) {
         let (now, expires_at) = (context.now, requested_at.min(context.now) + LEASE_DURATION);
-        let Some(lease) = self.leases.get_mut(&phone).filter(|lease| lease.expires_at <= expires_at) else { return };
+        let is_newer = |lease: &&mut Lease| lease.expires_at <= expires_at && lease.ended_at < requested_at;
+        let Some(lease) = self.leases.get_mut(&phone).filter(is_newer) else { return };
+        if self.path.record_answer(now, requested_at.min(now)) {
+            context.shared.load_control.record_pause();
+        }
         let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
         if lease.expires_at <= now {
             margin += RENEWAL_SPREAD.mul_f64(context.shared.random.f64());
@@ -107,14 +127,14 @@ impl Leases {
 
     /// Notes a request that the caller sends.
     pub(super) fn record_request(&mut self, context: &Context, phone: PhoneId) {
-        self.leases.entry(phone).and_modify(|lease| lease.record_request(context));
+        self.leases.entry(phone).and_modify(|lease| lease.record_request(context, &mut self.path));
     }
 
     /// Returns the time that an order to `phone` carries, if its lease is nearly due for renewal.
     pub(super) fn request_with_order(&mut self, context: &Context, phone: PhoneId) -> Option<Timestamp> {
         let lease = self.leases.get_mut(&phone)?;
         (lease.unanswered_count == 0 && context.now + EARLY_RENEWAL_WINDOW >= lease.next_request_at).then(|| {
-            lease.record_request(context);
+            lease.record_request(context, &mut self.path);
             context.now
         })
     }
@@ -146,10 +166,12 @@ impl Leases {
     }
 
     pub(super) fn send_requests(&mut self, context: &mut Context) {
-        let now = context.now;
-        for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| lease.next_request_at <= now) {
+        // While all answers are late, retries would only lengthen the queue, and move the phones' orders to TCP.
+        let (now, is_delayed) = (context.now, self.path.is_delayed(context.now));
+        let is_due = |lease: &Lease| lease.next_request_at <= now && !(is_delayed && lease.unanswered_count > 0);
+        for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| is_due(lease)) {
             let is_retry = lease.unanswered_count > 0;
-            lease.record_request(context);
+            lease.record_request(context, &mut self.path);
             context.send_message(phone, CoordinatorMessage::RequestLease { sent_at: now, is_retry });
         }
     }

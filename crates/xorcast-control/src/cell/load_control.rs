@@ -17,6 +17,8 @@ const MIN_USEFUL_EFFORT: f64 = 0.4;
 const IDLING_ROUND_DELAY: Duration = Duration::from_millis(90);
 /// Limit on the median round trip above its minimum.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// One stall ends with one or two late answers that are each the newest. A standing queue has more in a window.
+const MAX_PAUSE_COUNT: u32 = 4;
 const MIN_ROUND_TRIP_COUNT: usize = 5;
 /// Added to the minimum in each window, so that a slower route stops counting as a queue.
 const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_millis(2);
@@ -34,6 +36,10 @@ pub(super) struct LoadControl {
     max_round_delay: Duration,
     round_trips: Vec<Duration>,
     base_round_trip: Duration,
+    /// Late answers that have ended or prolonged a pause of the orders, in this window.
+    pause_count: u32,
+    has_overload_evidence: bool,
+    next_overload_report_at: Timestamp,
 }
 
 impl LoadControl {
@@ -46,12 +52,16 @@ impl LoadControl {
             max_round_delay: Duration::ZERO,
             round_trips: Vec::new(),
             base_round_trip: Duration::MAX,
+            pause_count: 0,
+            has_overload_evidence: false,
+            next_overload_report_at: Timestamp(0),
         }
     }
 
     /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
     pub(super) fn record_round_delay(&mut self, delay: Duration) {
         self.max_round_delay = self.max_round_delay.max(delay);
+        self.has_overload_evidence |= delay > IDLING_ROUND_DELAY;
         if delay > MAX_ROUND_DELAY {
             self.search_effort *= 0.8;
         } else if delay < MAX_ROUND_DELAY / 2 {
@@ -61,6 +71,19 @@ impl LoadControl {
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
         self.round_trips.push(round_trip);
+    }
+
+    pub(super) fn record_pause(&mut self) {
+        (self.pause_count, self.has_overload_evidence) = (self.pause_count + 1, true);
+    }
+
+    /// Returns whether the planner has just been slow. It does so at most once in a window.
+    pub(super) fn take_overload_report(&mut self, now: Timestamp) -> bool {
+        let is_due = std::mem::take(&mut self.has_overload_evidence) && now >= self.next_overload_report_at;
+        if is_due {
+            self.next_overload_report_at = now + WINDOW_DURATION;
+        }
+        is_due
     }
 
     pub(super) fn update_shed_share(&mut self, now: Timestamp) {
@@ -74,7 +97,8 @@ impl LoadControl {
             self.shed_share == 1.0 && (round_delay > IDLING_ROUND_DELAY || queue_delay > 2 * MAX_QUEUE_DELAY);
         let (increase, decrease) = SHEDDING_STEPS;
         self.refused_share = (self.refused_share + if is_saturated { increase } else { -increase }).clamp(0.0, 1.0);
-        let is_overloaded = lacks_cpu || queue_delay > MAX_QUEUE_DELAY || self.refused_share > 0.0;
+        let has_queue = std::mem::take(&mut self.pause_count) > MAX_PAUSE_COUNT || queue_delay > MAX_QUEUE_DELAY;
+        let is_overloaded = lacks_cpu || has_queue || self.refused_share > 0.0;
         self.shed_share = (self.shed_share + if is_overloaded { increase } else { decrease }).clamp(0.0, 1.0);
     }
 

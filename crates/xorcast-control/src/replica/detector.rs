@@ -5,7 +5,8 @@
 //! so two replicas that have lost only the link between them do not compete for a cell.
 //!
 //! A failure silences one peer for good. If several peers are late at once, or a silent one returns quickly, the cause
-//! is congestion, which takeovers would worsen, so a longer timeout applies.
+//! is congestion, which takeovers would worsen, so a longer timeout applies. For the same reason, phones' reports do not
+//! replace a planner whose replica says that it is overloaded. A planner that hangs stops saying so.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ const LATE_AGE: Duration = Duration::from_millis(230);
 const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Congestion is assumed for this long after a delayed heartbeat.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
+/// A replica says that it is overloaded for this long after the last sign.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 
 pub(super) struct FailureDetector {
     config: Arc<ControlConfig>,
@@ -43,6 +46,7 @@ pub(super) struct FailureDetector {
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
     congested_until: Timestamp,
+    overloaded_until: Timestamp,
     /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
     expired_before: Timestamp,
     /// What each cell's controller was last told.
@@ -62,10 +66,15 @@ impl FailureDetector {
             eligible_since: None,
             leader_lost_since: None,
             congested_until: now,
+            overloaded_until: now,
             expired_before: Timestamp::default(),
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
             config,
         }
+    }
+
+    pub(super) fn record_overload(&mut self, now: Timestamp) {
+        self.overloaded_until = now + OVERLOAD_MEMORY;
     }
 
     pub(super) fn is_reachable(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
@@ -115,6 +124,7 @@ impl FailureDetector {
                 acknowledged: self.heartbeats.get(&replica).map(|peer| peer.sent_at),
                 eligible_replicas: eligible_replicas.clone(),
                 is_leader: self.is_leader,
+                is_overloaded: now < self.overloaded_until,
                 reaches_leader: self.reaches_leader(now),
                 reporting_origins: self.reporting_origins.clone(),
                 planners: self.planners.clone(),
@@ -173,7 +183,10 @@ impl FailureDetector {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
                 is_available,
                 // Until a delayed heartbeat arrives, several late peers can also all have failed.
-                is_congested: now < self.congested_until,
+                is_congested: now < self.congested_until
+                    || self
+                        .list_reachable_peers(now)
+                        .any(|peer| peer.is_overloaded && peer.planners.contains_key(&cell)),
                 peer_planner: peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch)),
             };
             if std::mem::replace(&mut self.views[index], view) != view {

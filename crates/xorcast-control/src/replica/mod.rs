@@ -61,6 +61,11 @@ impl Replica {
         self.detector.is_available = is_available;
     }
 
+    /// Equals [`ReplicaInput::Overloaded`], for a driver that sees its planners' threads fall behind.
+    pub fn record_overload(&mut self, now: Timestamp) {
+        self.detector.record_overload(now);
+    }
+
     pub fn handle_input(&mut self, now: Timestamp, state: &VenueState, input: ReplicaInput, outputs: &mut Vec<Output>) {
         match input {
             ReplicaInput::Connected { phone, session } => self.assignments.add_session(state, phone, session, outputs),
@@ -68,6 +73,7 @@ impl Replica {
             ReplicaInput::Message { phone, message } => self.handle_message(now, state, phone, message, outputs),
             ReplicaInput::Committed { serial, response } => self.handle_commit(now, state, serial, *response, outputs),
             ReplicaInput::PlannerChanged { cell, summary } => self.update_planner(now, cell, summary),
+            ReplicaInput::Overloaded => self.record_overload(now),
             ReplicaInput::OriginReport(report) => self.origin_monitor.record_report(now, report),
             ReplicaInput::Optimized(update) => {
                 self.proposals.propose_command(self.leader_duties.handle_optimized(now, update), outputs);

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use xorcast_proto::{DatagramKey, Timestamp};
 
@@ -19,10 +20,17 @@ use crate::{generate_random_bytes, get_timestamp};
 const PATH_LIFETIME: Duration = Duration::from_secs(25);
 /// Holds the answers of several cells' phones. Linux lowers it to `net.core.rmem_max` and `wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// A reader returns after this many datagrams, so that a flood cannot keep its thread.
+const MAX_READ_COUNT: usize = 1024;
 const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub struct DatagramServer(OnceLock<UdpSocket>);
+pub struct DatagramServer {
+    /// Tokio's handle reads only after the runtime has polled it. The other one is the same socket, and reads at once.
+    socket: OnceLock<(UdpSocket, std::net::UdpSocket)>,
+    /// Locked from the reception of a datagram until it has been handled.
+    buffer: Mutex<Vec<u8>>,
+}
 
 impl DatagramServer {
     /// Passes the channel ID, the source and the bytes of each datagram on `address` to `handle_datagram`.
@@ -32,31 +40,49 @@ impl DatagramServer {
         address: SocketAddr,
         handle_datagram: impl Fn(u64, SocketAddr, &mut [u8]),
     ) -> Infallible {
-        let socket = loop {
+        let (socket, _) = loop {
             match bind_socket(address) {
-                Ok(socket) => break self.0.get_or_init(|| socket),
+                Ok(socket) => break self.socket.get_or_init(|| socket),
                 Err(error) => tracing::warn!(%address, %error, "cannot open the UDP port; its messages use TCP"),
             }
             tokio::time::sleep(BIND_RETRY_INTERVAL).await;
         };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
-            if let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await
-                && let Some(channel_id) = read_channel_id(&buffer[..byte_count])
-            {
-                handle_datagram(channel_id, source, &mut buffer[..byte_count]);
+            let read_datagrams = || match self.read_queued_datagrams(&handle_datagram) {
+                true => Err(io::ErrorKind::WouldBlock.into()),
+                false => Ok(()),
+            };
+            _ = socket.async_io(Interest::READABLE, read_datagrams).await;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Handles the datagrams in the socket's queue without waiting for more. Returns whether it has reached the end.
+    pub fn read_queued_datagrams(&self, handle_datagram: impl Fn(u64, SocketAddr, &mut [u8])) -> bool {
+        let Some((_, socket)) = self.socket.get() else { return true };
+        let buffer = &mut *self.buffer.lock().expect("no holder of the buffer panics");
+        buffer.resize(MAX_DATAGRAM_BYTES, 0);
+        for _ in 0..MAX_READ_COUNT {
+            match socket.recv_from(buffer) {
+                Ok((byte_count, source)) => {
+                    let datagram = &mut buffer[..byte_count];
+                    read_channel_id(datagram).into_iter().for_each(|id| handle_datagram(id, source, datagram));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return true,
+                Err(_) => {}
             }
         }
+        false
     }
 }
 
-fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, std::net::UdpSocket)> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     // Some systems refuse a size above their limit, and keep their default.
     _ = (socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES), socket.set_send_buffer_size(SOCKET_BUFFER_BYTES));
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
-    UdpSocket::from_std(socket.into())
+    Ok((UdpSocket::from_std(socket.try_clone()?.into())?, socket.into()))
 }
 
 /// The channel to one client.
@@ -112,7 +138,7 @@ impl DatagramPath {
     }
 
     fn send_packet<T: Serialize>(&self, server: &DatagramServer, address: SocketAddr, packet: &Packet<T>) -> bool {
-        let datagram = self.cipher.seal_packet(packet).zip(server.0.get());
-        datagram.is_some_and(|(datagram, socket)| SockRef::from(socket).send_to(&datagram, &address.into()).is_ok())
+        let datagram = self.cipher.seal_packet(packet).zip(server.socket.get());
+        datagram.is_some_and(|(datagram, (_, socket))| socket.send_to(&datagram, address).is_ok())
     }
 }

@@ -100,6 +100,9 @@ impl Phone {
             return false;
         }
         self.sharing.is_sharing ^= true;
+        if !self.is_sharing() {
+            self.link.send_to_planner(PhoneMessage::EndLease, outputs);
+        }
         self.broadcast_status(outputs);
         if self.is_sharing() {
             self.start_recovery_encoding(outputs);
@@ -128,6 +131,9 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) {
         let round = order.round;
+        if !self.is_sharing() {
+            self.link.send_to_replica(issuer, PhoneMessage::EndLease, outputs);
+        }
         let last_batch = (is_current && self.is_sharing()).then(|| self.build_frames(&order, outputs));
         // Without a request, the renewal extends nothing, and only tells the planner to order no more placement.
         let has_reached_limit = order.is_placement && !self.has_upload_budget(true);

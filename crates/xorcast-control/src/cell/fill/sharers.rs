@@ -14,10 +14,10 @@ pub(super) struct Sharers<'a> {
 
 impl Sharers<'_> {
     pub fn contains(&self, phone: PhoneId) -> bool {
-        self.planner.is_trusted_sharer(self.now, phone) && self.leases.has_placement_budget(phone)
+        self.planner.is_trusted_sharer(self.now, phone) && self.leases.permits_placement(self.now, phone)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = PhoneId> {
-        self.planner.list_trusted_sharers(self.now).filter(|&phone| self.leases.has_placement_budget(phone))
+        self.planner.list_trusted_sharers(self.now).filter(|&phone| self.leases.permits_placement(self.now, phone))
     }
 }
