@@ -43,25 +43,27 @@ impl Session {
     pub fn handle_message(&mut self, message: PhoneMessage, outputs: &mut Vec<Output>) -> Result<(), SessionError> {
         self.validate_message(&message)?;
         let (phone, session) = (self.phone, self.id);
-        let cell = match &message {
-            PhoneMessage::Enrol { .. } | PhoneMessage::ReportPlacement { .. } | PhoneMessage::ReportRequests { .. } => {
-                outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
-                return Ok(());
-            }
-            PhoneMessage::Status(status) if self.cell != Some(status.cell) => {
-                let moves = self.cell.into_iter().flat_map(|cell| [(cell, true), (status.cell, false)]);
-                outputs.extend(
-                    moves.map(|(cell, is_departure)| Output::Cell {
+        let cell =
+            match &message {
+                PhoneMessage::Enrol { .. }
+                | PhoneMessage::RefreshAssignment { .. }
+                | PhoneMessage::ReportPlacement { .. }
+                | PhoneMessage::ReportRequests { .. } => {
+                    outputs.push(Output::Replica(ReplicaInput::Message { phone, message }));
+                    return Ok(());
+                }
+                PhoneMessage::Status(status) if self.cell != Some(status.cell) => {
+                    let moves = self.cell.into_iter().flat_map(|cell| [(cell, true), (status.cell, false)]);
+                    outputs.extend(moves.map(|(cell, is_departure)| Output::Cell {
                         cell,
                         input: CellInput::PhoneMoved { is_departure },
-                    }),
-                );
-                self.leave_cell(outputs);
-                self.cell = Some(status.cell);
-                self.cell
-            }
-            _ => self.cell,
-        };
+                    }));
+                    self.leave_cell(outputs);
+                    self.cell = Some(status.cell);
+                    self.cell
+                }
+                _ => self.cell,
+            };
         outputs.extend(cell.map(|cell| Output::Cell { cell, input: CellInput::Message { phone, session, message } }));
         Ok(())
     }
@@ -80,6 +82,7 @@ impl Session {
     fn validate_message(&self, message: &PhoneMessage) -> Result<(), SessionError> {
         match message {
             PhoneMessage::Enrol { ticket_cell: cell, .. }
+            | PhoneMessage::RefreshAssignment { ticket_cell: cell, .. }
             | PhoneMessage::PlannerUnresponsive { cell, .. }
             | PhoneMessage::Superseded { cell, .. } => self.validate_cell(*cell),
             PhoneMessage::Status(status) => {

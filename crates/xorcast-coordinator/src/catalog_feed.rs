@@ -1,18 +1,20 @@
 //! Tells the connected phones when the catalog changes, and answers their requests for it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use xorcast_control::CatalogSnapshot;
 use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage};
 
-use crate::phone_table::PhoneTable;
+use crate::context::Context;
 use crate::venue::SharedVenue;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// Phones notified per [`POLL_INTERVAL`]: 40,000 in 4 s. Each one asks one replica for about 1 kB.
-const NOTIFICATIONS_PER_POLL: usize = 250;
+const BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// Replaces it while the replica is overloaded.
+const OVERLOADED_BATCH_INTERVAL: Duration = Duration::from_millis(125);
+/// Each notified phone asks one replica for about 1 kB. A pass over many phones has this many batches: 4 s.
+const BATCH_COUNT: usize = 160;
+const MIN_BATCH_SIZE: usize = 100;
 
 pub struct CatalogFeed(RwLock<CatalogSnapshot>);
 
@@ -30,13 +32,10 @@ impl CatalogFeed {
     }
 
     /// A pass over the phones ends before the next starts, so frequent changes starve none.
-    pub async fn announce_changes(&self, venue: &Arc<SharedVenue>, phones: &PhoneTable) {
-        loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let revision = venue.read_state().get_listing_revision();
-            if revision == self.0.read().summary.revision {
-                continue;
-            }
+    pub async fn announce_changes(&self, Context { venue, phones, replica_view, .. }: &Context) {
+        let mut revisions = venue.listing_revision.subscribe();
+        while revisions.wait_for(|&revision| revision != self.0.read().summary.revision).await.is_ok() {
+            tokio::time::sleep(BATCH_INTERVAL).await;
             let venue = venue.clone();
             let Ok(snapshot) = tokio::task::spawn_blocking(move || venue.read_state().build_catalog_snapshot()).await
             else {
@@ -45,9 +44,10 @@ impl CatalogFeed {
             *self.0.write() = snapshot;
             let (message, mut senders) = (self.build_summary_message(), Vec::new());
             phones.visit_connections(|connection| senders.push(connection.sender.clone()));
-            for batch in senders.chunks(NOTIFICATIONS_PER_POLL) {
+            for batch in senders.chunks((senders.len() / BATCH_COUNT).max(MIN_BATCH_SIZE)) {
                 batch.iter().for_each(|sender| _ = sender.send(&message));
-                tokio::time::sleep(POLL_INTERVAL).await;
+                let is_overloaded = replica_view.borrow().is_overloaded;
+                tokio::time::sleep(if is_overloaded { OVERLOADED_BATCH_INTERVAL } else { BATCH_INTERVAL }).await;
             }
         }
     }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
 use xorcast_net::{
-    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenError,
+    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache, TokenError,
 };
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
@@ -28,6 +28,8 @@ use crate::venue::SharedVenue;
 pub struct ReplicaView {
     /// The replica has caught up with the replicated state, is not shutting down, and has no wrong clock.
     pub is_ready: bool,
+    /// The planners have recently been slow, so bulk work waits.
+    pub is_overloaded: bool,
     pub reachable_peers: Vec<ReplicaIndex>,
     pub planned_cells: Vec<CellId>,
 }
@@ -70,6 +72,7 @@ pub struct Context {
     pub raft: RaftNode<SharedVenue>,
     pub proposer: Proposer<SharedVenue>,
     pub phones: PhoneTable,
+    pub verified_tokens: TokenCache,
     pub input_lag: InputLag,
     pub cells: Vec<CellHandle>,
     pub replica_mailbox: Mailbox<ReplicaInput>,

@@ -126,6 +126,7 @@ impl Coordinator {
             raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,
             proposer,
             phones: Default::default(),
+            verified_tokens: Default::default(),
             input_lag: Default::default(),
             cells,
             replica_mailbox,

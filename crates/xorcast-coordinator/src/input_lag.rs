@@ -25,7 +25,7 @@ impl InputLag {
 pub async fn measure_input_lag(context: Arc<Context>) {
     let mut views = context.replica_view.subscribe();
     while views.wait_for(|view| !view.planned_cells.is_empty()).await.is_ok() {
-        let due_at = get_timestamp() + SAMPLE_INTERVAL;
+        let due_at = get_timestamp().find_next_multiple(SAMPLE_INTERVAL);
         *context.input_lag.0.lock() = Some(due_at);
         sleep_until(due_at).await;
         *context.input_lag.0.lock() = None;

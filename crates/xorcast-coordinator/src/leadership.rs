@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use xorcast_net::get_timestamp;
+use xorcast_net::{get_timestamp, sleep_until};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 
@@ -19,7 +19,7 @@ pub fn count_working_links(context: &Context) -> usize {
 pub async fn rebalance_leadership(context: Arc<Context>) {
     let mut balanced_at = get_timestamp();
     loop {
-        tokio::time::sleep(REPLICA_HEARTBEAT_INTERVAL).await;
+        sleep_until(get_timestamp().find_next_multiple(REPLICA_HEARTBEAT_INTERVAL)).await;
         // A leader with a wrong clock discards the other replicas' commands as expired.
         let is_clock_wrong = context.clock_state.borrow().is_wrong();
         let min_link_count =

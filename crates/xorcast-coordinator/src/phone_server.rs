@@ -59,7 +59,7 @@ pub async fn serve_phones(
     }
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
-    tokio::spawn(async move { feed.announce_changes(&feed_context.venue, &feed_context.phones).await });
+    tokio::spawn(async move { feed.announce_changes(&feed_context).await });
     let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut session: SessionId = 0;
     loop {
@@ -172,7 +172,7 @@ pub fn forward_datagram(context: &Context, connection: &Connection, message: Pho
 /// Returns the approximate work that `message` causes, relative to a progress report.
 fn get_message_cost(message: &PhoneMessage) -> usize {
     match message {
-        PhoneMessage::Enrol { .. } => 20,
+        PhoneMessage::Enrol { .. } | PhoneMessage::RefreshAssignment { .. } => 20,
         PhoneMessage::Status(_) | PhoneMessage::Resume { .. } | PhoneMessage::ReportSenders { .. } => 10,
         PhoneMessage::Catalog(_) => 4,
         _ => 1,

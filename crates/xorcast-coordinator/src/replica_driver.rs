@@ -83,13 +83,19 @@ fn publish_view(context: &Context, replica: &Replica) {
     let now = get_timestamp();
     let view = ReplicaView {
         is_ready: context.is_available(),
+        is_overloaded: replica.is_overloaded(now),
         reachable_peers: context.peers.list_others().filter(|&peer| replica.is_reachable(now, peer)).collect(),
         planned_cells: replica.list_planned_cells(),
     };
     if *context.replica_view.borrow() != view {
         let reachable_peers: Vec<_> = view.reachable_peers.iter().map(|peer| peer.0).collect();
         let planned_cells: Vec<_> = view.planned_cells.iter().map(|cell| cell.0).collect();
-        tracing::info!(?reachable_peers, ?planned_cells, "the replica's view changed");
+        tracing::info!(
+            ?reachable_peers,
+            ?planned_cells,
+            is_overloaded = view.is_overloaded,
+            "the replica's view changed"
+        );
         context.replica_view.send_replace(view);
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 use xorcast_control::{Command, LegacyState, Response, VenueState};
+use xorcast_proto::ListingRevision;
 use xorcast_proto::wire::{decode_message, encode_message};
 
 use crate::raft::{Application, FORMAT_VERSION, StateEncoder};
@@ -17,6 +18,8 @@ pub struct SharedVenue {
     legacy_state: Mutex<Option<LegacyState>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
+    /// Follows [`VenueState::get_listing_revision`].
+    pub listing_revision: watch::Sender<ListingRevision>,
 }
 
 impl SharedVenue {
@@ -48,6 +51,8 @@ impl SharedVenue {
         let result = update(&mut state);
         let revision = state.get_write_revision();
         self.write_revision.send_if_modified(|published| std::mem::replace(published, revision) != revision);
+        let revision = state.get_listing_revision();
+        self.listing_revision.send_if_modified(|published| std::mem::replace(published, revision) != revision);
         result
     }
 }

@@ -1,7 +1,9 @@
 //! HTTPS servers and clients.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Mutex;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -100,6 +102,32 @@ pub fn authenticate_request(headers: &HeaderMap, config: &ClusterConfig) -> Resu
             Token::from(token).verify(&config.trust.token_key, get_timestamp())
         }
         _ => Err(TokenError::Malformed),
+    }
+}
+
+/// The bearer tokens that one configuration's key has verified. A signature check costs as much as a small request.
+#[derive(Default)]
+pub struct TokenCache(Mutex<HashMap<Box<[u8]>, Claims>>);
+
+impl TokenCache {
+    /// At this size the cache is emptied.
+    const MAX_TOKEN_COUNT: usize = 1 << 17;
+
+    /// Like [`authenticate_request`]. Every call must pass the same `config`.
+    pub fn authenticate_request(&self, headers: &HeaderMap, config: &ClusterConfig) -> Result<Claims, TokenError> {
+        let (now, value) = (get_timestamp(), headers.get(header::AUTHORIZATION).ok_or(TokenError::Missing)?);
+        let lock_tokens = || self.0.lock().expect("no holder of the tokens panics");
+        if let Some(&claims) = lock_tokens().get(value.as_bytes()).filter(|claims| now < claims.expires_at) {
+            return Ok(claims);
+        }
+        let claims = authenticate_request(headers, config)?;
+        let mut tokens = lock_tokens();
+        if tokens.len().is_power_of_two() {
+            let is_full = tokens.len() == Self::MAX_TOKEN_COUNT;
+            tokens.retain(|_, claims| !is_full && now < claims.expires_at);
+        }
+        tokens.insert(value.as_bytes().into(), claims);
+        Ok(claims)
     }
 }
 

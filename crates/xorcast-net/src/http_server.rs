@@ -15,6 +15,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::task::JoinSet;
 use tower_http::timeout::TimeoutBody;
 
@@ -36,9 +37,13 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
     builder.timer(TokioTimer::new()).header_read_timeout(HTTP_HEADER_TIMEOUT);
     // Converts the handlers to services once, instead of at each request.
     let router = TowerToHyperService::new(router.with_state(()));
+    // Idle connections may use 3/5 of the process's files and all connections 3/4, so that other sockets still open.
+    let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let (max_persistent_count, max_count) = (file_limit / 5 * 3, file_limit / 4 * 3);
     loop {
         let (stream, address) = tokio::select! {
-            connection = listener.accept() => connection,
+            connection = listener.accept(), if connections.len() < max_count => connection,
+            Some(_) = connections.join_next(), if connections.len() >= max_count => continue,
             () = &mut shutdown => break,
         };
         let (router, info) = (router.clone(), ConnectInfo(describe_connection(address)));
@@ -47,6 +52,7 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
             router.call(request.map(|body| Body::new(RequestBody::new(body))))
         });
         while connections.try_join_next().is_some() {}
+        builder.keep_alive(connections.len() < max_persistent_count);
         connections.spawn(drain.watch(builder.serve_connection(TokioIo::new(stream), service)));
     }
     drop(listener);

@@ -44,6 +44,7 @@ pub struct FillClient {
     tls: TlsConnector,
     addresses: Vec<Address>,
     origin_index: usize,
+    has_used_grant: bool,
     origin_key: VerifyingKey,
     geometry: Geometry,
     authorization: String,
@@ -57,6 +58,7 @@ impl FillClient {
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             // Token IDs are random, so the origins share the fill evenly.
             origin_index: token.read_unverified_claims().map_or(0, |claims| claims.id as usize % config.origins.len()),
+            has_used_grant: false,
             origin_key: config.trust.origin_key,
             geometry: config.venue.geometry,
             authorization: format!("Bearer {}", token.as_str()),
@@ -174,6 +176,10 @@ impl FillClient {
         expected_bytes: usize,
         inspect_prefix: impl FnMut(&[u8]),
     ) -> Result<Vec<u8>, FillError> {
+        // Only the holder of the cap lease serves a grant, normally origin 0. The others refuse at a very low rate.
+        if grant.is_some() && !std::mem::replace(&mut self.has_used_grant, true) && self.origin_index != 0 {
+            (self.origin_index, self.connection) = (0, None);
+        }
         let (address, path) = (self.addresses[self.origin_index].clone(), format_resource_path(parts, resource));
         match self.get_response(&address, path, grant, expected_bytes, inspect_prefix).await {
             Ok((StatusCode::OK, body)) => Ok(body),

@@ -190,7 +190,11 @@ impl<S: PieceSource> Origin<S> {
         header_bytes: u64,
         outputs: &mut Vec<OriginOutput>,
     ) {
-        let (key, permission) = ((connection, 0), fill.permission);
+        let (key, mut permission) = ((connection, 0), fill.permission);
+        // A signature alone completes pieces that the phone has from the radio, and its wait would hold a connection.
+        if byte_count == 0 {
+            permission.deadline = now;
+        }
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);

@@ -8,18 +8,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::HeaderMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_api::{ApiClient, OriginPolicy, Phase};
-use xorcast_net::{Claims, ClusterConfig, TokenError, authenticate_request, get_timestamp, replace_file};
+use xorcast_net::{Claims, ClusterConfig, TokenCache, TokenError, get_timestamp, replace_file};
 
 use crate::{lock_mutex, run_blocking};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica's answer counts toward the majority for this long after the request.
 const POLICY_LIFETIME: Duration = Duration::from_secs(3);
-/// At this size the cache of verified tokens is emptied.
-const MAX_CACHED_TOKENS: usize = 1 << 17;
 /// One token ID per line, within the data directory.
 const REVOCATIONS_FILE: &str = "revoked-tokens";
 
@@ -28,8 +26,7 @@ pub struct AccessControl {
     policy: Mutex<PolicyState>,
     /// The lock orders the writes of the file.
     revocations_path: Mutex<PathBuf>,
-    /// A signature check costs as much as the rest of a small fill request.
-    verified_tokens: Mutex<FxHashMap<Box<[u8]>, Claims>>,
+    verified_tokens: TokenCache,
 }
 
 #[derive(Default)]
@@ -55,7 +52,7 @@ impl AccessControl {
         let text = std::fs::read_to_string(&path).unwrap_or_default();
         let revoked_token_ids = text.lines().filter_map(|line| line.parse().ok()).collect();
         let policy = Mutex::new(PolicyState { revoked_token_ids, ..PolicyState::default() });
-        Self { config, policy, revocations_path: Mutex::new(path), verified_tokens: Mutex::default() }
+        Self { config, policy, revocations_path: Mutex::new(path), verified_tokens: TokenCache::default() }
     }
 
     pub fn list_revoked_token_ids(&self) -> Vec<u64> {
@@ -89,17 +86,7 @@ impl AccessControl {
 
     /// Checks the bearer token, except for its scope.
     pub fn authenticate_request(&self, headers: &HeaderMap) -> Result<Claims, TokenError> {
-        let token = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes).ok_or(TokenError::Missing)?;
-        if let Some(&claims) = lock_mutex(&self.verified_tokens).get(token) {
-            return self.check_claims(claims);
-        }
-        let claims = authenticate_request(headers, &self.config)?;
-        let mut verified_tokens = lock_mutex(&self.verified_tokens);
-        if verified_tokens.len() >= MAX_CACHED_TOKENS {
-            verified_tokens.clear();
-        }
-        verified_tokens.insert(token.into(), claims);
-        self.check_claims(claims)
+        self.check_claims(self.verified_tokens.authenticate_request(headers, &self.config)?)
     }
 
     /// Polls one replica forever. `api` has only that replica's address.

@@ -170,6 +170,11 @@ impl Model {
                 }
                 CoordinatorMessage::PlacementRecorded { sequence }
             }
+            PhoneMessage::RefreshAssignment { .. } if self.is_live => {
+                let mut assignment = self.build_assignment();
+                assignment.omit_old_entries();
+                CoordinatorMessage::Assignment(Box::new(assignment))
+            }
             _ => CoordinatorMessage::Assignment(Box::new(self.build_assignment())),
         };
         self.responses.push((replica, response));
@@ -178,6 +183,7 @@ impl Model {
     fn build_assignment(&self) -> Assignment {
         let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
         Assignment {
+            kept_lengths: Vec::new(),
             retired_contents: Vec::new(),
             role: ROLE,
             first_live_content: self.is_live.then_some(ContentId(3)),

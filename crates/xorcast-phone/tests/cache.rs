@@ -157,6 +157,7 @@ fn pieces_of_another_role_or_cluster_conflict() {
         revision: 1,
         report_sequence: 0,
         entries,
+        kept_lengths: Vec::new(),
         retired_contents: Vec::new(),
         fill_grant: None,
         first_live_content: None,

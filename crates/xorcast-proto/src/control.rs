@@ -87,6 +87,8 @@ pub enum PhoneMessage {
     /// To the planner when the phone stops sharing, and to the issuer of each later order. Unlike the `Status` that
     /// follows it, it does not wait behind the connection's other messages or retransmissions.
     EndLease,
+    /// Like `Enrol`, from a phone that has ended its fill. A live match's answer then has [`Assignment::kept_lengths`].
+    RefreshAssignment { ticket_cell: CellId, quota_bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]
@@ -229,12 +231,25 @@ pub struct Assignment {
     pub report_sequence: u64,
     /// In download order.
     pub entries: Vec<AssignmentEntry>,
+    /// In the answer to `RefreshAssignment`, the piece counts of the versions before `first_live_content`, instead of
+    /// their entries. They are a tenth of the size, and tell the phone what to evict but not how to download.
+    pub kept_lengths: Vec<(ContentId, u32)>,
     /// The clip versions that were replaced or taken down and have left the allocation. The phone deletes its copies.
     pub retired_contents: Vec<Range<ContentId>>,
     /// Present during a live match.
     pub fill_grant: Option<Signed<FillGrant>>,
     /// Present during a live match. This and all later versions were published after its start.
     pub first_live_content: Option<ContentId>,
+}
+
+impl Assignment {
+    /// Replaces the entries before `first_live_content` by `kept_lengths`.
+    pub fn omit_old_entries(&mut self) {
+        let is_old = |entry: &mut AssignmentEntry| Some(entry.layout.content) < self.first_live_content;
+        let old_entries = self.entries.extract_if(.., is_old);
+        self.kept_lengths.extend(old_entries.map(|entry| (entry.layout.content, entry.piece_count)));
+        self.entries.shrink_to_fit();
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// Returns the first multiple of `interval` after this time. Periodic timers that use it share their wakeups.
+    pub fn find_next_multiple(self, interval: Duration) -> Self {
+        Self((self.0 + 1).next_multiple_of(interval.as_micros() as u64))
+    }
+
     /// Returns the seconds from `earlier` to `self`; negative if `earlier` is later.
     pub fn seconds_since(self, earlier: Self) -> f64 {
         self.0.wrapping_sub(earlier.0) as i64 as f64 * 1e-6

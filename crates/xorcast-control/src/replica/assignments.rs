@@ -1,15 +1,21 @@
 //! Tells the connected phones about new allocations, and answers their enrolments.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{CellId, CoordinatorMessage, FillGrant, PhoneId, Timestamp};
+use xorcast_proto::{Assignment, CellId, CoordinatorMessage, FillGrant, ListingRevision, PhoneId, Role, Timestamp};
 
 use crate::{ControlConfig, Output, Phase, SessionId, VenueState};
 
-/// Phones notified at each heartbeat: 40,000 in 4 s. Each one asks for its assignment, which costs about 50 µs.
-const NOTIFICATIONS_PER_TICK: usize = 500;
+/// Each notified phone asks for its assignment. A pass over many phones takes this many heartbeats: 4 s.
+const PASS_TICK_COUNT: usize = 80;
+const MIN_NOTIFICATIONS_PER_TICK: usize = 200;
+/// An overloaded replica notifies this many times fewer phones.
+const OVERLOAD_SLOWDOWN: usize = 5;
+/// Limit on [`AssignmentService::short_assignments`], each of which has 8 bytes per clip version.
+const MAX_SHORT_ASSIGNMENTS: usize = 2048;
 const FILL_GRANT_LIFETIME: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -20,6 +26,10 @@ pub(super) struct AssignmentService {
     unnotified_phones: Vec<PhoneId>,
     /// Committed enrolments that the local state has not applied yet.
     unapplied_enrolments: BTreeMap<PhoneId, (CellId, u64)>,
+    /// The answers to `RefreshAssignment` by role and quota. Every cell has the same roles.
+    short_assignments: FxHashMap<(Role, u64), Assignment>,
+    /// The revisions of the allocation and of the listing from which they were built.
+    short_assignment_revisions: Option<(u64, ListingRevision)>,
 }
 
 impl AssignmentService {
@@ -57,13 +67,48 @@ impl AssignmentService {
             let answer = answer_enrolment(now, config, state, phone, ticket_cell, quota_bytes);
             answer.map(|answer| outputs.push(answer)).is_none()
         });
+    }
+
+    /// The caller has checked that `phone` is enrolled with `quota_bytes`.
+    pub(super) fn answer_refresh(
+        &mut self,
+        now: Timestamp,
+        config: &ControlConfig,
+        state: &VenueState,
+        phone: PhoneId,
+        quota_bytes: u64,
+    ) -> Option<Output> {
+        if state.get_phase() != Phase::Live {
+            return Some(build_answer(now, config, state, phone, state.get_assignment(phone)?));
+        }
+        let revisions = Some((state.get_allocation_revision(), state.get_listing_revision()));
+        if std::mem::replace(&mut self.short_assignment_revisions, revisions) != revisions
+            || self.short_assignments.len() == MAX_SHORT_ASSIGNMENTS
+        {
+            self.short_assignments.clear();
+        }
+        let (role, report_sequence) = state.get_enrolment(phone)?;
+        let assignment = match self.short_assignments.entry((role, quota_bytes)) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut assignment = state.get_assignment(phone)?;
+                assignment.omit_old_entries();
+                entry.insert(assignment)
+            }
+        };
+        Some(build_answer(now, config, state, phone, Assignment { report_sequence, ..assignment.clone() }))
+    }
+
+    pub(super) fn notify_phones(&mut self, state: &VenueState, is_overloaded: bool, outputs: &mut Vec<Output>) {
         let revision = state.get_allocation_revision();
         // A pass ends before the next starts, so frequent changes starve no phone.
         if self.unnotified_phones.is_empty() && std::mem::replace(&mut self.announced_revision, revision) != revision {
             self.unnotified_phones.extend(self.sessions.keys());
             self.unnotified_phones.sort_unstable_by_key(|&phone| std::cmp::Reverse(phone));
         }
-        let batch = self.unnotified_phones.drain(self.unnotified_phones.len().saturating_sub(NOTIFICATIONS_PER_TICK)..);
+        let count = (self.sessions.len() / PASS_TICK_COUNT).max(MIN_NOTIFICATIONS_PER_TICK);
+        let count = if is_overloaded { count / OVERLOAD_SLOWDOWN } else { count };
+        let batch = self.unnotified_phones.drain(self.unnotified_phones.len().saturating_sub(count)..);
         outputs.extend(batch.map(|phone| build_notification(phone, revision)));
     }
 }
@@ -81,7 +126,17 @@ pub(super) fn answer_enrolment(
     ticket_cell: CellId,
     quota_bytes: u64,
 ) -> Option<Output> {
-    let mut assignment = state.is_enrolled(phone, ticket_cell, quota_bytes).then(|| state.get_assignment(phone))??;
+    let assignment = state.is_enrolled(phone, ticket_cell, quota_bytes).then(|| state.get_assignment(phone))??;
+    Some(build_answer(now, config, state, phone, assignment))
+}
+
+fn build_answer(
+    now: Timestamp,
+    config: &ControlConfig,
+    state: &VenueState,
+    phone: PhoneId,
+    mut assignment: Assignment,
+) -> Output {
     if state.get_phase() == Phase::Live {
         // The factor covers hashes, headers and downloads that are interrupted and repeated.
         let byte_count =
@@ -89,5 +144,5 @@ pub(super) fn answer_enrolment(
         let grant = FillGrant { phone, byte_count, expires_at: now + FILL_GRANT_LIFETIME };
         assignment.fill_grant = Some(config.signing_key.sign(grant));
     }
-    Some(Output::Phone { phone, message: CoordinatorMessage::Assignment(Box::new(assignment)) })
+    Output::Phone { phone, message: CoordinatorMessage::Assignment(Box::new(assignment)) }
 }

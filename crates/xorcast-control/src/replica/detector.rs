@@ -46,7 +46,7 @@ pub(super) struct FailureDetector {
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
     congested_until: Timestamp,
-    overloaded_until: Timestamp,
+    pub(super) overloaded_until: Timestamp,
     /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
     expired_before: Timestamp,
     /// What each cell's controller was last told.
@@ -111,7 +111,7 @@ impl FailureDetector {
     }
 
     pub(super) fn send_heartbeats(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
-        self.next_heartbeat_at = now + REPLICA_HEARTBEAT_INTERVAL;
+        self.next_heartbeat_at = now.find_next_multiple(REPLICA_HEARTBEAT_INTERVAL);
         self.update_views(now, outputs);
         let sender = self.config.replica;
         let eligible_peers = self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).map(|peer| peer.sender);

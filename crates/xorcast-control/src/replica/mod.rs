@@ -66,6 +66,10 @@ impl Replica {
         self.detector.record_overload(now);
     }
 
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        now < self.detector.overloaded_until
+    }
+
     pub fn handle_input(&mut self, now: Timestamp, state: &VenueState, input: ReplicaInput, outputs: &mut Vec<Output>) {
         match input {
             ReplicaInput::Connected { phone, session } => self.assignments.add_session(state, phone, session, outputs),
@@ -93,6 +97,7 @@ impl Replica {
         self.detector.send_heartbeats(now, outputs);
         self.proposals.repeat_proposals(now, outputs);
         self.assignments.handle_tick(now, &self.config, state, outputs);
+        self.assignments.notify_phones(state, self.is_overloaded(now), outputs);
         self.reports.handle_tick(now, &self.config, state, &mut self.proposals, outputs);
         if self.detector.is_leader {
             let is_relayed = |origin_index| self.detector.is_origin_reporting_to_peer(now, origin_index);
@@ -134,7 +139,15 @@ impl Replica {
     ) {
         let command = match message {
             // An outdated assignment would make the phone evict pieces.
-            PhoneMessage::Enrol { ticket_cell, quota_bytes } if self.detector.is_available => {
+            PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes }
+                if self.detector.is_available && state.is_enrolled(phone, ticket_cell, quota_bytes) =>
+            {
+                return outputs.extend(self.assignments.answer_refresh(now, &self.config, state, phone, quota_bytes));
+            }
+            PhoneMessage::Enrol { ticket_cell, quota_bytes }
+            | PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes }
+                if self.detector.is_available =>
+            {
                 match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {
                     Some(answer) => return outputs.push(answer),
                     None => Command::Enrol { phone, ticket_cell, quota_bytes },

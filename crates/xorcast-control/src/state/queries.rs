@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_api::{Clip, PhonePlacement, PlacementProgress};
 use xorcast_placement::{ClipAllocation, is_live_fill_finished};
-use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId};
+use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
 
 use super::VenueState;
 use crate::{ClipVersion, Phase};
@@ -100,10 +100,16 @@ impl VenueState {
             revision: self.allocation.revision,
             report_sequence: entry.report_sequence,
             entries: self.get_allocation().build_assignment(entry.role, entry.quota_bytes),
+            kept_lengths: Vec::new(),
             retired_contents: self.list_retired_contents(),
             fill_grant: None,
             first_live_content: (self.phase == Phase::Live).then_some(self.first_live_content),
         })
+    }
+
+    /// Returns the role of `phone`, and the sequence of its last recorded report.
+    pub(crate) fn get_enrolment(&self, phone: PhoneId) -> Option<(Role, u64)> {
+        self.phones.entries.get(&phone).map(|entry| (entry.role, entry.report_sequence))
     }
 
     /// Returns the gaps between the content IDs that are current or allocated, so purged versions are included.

@@ -59,3 +59,40 @@ fn idle_cell_requests_no_leases_and_has_senders_one_round_trip_after_a_request()
     assert!(cluster.list_decisions(0)[0].is_ok());
     assert!(count_messages(&mut cluster, is_order) > 0);
 }
+
+/// Keeps one request of phone 0 reporting for `duration_ms`, and returns the orders to the other phones.
+fn count_orders(cluster: &mut Cluster, duration_ms: u64) -> usize {
+    let acceptance = cluster.list_decisions(0).into_iter().flatten().next_back().unwrap();
+    for _ in 0..duration_ms / 50 {
+        cluster.send_to_planner(0, PhoneMessage::Progress(create_progress(&acceptance)));
+        cluster.advance_ms(50);
+    }
+    count_messages(cluster, is_order)
+}
+
+fn start_busy_cluster() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.confirms_orders = true;
+    cluster.advance_ms(6000);
+    cluster.send_request(0, 1, "clip-0");
+    cluster.advance_ms(200);
+    assert!(count_orders(&mut cluster, 100) > 0);
+    cluster
+}
+
+#[test]
+fn end_of_a_lease_stops_orders_without_the_status_and_despite_an_earlier_renewal() {
+    let mut cluster = start_busy_cluster();
+    let renewal = PhoneMessage::RenewLease { requested_at: cluster.now, has_placement_budget: true };
+    for phone in 1..PHONES_PER_CELL {
+        cluster.phones[phone].is_sharing = false;
+        cluster.send_to_planner(phone, PhoneMessage::EndLease);
+        cluster.send_to_planner(phone, renewal.clone());
+    }
+    cluster.advance_ms(20);
+    count_messages(&mut cluster, is_order);
+    assert_eq!(count_orders(&mut cluster, 300), 0);
+    // A phone that consents again needs no further status.
+    cluster.phones.iter_mut().for_each(|phone| phone.is_sharing = true);
+    assert!(count_orders(&mut cluster, 1000) > 0);
+}

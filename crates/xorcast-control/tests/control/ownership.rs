@@ -278,3 +278,16 @@ fn phones_hear_of_a_restarted_replica_but_not_of_a_resumed_one() {
         assert!(cluster.phones.iter().all(|phone| phone.inbox.contains(&notice) == is_restarted));
     }
 }
+
+#[test]
+fn reports_replace_an_overloaded_planner_only_after_it_has_stopped_making_progress() {
+    let mut cluster = Cluster::start();
+    for _ in 0..10 {
+        cluster.nodes[0].cells[0].record_round_delay(std::time::Duration::from_millis(300));
+        cluster.advance_ms(100);
+        report_unresponsive(&mut cluster, 20, 1000);
+    }
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1));
+    report_unresponsive(&mut cluster, 20, 1600);
+    assert_eq!(cluster.list_planners(0), [1]);
+}

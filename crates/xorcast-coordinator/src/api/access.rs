@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::Response;
 use xorcast_api::{MAX_BODY_BYTES, Problem};
-use xorcast_net::{Claims, Scope, TokenError, authenticate_request};
+use xorcast_net::{Claims, Scope, TokenError};
 
 use super::audit::run_audited_request;
 use super::error::HttpError;
@@ -44,7 +44,7 @@ pub async fn check_access(
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let claims = match authenticate_request(request.headers(), &context.config) {
+    let claims = match context.verified_tokens.authenticate_request(request.headers(), &context.config) {
         // The client then tries another replica.
         Err(TokenError::Expired) if context.clock_state.borrow().is_wrong() => Err(create_clock_error()),
         result => result.map_err(HttpError::from),

@@ -45,7 +45,7 @@ impl Exchange {
     }
 
     pub fn is_enrolling(&self) -> bool {
-        matches!(self.request, Some(PhoneMessage::Enrol { .. }))
+        matches!(self.request, Some(PhoneMessage::Enrol { .. } | PhoneMessage::RefreshAssignment { .. }))
     }
 
     pub fn start_request(&mut self, request: PhoneMessage) {

@@ -59,6 +59,8 @@ pub(super) struct FillPlan {
     surplus: Vec<(ContentId, u32)>,
     /// The highest revision that a replica has announced since this plan was made.
     pub announced_revision: u64,
+    /// The phone must download pieces of versions for which the assignment has only a length.
+    pub lacks_entries: bool,
 }
 
 impl FillPlan {
@@ -72,9 +74,11 @@ impl FillPlan {
         inventory: &mut Inventory,
         evictions: &mut Vec<(ContentId, u32)>,
     ) -> Self {
-        let Assignment { role, mut entries, fill_grant, first_live_content, retired_contents, .. } = assignment;
+        let Assignment { role, mut entries, kept_lengths, fill_grant, first_live_content, retired_contents, .. } =
+            assignment;
         // The phone enforces its quota itself, because an assignment can predate a change of the quota.
-        let (mut assigned_count, mut entry_count) = (0, 0);
+        let mut assigned_count: u64 = kept_lengths.iter().map(|&(_, length)| u64::from(length)).sum();
+        let mut entry_count = kept_lengths.len();
         for entry in &mut entries {
             let capacity = count_capacity_pieces(config.quota_bytes, config.piece_bytes, entry_count + 1);
             let list_length = entry.piece_count.min(entry.layout.placed_piece_count);
@@ -82,26 +86,27 @@ impl FillPlan {
             assigned_count += u64::from(entry.piece_count);
             entry_count += usize::from(entry.piece_count > 0);
         }
-        let (fill_grant, surplus) = (fill_grant.map(Box::new), list_surplus(&entries, inventory));
+        let mut lengths: BTreeMap<_, _> = kept_lengths.iter().copied().collect();
+        lengths.extend(entries.iter().map(|entry| (entry.layout.content, entry.piece_count)));
+        let (fill_grant, surplus) = (fill_grant.map(Box::new), list_surplus(&lengths, inventory));
         let mut plan = Self { role, fill_grant, first_live_content, surplus, ..Self::default() };
         let is_live = plan.is_live();
         let is_retired = |content| retired_contents.iter().any(|range| range.contains(&content));
         plan.evict_surplus(|content| !is_live || is_retired(content), inventory, evictions);
         plan.reserve_space(config, 0, 0, inventory, evictions);
 
-        let is_limited = |entry: &AssignmentEntry| first_live_content.is_none_or(|first| entry.layout.content < first);
-        let limited_entries = entries.iter().filter(|entry| is_limited(entry));
-        let limited_count = limited_entries.clone().map(|entry| u64::from(entry.piece_count)).sum();
-        let count_stored =
-            |entry: &AssignmentEntry| inventory.get_prefix_length(entry.layout.content).min(entry.piece_count);
-        let is_finished = is_live_fill_finished(limited_entries.map(count_stored).map(u64::from).sum(), limited_count);
+        lengths.retain(|&content, _| !plan.is_live_content(content));
+        let limited_count = lengths.values().copied().map(u64::from).sum();
+        let count_stored = |(&content, &length)| u64::from(inventory.get_prefix_length(content).min(length));
+        let is_finished = is_live_fill_finished(lengths.iter().map(count_stored).sum(), limited_count);
         let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
+        plan.lacks_entries = !is_stopped && !kept_lengths.is_empty();
         let mut fraction_budget =
             if is_stopped { 0 } else { (limited_count as f64 * config.fill_fraction).round() as u64 };
         for entry in entries {
             let start = inventory.get_prefix_length(entry.layout.content);
             plan.plan_repairs(entry, start, inventory);
-            let end = if is_limited(&entry) {
+            let end = if !plan.is_live_content(entry.layout.content) {
                 take_from_budget(&mut fraction_budget, entry.piece_count)
             } else {
                 entry.piece_count
@@ -120,6 +125,11 @@ impl FillPlan {
 
     pub fn is_live(&self) -> bool {
         self.fill_grant.is_some()
+    }
+
+    /// Returns whether the phone lacks only pieces of versions that were published during the live match.
+    pub fn has_ended_fill(&self) -> bool {
+        !self.lacks_entries && self.list_contents().all(|content| self.is_live_content(content))
     }
 
     /// Evicts the surplus unless the quota has room for `piece_count` more pieces of `entry_count` clip versions.
@@ -239,8 +249,7 @@ impl FillPlan {
     }
 }
 
-fn list_surplus(entries: &[AssignmentEntry], inventory: &Inventory) -> Vec<(ContentId, u32)> {
-    let lengths: BTreeMap<_, _> = entries.iter().map(|entry| (entry.layout.content, entry.piece_count)).collect();
+fn list_surplus(lengths: &BTreeMap<ContentId, u32>, inventory: &Inventory) -> Vec<(ContentId, u32)> {
     let assigned = inventory.list_contents().into_iter().map(|content| (content, *lengths.get(&content).unwrap_or(&0)));
     assigned.filter(|&(content, length)| length < inventory.get_prefix_length(content)).collect()
 }

@@ -356,6 +356,9 @@ impl Placement {
         self.is_plan_suspended = false;
         (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
+        if self.plan.lacks_entries {
+            self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+        }
     }
 
     fn build_request(&mut self, now: Timestamp) -> Option<PhoneMessage> {
@@ -372,6 +375,10 @@ impl Placement {
             return Some(PhoneMessage::ReportPlacement { sequence: self.report_sequence, is_full, holdings });
         }
         self.enrol_at.take_if(|time| *time <= now)?;
-        Some(PhoneMessage::Enrol { ticket_cell: self.config.ticket_cell, quota_bytes: self.config.quota_bytes })
+        let PlacementConfig { ticket_cell, quota_bytes, .. } = self.config;
+        Some(match self.role.is_some() && self.plan.has_ended_fill() {
+            true => PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes },
+            false => PhoneMessage::Enrol { ticket_cell, quota_bytes },
+        })
     }
 }
