@@ -102,6 +102,8 @@ pub(super) struct Ownership {
     /// Until then, phones may not have heard of the peer planner's epoch.
     reports_ignored_until: Timestamp,
     minority_ignored_until: Timestamp,
+    /// Reports that have accumulated during congestion count from then on, at one standby after the other.
+    congestion_ignored_until: Timestamp,
     probe: Option<Probe>,
     unresponsive_reports: Reports,
     superseded_reports: Reports,
@@ -127,6 +129,7 @@ impl Ownership {
             view_distrusted_until: now,
             reports_ignored_until: now,
             minority_ignored_until: now,
+            congestion_ignored_until: now,
             probe: None,
             unresponsive_reports: Reports::default(),
             superseded_reports: Reports::default(),
@@ -144,6 +147,9 @@ impl Ownership {
 
     pub(super) fn set_view(&mut self, now: Timestamp, view: OwnershipView) {
         let previous = std::mem::replace(&mut self.view, view);
+        if previous.is_congested {
+            self.congestion_ignored_until = now + self.stagger_delay;
+        }
         if !previous.is_preferred {
             self.waiting_since = now;
         }
@@ -217,7 +223,8 @@ impl Ownership {
                 return Some(self.resign_cell(now));
             }
         }
-        if self.view.is_available && !self.view.is_congested && self.accept_unresponsive_reports(now) {
+        let is_congested = self.view.is_congested || now < self.congestion_ignored_until;
+        if self.view.is_available && !is_congested && self.accept_unresponsive_reports(now) {
             return Some(self.claim_cell(now));
         }
         if self.own_epoch.is_some() || !self.view.is_preferred {

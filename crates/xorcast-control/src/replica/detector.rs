@@ -157,6 +157,14 @@ impl FailureDetector {
     fn is_peer_eligible(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
         match self.list_reachable_peers(now).find(|peer| peer.sender == replica) {
             Some(peer) => is_eligible(peer),
+            // A replica that has just restarted says so before the others can relay it.
+            None if self
+                .heartbeats
+                .get(&replica)
+                .is_some_and(|peer| !is_eligible(peer) && now - peer.sent_at < REPLICA_TIMEOUT) =>
+            {
+                false
+            }
             None => self.list_reachable_peers(now).any(|peer| peer.eligible_replicas.contains(&replica)),
         }
     }
