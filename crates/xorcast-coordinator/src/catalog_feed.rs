@@ -1,12 +1,16 @@
 //! Tells the connected phones when the catalog changes, and answers their requests for it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use xorcast_control::CatalogSnapshot;
-use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage};
+use xorcast_net::MessageSender;
+use xorcast_proto::timing::COMMIT_TIMEOUT;
+use xorcast_proto::{CatalogMessage, CatalogRequest, CoordinatorMessage, ListingRevision};
 
 use crate::context::Context;
+use crate::phone_table::Transport;
 use crate::venue::SharedVenue;
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
@@ -16,32 +20,61 @@ const OVERLOADED_BATCH_INTERVAL: Duration = Duration::from_millis(125);
 const BATCH_COUNT: usize = 160;
 const MIN_BATCH_SIZE: usize = 100;
 
-pub struct CatalogFeed(RwLock<CatalogSnapshot>);
+pub struct CatalogFeed {
+    snapshot: RwLock<CatalogSnapshot>,
+    /// Held while a snapshot is built, so that concurrent queries share it.
+    update_lock: tokio::sync::Mutex<()>,
+}
 
 impl CatalogFeed {
     pub fn new(venue: &SharedVenue) -> Self {
-        Self(RwLock::new(venue.read_state().build_catalog_snapshot()))
+        Self { snapshot: RwLock::new(venue.read_state().build_catalog_snapshot()), update_lock: Default::default() }
     }
 
     pub fn build_summary_message(&self) -> CoordinatorMessage {
-        CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(self.0.read().summary)))
+        CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(self.snapshot.read().summary)))
     }
 
-    pub fn answer_request(&self, request: &CatalogRequest) -> CoordinatorMessage {
-        CoordinatorMessage::Catalog(Box::new(self.0.read().answer_request(request)))
+    /// Never waits. A request for the committed summary stays unanswered without a majority.
+    pub fn answer_request(self: &Arc<Self>, context: &Arc<Context>, request: CatalogRequest, sender: &MessageSender) {
+        if !matches!(request, CatalogRequest::CommittedSummary { .. }) {
+            return self.send_response(context, &request, sender);
+        }
+        let (feed, context, sender) = (self.clone(), context.clone(), sender.clone());
+        tokio::spawn(async move {
+            if let Ok(Some(())) = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_barrier()).await
+                && feed.update_snapshot(&context.venue).await.is_some()
+            {
+                feed.send_response(&context, &request, &sender);
+            }
+        });
+    }
+
+    fn send_response(&self, context: &Context, request: &CatalogRequest, sender: &MessageSender) {
+        let response = CoordinatorMessage::Catalog(Box::new(self.snapshot.read().answer_request(request)));
+        context.metrics.sent_traffic.record_message(&response, Transport::Stream);
+        sender.send(&response);
+    }
+
+    /// Returns the revision of the up-to-date snapshot, or `None` if the runtime is shutting down.
+    async fn update_snapshot(&self, venue: &Arc<SharedVenue>) -> Option<ListingRevision> {
+        let _guard = self.update_lock.lock().await;
+        let revision = venue.read_state().get_listing_revision();
+        if revision != self.snapshot.read().summary.revision {
+            let venue = venue.clone();
+            let snapshot =
+                tokio::task::spawn_blocking(move || venue.read_state().build_catalog_snapshot()).await.ok()?;
+            *self.snapshot.write() = snapshot;
+        }
+        Some(self.snapshot.read().summary.revision)
     }
 
     /// A pass over the phones ends before the next starts, so frequent changes starve none.
     pub async fn announce_changes(&self, Context { venue, phones, replica_view, .. }: &Context) {
-        let mut revisions = venue.listing_revision.subscribe();
-        while revisions.wait_for(|&revision| revision != self.0.read().summary.revision).await.is_ok() {
+        let (mut revisions, mut announced_revision) = (venue.listing_revision.subscribe(), None);
+        while revisions.wait_for(|&revision| Some(revision) != announced_revision).await.is_ok() {
             tokio::time::sleep(BATCH_INTERVAL).await;
-            let venue = venue.clone();
-            let Ok(snapshot) = tokio::task::spawn_blocking(move || venue.read_state().build_catalog_snapshot()).await
-            else {
-                return;
-            };
-            *self.0.write() = snapshot;
+            announced_revision = self.update_snapshot(venue).await;
             let (message, mut senders) = (self.build_summary_message(), Vec::new());
             phones.visit_connections(|connection| senders.push(connection.sender.clone()));
             for batch in senders.chunks((senders.len() / BATCH_COUNT).max(MIN_BATCH_SIZE)) {

@@ -123,7 +123,7 @@ async fn serve_connection(
 
 async fn forward_messages(
     context: &Arc<Context>,
-    catalog: &CatalogFeed,
+    catalog: &Arc<CatalogFeed>,
     session: &Mutex<Session>,
     (mut reader, sender): (MessageReader, &MessageSender),
     path: &DatagramPath,
@@ -144,10 +144,8 @@ async fn forward_messages(
             }
             context.metrics.received_traffic.record_message(&message, Transport::Stream);
             window_cost += get_message_cost(&message);
-            if let PhoneMessage::Catalog(request) = &message {
-                let response = catalog.answer_request(request);
-                context.metrics.sent_traffic.record_message(&response, Transport::Stream);
-                sender.send(&response);
+            if let PhoneMessage::Catalog(request) = message {
+                catalog.answer_request(context, request, sender);
                 continue;
             }
             session.lock().handle_message(message, &mut outputs)?;

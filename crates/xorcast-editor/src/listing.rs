@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use walkdir::{DirEntry, WalkDir};
+use xorcast_proto::hls_archive::is_generic_playlist_name;
 use xorcast_proto::{MediaKind, MediaType};
 
 use crate::EditorError;
@@ -46,9 +47,6 @@ const SKIPPED_EXTENSIONS: [&str; 22] = [
     "m3u8",
     "mpd",
 ];
-/// The names that packagers give a playlist. They say nothing about the video.
-const GENERIC_PLAYLIST_NAMES: [&str; 10] =
-    ["index", "master", "main", "playlist", "manifest", "prog_index", "stream", "video", "out", "output"];
 
 #[derive(Default)]
 pub(crate) struct Listing {
@@ -67,7 +65,7 @@ pub(crate) struct Listing {
 pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
     if path.is_file() {
         let clip_id = match convert_name(path, path.file_stem())? {
-            name if is_playlist(path) && is_generic(name) => get_directory_name(path)?,
+            name if is_playlist(path) && is_generic_playlist_name(name) => get_directory_name(path)?,
             name => name.to_owned(),
         };
         return Ok(Listing { clips: vec![(clip_id, path.to_owned())], is_one_clip: true, ..Listing::default() });
@@ -160,15 +158,12 @@ fn has_own_directory(playlist: &str, playlists: &BTreeSet<String>, files: &BTree
             && name != playlist
             && (is_whole_video(&name) || playlists.contains(name))
     };
-    is_generic(file_name.rsplit_once('.').map_or(file_name, |(stem, _)| stem)) || !neighbors.any(is_other_video)
+    is_generic_playlist_name(file_name.rsplit_once('.').map_or(file_name, |(stem, _)| stem))
+        || !neighbors.any(is_other_video)
 }
 
 fn is_playlist(path: &Path) -> bool {
     MediaType::from_path(path) == MediaType::HlsPlaylist
-}
-
-fn is_generic(stem: &str) -> bool {
-    GENERIC_PLAYLIST_NAMES.iter().any(|name| name.eq_ignore_ascii_case(stem))
 }
 
 fn has_extension(name: &str, extension: &str) -> bool {

@@ -17,6 +17,14 @@ const MAGIC: &[u8; 8] = b"\x89XCHLS\n\x01";
 pub const PREFIX_BYTES: usize = MAGIC.len() + 4;
 /// The gateway serves the first playlist under this name too, so that its URL is known before the download.
 pub const ENTRY_NAME: &str = "xorcast.m3u8";
+/// The names that packagers give a playlist. They say nothing about the video.
+const GENERIC_PLAYLIST_NAMES: [&str; 10] =
+    ["index", "master", "main", "playlist", "manifest", "prog_index", "stream", "video", "out", "output"];
+
+/// `stem` has no extension.
+pub fn is_generic_playlist_name(stem: &str) -> bool {
+    GENERIC_PLAYLIST_NAMES.iter().any(|name| name.eq_ignore_ascii_case(stem))
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivedFile {

@@ -64,6 +64,10 @@ pub enum CatalogRequest {
     /// Has the digest of each of the phone's buckets.
     Buckets(Vec<ListingDigest>),
     Poster(Hash),
+    /// A replica answers only after it has applied every write that committed before the request arrived.
+    CommittedSummary {
+        query_id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +75,17 @@ pub enum CatalogMessage {
     /// Sent on connecting and on each change.
     Summary(ListingSummary),
     /// The first few buckets that differ, each with its index. A bucket is the encoding of a `Vec<ListedClip>`.
-    Buckets { summary: ListingSummary, buckets: Vec<(u8, Bytes)> },
+    Buckets {
+        summary: ListingSummary,
+        buckets: Vec<(u8, Bytes)>,
+    },
     /// `data` is `None` if no current clip has this poster.
-    Poster { hash: Hash, data: Option<Bytes> },
+    Poster {
+        hash: Hash,
+        data: Option<Bytes>,
+    },
+    CommittedSummary {
+        query_id: u64,
+        summary: ListingSummary,
+    },
 }

@@ -35,6 +35,9 @@ impl CatalogSnapshot {
                 CatalogMessage::Buckets { summary: self.summary, buckets }
             }
             CatalogRequest::Poster(hash) => CatalogMessage::Poster { hash, data: self.posters.get(&hash).cloned() },
+            CatalogRequest::CommittedSummary { query_id } => {
+                CatalogMessage::CommittedSummary { query_id, summary: self.summary }
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The listing and the posters come from the coordinator, never from the radio or an origin. Both are stored, so they
 //! are available offline. Neither is needed to request a clip, and the copy can lag by a few seconds.
 
+mod currency;
 mod events;
 mod names;
 mod posters;
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 use xorcast_coding::Listing;
 use xorcast_proto::{ListedClip, ListedFile, ListingSummary, PieceMap, Rendition};
 
+use self::currency::Currency;
 pub use self::events::{CatalogEvent, CatalogEvents};
 pub(crate) use self::names::is_extension_of;
 use self::posters::PosterRequests;
@@ -38,6 +40,7 @@ struct Shared {
     state: watch::Sender<State>,
     replicas: watch::Sender<Replicas>,
     poster_requests: PosterRequests,
+    currency: Currency,
     store: CatalogStore,
     storage: Weak<DiskStorage>,
     registry: Arc<Registry>,
@@ -61,6 +64,7 @@ impl Catalog {
             state: watch::Sender::new(state),
             replicas: watch::Sender::default(),
             poster_requests: PosterRequests::default(),
+            currency: Currency::default(),
             store,
             storage: Arc::downgrade(storage),
             registry: registry.clone(),
@@ -92,7 +96,7 @@ impl Catalog {
     }
 
     /// Returns whether a later version or a takedown of the clip is known.
-    pub(crate) fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
+    fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
         let state = self.0.state.borrow();
         match state.listing.find_clip(clip_id) {
             Some(clip) => clip.version > version.version,

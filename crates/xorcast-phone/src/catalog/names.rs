@@ -1,6 +1,7 @@
 //! The clip that a name in a URL means.
 
-use xorcast_proto::{MediaKind, MediaType};
+use xorcast_proto::hls_archive::is_generic_playlist_name;
+use xorcast_proto::{ListedClip, MediaKind, MediaType};
 
 use super::Catalog;
 
@@ -27,11 +28,26 @@ impl Catalog {
         [Some(name), stem.filter(is_unlisted), directory].into_iter().flatten().collect()
     }
 
-    /// A lone playlist has no duration.
-    pub(crate) fn is_hls_archive(&self, clip_id: &str) -> bool {
-        let clip = self.find_listed_clip(clip_id);
-        clip.is_some_and(|clip| clip.original.media_type == MediaType::HlsPlaylist && clip.duration.is_some())
+    /// Returns the ID of the only HLS video, if `name` is a generic playlist name such as `index.m3u8`.
+    pub(crate) async fn find_owner_of_playlist(&self, name: &str) -> Option<String> {
+        let (stem, extension) = name.rsplit_once('.')?;
+        if !is_generic_playlist_name(stem) || MediaType::from_extension(extension) != Some(MediaType::HlsPlaylist) {
+            return None;
+        }
+        self.synchronize_listing().await;
+        let listing = self.get_listing();
+        let mut videos = listing.list_clips().filter(is_hls_archive);
+        videos.next().filter(|_| videos.next().is_none()).map(|clip| clip.clip_id)
     }
+
+    pub(crate) fn is_hls_archive(&self, clip_id: &str) -> bool {
+        self.find_listed_clip(clip_id).as_ref().is_some_and(is_hls_archive)
+    }
+}
+
+/// A lone playlist has no duration.
+fn is_hls_archive(clip: &ListedClip) -> bool {
+    clip.original.media_type == MediaType::HlsPlaylist && clip.duration.is_some()
 }
 
 /// Any other suffix is part of a clip ID. Opaque content can be of any type, or the key of an encrypted HLS stream.

@@ -43,6 +43,10 @@ impl Catalog {
         let summary = match message {
             CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),
             CatalogMessage::Summary(summary) => summary,
+            CatalogMessage::CommittedSummary { query_id, summary } => {
+                self.0.currency.complete_query(query_id, summary.revision);
+                summary
+            }
             CatalogMessage::Buckets { summary, buckets } => {
                 self.0.state.send_if_modified(|state| {
                     let is_applicable = !buckets.is_empty() && !state.is_newer_than(summary);

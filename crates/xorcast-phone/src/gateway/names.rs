@@ -1,7 +1,7 @@
 //! `/clips/{id}`: the current version of a clip.
 
-use hyper::StatusCode;
 use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 use xorcast_proto::MediaType;
 use xorcast_proto::hls_archive::ENTRY_NAME;
@@ -14,19 +14,36 @@ use crate::catalog::is_extension_of;
 use crate::{RefusalReason, RequestError};
 
 /// `name` is a clip ID, one with a file extension that suits the clip, or that of an HLS video with a file's path.
+/// The catalog's only HLS video also answers to the generic name of its playlist.
 pub(super) async fn serve_named_clip(
     context: &RouteContext,
     request: &Parts,
     name: &str,
 ) -> Result<Response, HttpError> {
     let catalog = context.source.get_catalog();
+    if let Some(catalog) = catalog.filter(|_| request.method == Method::HEAD) {
+        catalog.synchronize_listing().await;
+    }
+    let mut response = serve_name(context, request, name).await?;
+    if let Some(catalog) = catalog.filter(|_| response.is_none())
+        && let Some(clip_id) = catalog.find_owner_of_playlist(name).await
+    {
+        response = serve_name(context, request, &format!("{clip_id}/{name}")).await?;
+    }
+    let refusal = RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() };
+    Ok(response.ok_or(refusal)?)
+}
+
+/// Returns `None` if `name` means no clip.
+async fn serve_name(context: &RouteContext, request: &Parts, name: &str) -> Result<Option<Response>, HttpError> {
+    let catalog = context.source.get_catalog();
     let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
     let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
     if let Some(version) = context.find_version_for_head(request, clip_ids[0]) {
-        return Ok(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_ids[0])) {
+        return Ok(Some(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_ids[0])) {
             true => hls::redirect_to_version(context, &version, get_file_path(clip_ids[0]).unwrap_or(ENTRY_NAME)),
             false => build_response_head(request, version.into())?.into_response(None),
-        });
+        }));
     }
     for clip_id in clip_ids {
         let (version, data) = match context.request_current_version(clip_id).await {
@@ -42,16 +59,16 @@ pub(super) async fn serve_named_clip(
             && hls::read_index(&mut context.open_reader(version, pin.data.clone())).await?.is_some()
         {
             drop(context.pins.acquire_pin(Pin { kind: PinKind::Version, ..pin }));
-            return Ok(hls::redirect_to_version(context, &version, file_path.unwrap_or(ENTRY_NAME)));
+            return Ok(Some(hls::redirect_to_version(context, &version, file_path.unwrap_or(ENTRY_NAME))));
         }
         if file_path.is_none() {
             // A response without a body drops `pin`, which cancels a download that nobody else reads.
             let head = build_response_head(request, version.into())?;
             let reader = head.has_body().then(|| context.open_pinned_reader(pin));
-            return Ok(head.into_response(reader));
+            return Ok(Some(head.into_response(reader)));
         }
     }
-    Err(RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() }.into())
+    Ok(None)
 }
 
 pub(super) fn decode_clip_id(encoded_id: &str) -> Result<String, HttpError> {

@@ -37,30 +37,40 @@ impl RouteContext {
         Self { source: Box::new(source), registry, pins, requests_by_clip: Mutex::default() }
     }
 
-    /// Joins the clip's open download, or else waits for a new admission, which alone tells the current version.
+    /// Joins the clip's open download if its version is still current, or else waits for a new admission.
     pub async fn request_current_version(&self, clip_id: &str) -> Result<(ClipVersion, VersionData), RequestError> {
-        let request = self.find_or_open_request(clip_id);
+        let (mut request, is_joined) = self.share_request(clip_id);
+        if let Some(catalog) = self.source.get_catalog().filter(|_| is_joined) {
+            let (acceptance, ()) = tokio::join!(request.wait_for_acceptance(), catalog.synchronize_listing());
+            if catalog.is_superseded(clip_id, &acceptance?.clip) {
+                request = self.share_request(clip_id).0;
+            }
+        }
         let (version, data) = (request.wait_for_acceptance().await?.clip, VersionData::Request(request));
         data.get_error().map_or(Ok((version, data)), Err)
     }
 
     /// A listing that has been compared with a replica's answers `HEAD` without an admission.
     pub fn find_version_for_head(&self, request: &Parts, clip_id: &str) -> Option<ClipVersion> {
-        let catalog = self.source.get_catalog()?;
-        (request.method == Method::HEAD && catalog.is_synchronized()).then(|| catalog.find_current_version(clip_id))?
+        let catalog =
+            self.source.get_catalog().filter(|catalog| request.method == Method::HEAD && catalog.is_synchronized())?;
+        catalog.find_current_version(clip_id).filter(|version| !catalog.is_superseded(clip_id, version))
     }
 
-    fn find_or_open_request(&self, clip_id: &str) -> Arc<RequestHandle> {
+    /// Also returns whether the request was open before the call.
+    fn share_request(&self, clip_id: &str) -> (Arc<RequestHandle>, bool) {
         let mut requests = self.requests_by_clip.lock();
         requests.retain(|_, request| request.strong_count() > 0);
-        let is_outdated =
-            |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_outdated(clip_id, &version));
+        let is_superseded =
+            |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_superseded(clip_id, &version));
         let is_current =
-            |request: &Arc<RequestHandle>| request.is_open() && !request.get_version().is_some_and(is_outdated);
-        let request = requests.get(clip_id).and_then(Weak::upgrade).filter(is_current);
-        let request = request.unwrap_or_else(|| self.source.request_clip(clip_id, false).0);
+            |request: &Arc<RequestHandle>| request.is_open() && !request.get_version().is_some_and(is_superseded);
+        if let Some(request) = requests.get(clip_id).and_then(Weak::upgrade).filter(is_current) {
+            return (request, true);
+        }
+        let request = self.source.request_clip(clip_id, false).0;
         requests.insert(clip_id.to_owned(), Arc::downgrade(&request));
-        request
+        (request, false)
     }
 
     pub fn open_pinned_reader(&self, pin: Pin) -> VersionReader {

@@ -139,6 +139,8 @@ async fn highest_and_lowest_variant_become_the_renditions() -> Result<()> {
 
     let phone = editor.start_phone(0).await?;
     let stream = phone.request_clip("goal").wait_for_stream().await?;
+    let playlist_url = format!("{}/clips/master.m3u8", phone.get_gateway_url());
+    assert_eq!(editor.hash_frames(&playlist_url).await?, editor.hash_frames(&stream.url).await?);
     let mut expected = editor.hash_frames("goal/v1/index.m3u8").await?;
     expected += &editor.hash_frames("goal/v3/index.m3u8").await?.replacen('0', "1", 1);
     assert_eq!((stream.rendition, editor.hash_frames(&stream.url).await?), (Rendition::Original, expected));
@@ -148,6 +150,9 @@ async fn highest_and_lowest_variant_become_the_renditions() -> Result<()> {
     };
     let header_bytes = clip.low_rendition.unwrap().size_bytes - count_bytes("goal/v2")? - count_bytes("goal/v3")?;
     assert!(header_bytes < 1000, "{header_bytes}");
+
+    editor.run_line("publish goal --id second").await?;
+    assert_eq!(fetch_head(&playlist_url).await?.0, 404, "the playlist's name is ambiguous");
     Ok(())
 }
 

@@ -59,10 +59,39 @@ async fn range_requests_reuse_the_download_and_are_never_stale() -> Result<()> {
     cluster.operator.api.publish_clips(&[cluster.operator.upload_clip(second.clone()).await?]).await?;
     assert_eq!(get_range(&current_url).await?.bytes().await?, second.content[1000..2000]);
     assert_eq!(get_range(&clip.url).await?.bytes().await?, first.content[1000..2000]);
-    // A range can be served before its download ends, and reads share an open download until the listing changes.
-    phone.fetch_clip("0", TIMEOUT).await?;
     cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
     assert_eq!(get_range(&current_url).await?.status(), 404);
+    Ok(())
+}
+
+/// Each download takes over 4 s, so it is still open when the change is committed.
+#[tokio::test]
+async fn read_after_a_change_never_joins_the_download_of_the_old_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let venue = VenueParameters {
+        cell_count: 1,
+        tolerated_cell_outages: 0,
+        origin_mbit_s: 6.0,
+        ..VenueParameters::reference(50)
+    };
+    let cluster = LocalCluster::start(ClusterOptions::new(XORCAST, venue)).await?;
+    cluster.operator.publish_clips([generate_clip("0", 0), generate_clip("1", 1)]).await?;
+    let phone = Phone::start(PhoneOptions { radio: RadioBackEnd::None, ..build_options(&cluster, 0) }).await?;
+    cluster.operator.start_match().await?;
+    let (client, url) = (build_loopback_client(), format!("{}/clips/0", phone.get_gateway_url()));
+    let api = &cluster.operator.api;
+    let replacement = cluster.operator.upload_clip(generate_clip("0", 2)).await?;
+
+    let first = client.get(&url).send().await?.error_for_status()?;
+    assert_eq!(client.get(&url).send().await?.headers()["xorcast-version"], "1");
+    api.publish_clips(&[replacement]).await?;
+    let (head, second) = tokio::try_join!(client.head(&url).send(), client.get(&url).send())?;
+    assert_eq!(head.headers()["xorcast-version"], "2");
+    assert_eq!(second.error_for_status_ref()?.headers()["xorcast-version"], "2");
+    api.take_down_clips(&["0".to_owned()]).await?;
+    let (head, third) = tokio::try_join!(client.head(&url).send(), client.get(&url).send())?;
+    assert_eq!([head.status(), third.status()], [404, 404]);
+    assert!(first.bytes().await? == generate_clip("0", 0).content);
     Ok(())
 }
 
