@@ -21,6 +21,8 @@ const SEGMENTATION_CHUNK_CLIPS: usize = 1000;
 
 pub struct Editor {
     pub api: ApiClient,
+    /// A larger batch takes several commits, each of whole clips. At most [`MAX_BODY_BYTES`].
+    pub max_body_bytes: usize,
     publisher: Publisher,
     geometry: Geometry,
 }
@@ -37,7 +39,7 @@ impl Editor {
     /// `token` needs the editor's or the operator's scope.
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
         let (api, publisher) = (ApiClient::for_cluster(config, token)?, Publisher::new(config, token)?);
-        Ok(Self { api, publisher, geometry: config.venue.geometry })
+        Ok(Self { api, max_body_bytes: MAX_BODY_BYTES, publisher, geometry: config.venue.geometry })
     }
 
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
@@ -71,7 +73,7 @@ impl Editor {
         Ok(batch)
     }
 
-    /// Uploads all files, and then commits the clips: all or none, if they fit in [`MAX_BODY_BYTES`].
+    /// Uploads all files, and then commits the clips: all or none, if they fit in `max_body_bytes`.
     /// `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
         let indexes: HashMap<_, _> = batch.clips.iter().map(|clip| clip.clip_id.clone()).zip(0..).collect();
@@ -94,13 +96,14 @@ impl Editor {
         // A new clip's default weight is the catalog's mean, which the weights of earlier parts would move.
         publications.sort_by_key(|publication| publication.forecast_weight.is_some());
         let mut clips =
-            commit_in_parts(&publications, MAX_BODY_BYTES, async |part| self.api.publish_clips(part).await).await?;
+            commit_in_parts(&publications, self.max_body_bytes, async |part| self.api.publish_clips(part).await)
+                .await?;
         clips.sort_by_key(|clip| indexes[&clip.clip_id]);
         Ok(clips)
     }
 
     async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
-        commit_in_parts(updates, MAX_BODY_BYTES, async |part| self.api.update_clips(part).await).await
+        commit_in_parts(updates, self.max_body_bytes, async |part| self.api.update_clips(part).await).await
     }
 
     /// Downloads each of `clips` from an origin, and stores its media type and segments. Version numbers do not change.

@@ -1,6 +1,7 @@
 //! The editor's commands against a cluster of real processes.
 
 mod hls;
+mod interruption;
 mod media;
 mod phone_catalog;
 

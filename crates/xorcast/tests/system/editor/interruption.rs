@@ -1,0 +1,69 @@
+//! A batch that needs several commits is interrupted between them.
+
+use xorcast_editor::{EditorError, Selection, select_new_clips};
+use xorcast_net::Scope;
+
+use super::*;
+
+const CLIP_COUNT: usize = 40;
+
+/// Every part of a clip's `generation` has `generation` times the size of the first.
+fn write_clips(editor: &Editor, generation: usize) -> Result<()> {
+    let mut table = "clip_id,forecast_weight,title,poster,low_rendition\n".to_owned();
+    editor.run_ffmpeg(&format!("-y -f lavfi -i testsrc2=s={0}x{0} -frames:v 1 poster.png", 32 * generation))?;
+    for index in 0..CLIP_COUNT {
+        editor.write_file(&format!("clips/{index}.bin"), &format!("{index:20}").repeat(generation))?;
+        editor.write_file(&format!("low/{index}.bin"), &format!("{index:10}").repeat(generation))?;
+        table += &format!("{index},{generation},{generation},poster.png,low/{index}.bin\n");
+    }
+    editor.write_file("clips.csv", &table)
+}
+
+/// Checks that each clip has all parts of one generation, and counts those of the second.
+async fn count_replaced_clips(editor: &Editor, first_poster_bytes: Option<usize>) -> Result<usize> {
+    let clips = editor.cluster.operator.api.list_clips().await?;
+    assert_eq!(clips.len(), CLIP_COUNT);
+    for clip in &clips {
+        let (version, low_bytes) = (u64::from(clip.version), clip.low_rendition.as_ref().unwrap().size_bytes);
+        assert_eq!((clip.size_bytes, low_bytes, clip.forecast_weight), (20 * version, 10 * version, version as f64));
+        assert_eq!(clip.title, Some(version.to_string()));
+        assert_eq!(clip.poster_bytes == first_poster_bytes, version == 1, "{clip:?}");
+    }
+    Ok(clips.iter().filter(|clip| clip.version == 2).count())
+}
+
+#[tokio::test]
+async fn interrupted_batch_leaves_whole_clips_and_its_repetition_completes_it() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    write_clips(&editor, 1)?;
+    editor.run_line("publish clips --csv clips.csv").await?;
+    let first_poster_bytes = editor.list_entries().await?[0].poster_bytes;
+
+    write_clips(&editor, 2)?;
+    let (setup, api) = (&editor.cluster.setup, &editor.cluster.operator.api);
+    let token = setup.issue_token(Scope::Editor);
+    let mut library = xorcast_editor::Editor::new(&setup.config, &token)?;
+    library.max_body_bytes = 1;
+    let selection = Selection { table: Some(editor.get_path("clips.csv")), ..Selection::default() };
+    let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
+    let interrupt_batch = async {
+        while count_replaced_clips(&editor, first_poster_bytes).await? == 0 {}
+        anyhow::Ok(api.revoke_token(token.read_unverified_claims()?.id).await?)
+    };
+    let (result, interruption) = tokio::join!(library.commit_batch(batch, drop), interrupt_batch);
+    interruption?;
+    let Err(EditorError::PartialCommit { committed_count, clip_count: CLIP_COUNT, .. }) = result else {
+        anyhow::bail!("expected a partial commit, got {result:?}");
+    };
+    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, committed_count);
+    let phone = editor.start_phone(0).await?;
+    for index in 0..CLIP_COUNT {
+        let clip = phone.fetch_clip(&index.to_string(), TIMEOUT).await?;
+        assert_eq!(clip.read_bytes(0, 100)?, format!("{index:20}").repeat(clip.version.version as usize).as_bytes());
+    }
+
+    editor.run_line("publish clips --csv clips.csv").await?;
+    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, CLIP_COUNT);
+    Ok(())
+}
