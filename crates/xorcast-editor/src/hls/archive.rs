@@ -16,6 +16,8 @@ use crate::content::{Concatenation, Part};
 
 /// A player needs a whole HLS segment this long before it plays the segment's first frame.
 const READ_AHEAD: Duration = Duration::from_millis(500);
+/// Chromium starts a playlist only when it has this many segments (journal/one-video-one-clip.md).
+const INITIAL_SEGMENT_COUNT: usize = 2;
 
 pub(crate) struct Archive {
     pub(crate) content: Concatenation,
@@ -96,8 +98,9 @@ impl Builder<'_> {
 
     fn add_segments(&mut self, base: &str, playlist: &MediaPlaylist) -> Result<(), HlsError> {
         let (mut start_time, mut range_end) = (Duration::ZERO, 0_u64);
-        for segment in &playlist.segments {
-            let time = start_time.saturating_sub(READ_AHEAD);
+        for (index, segment) in playlist.segments.iter().enumerate() {
+            let time =
+                if index < INITIAL_SEGMENT_COUNT { Duration::ZERO } else { start_time.saturating_sub(READ_AHEAD) };
             // A key server is the app's to reach.
             if let Some(uri) = segment.key.as_ref().and_then(|key| key.uri.as_ref()).filter(|uri| !has_scheme(uri)) {
                 self.record_read(&resolve_uri(base, uri)?, None, time)?;
@@ -146,5 +149,25 @@ impl Builder<'_> {
         self.indexes.insert(name.to_owned(), self.members.len());
         let file = ArchivedFile { path: name.to_owned(), size_bytes: part.count_bytes(), media_type };
         self.members.push_mut(Member { file, part, reads: Vec::new() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_segment_of_the_stream_has_the_two_files_that_a_player_needs_to_start() {
+        const FILE_BYTES: u64 = 1 << 20;
+        let (directory, mut text) = (tempfile::tempdir().unwrap(), "#EXTM3U\n#EXT-X-TARGETDURATION:6\n".to_owned());
+        for index in 0..6 {
+            std::fs::write(directory.path().join(format!("{index}.ts")), vec![0; FILE_BYTES as usize]).unwrap();
+            text += &format!("#EXTINF:6,\n{index}.ts\n");
+        }
+        let (path, geometry) = (directory.path().join("index.m3u8"), Geometry::for_clip_size(6 * FILE_BYTES));
+        std::fs::write(&path, text).unwrap();
+        let playback = build_archive(&path, &PlaylistFile::read(&path).unwrap()).unwrap().build_playback(geometry);
+        let first_bytes = u64::from(playback.segments[0].source_piece_count) * geometry.piece_bytes();
+        assert_eq!(first_bytes / FILE_BYTES, 2);
     }
 }
