@@ -32,3 +32,11 @@ the decoding time covers that error.
 counted as overdue after 0.5 s even when the origin had answered, and only the phone's own hashing job was waiting behind a decoding.
 The phone then took the origin for unusable, and ran a correction, which costs three decodings. Now only missing origin hashes make
 a check overdue. Seeds 32 to 36 have no late request, and the longest wait in seeds 32 and 34 is 18.4 s.
+
+## The calibration's clock
+
+The test with full-size clips once had a request refused on a busy machine, and load shedding was the guess. On 2 contended cores it
+failed at the first try with a shed share of 0. The six phones had calibrated decoding times of 0.37 to 1.9 s for the same clip, and up to 3.4 s
+beside 6 busy loops, because the calibration read the wall clock while other processes started. The slowest one's usable time fell from 15.0 to
+12.8 s, and its request was infeasible. An app's start is as busy, and a phone that is refused runs no job that would correct its rate. The
+calibration now reads the thread's CPU clock. Jobs still use the wall clock, so lasting contention counts.

@@ -39,3 +39,24 @@ stripe hash. A denser encoding would have moved the limit, but 10,000 such clips
 uploads everything, and commits in as few requests as fit. The price is that such a batch is not atomic; the error states
 the progress, and repeating the command completes it. Staging in the replicated state would restore atomicity, and was not built.
 The 600 clips of 2.7 MB, all links to one file, took under 10 s.
+
+Each clip's original, low rendition, poster, title and weight are in one commit, so an interruption leaves it wholly old or wholly new.
+A system test revokes the editor's token between two commits to show that.
+
+## The start in Chromium
+
+Videos with files of 4 s often started late. The readable ranges showed why: the first file arrived after 0.3 to 0.5 s, and Chromium began
+0.1 s after the *second*, which was due after 3.2 s. The first guess was a seek to MPEG-TS's initial timestamp, but CMAF waits alike. Both
+files are now in the stream's first segment, which delays ffmpeg by the second file's transfer. Loaded demo, start in seconds:
+
+| Files | 15 MB, before | 15 MB, after | 40 MB, before | 40 MB, after |
+| --- | --- | --- | --- | --- |
+| 2 s | 0.4, 1.0 | 0.4 | 1.0, 1.1 | 0.5 |
+| 4 s | 1.9, 3.0 | 0.5 | 3.2, 3.5 | 0.8 |
+| 6 s | 1.7, 1.9 | 0.6 to 0.7 | 3.2, 3.4 | 1.1 |
+
+## `/clips/index.m3u8`
+
+Under 0.2.0, `publish goal/` played at that URL. Naming the first directory `index` and later ones by their directories would make IDs depend
+on the order of publication. Serving the newest HLS video would repeat the old overwriting. The gateway instead resolves a generic playlist
+name that is no clip to the catalog's only HLS video, and answers 404 once there are several.

@@ -33,3 +33,10 @@ A first design held a request open at one replica until the next change. A pause
 each replica announces its digest instead, and the phone asks one that has the newest.
 
 Events are the difference between two listings, not a queue, so a slow app loses none and needs no limit.
+
+## The current version
+
+A read of `/clips/{id}` joins an open download, and the listing lags, so it could get a version that had just been replaced. An admission for each
+read would be current, but it can be refused, and books the clip twice. Such a read, and `HEAD`, now ask one replica for its summary after a Raft
+barrier, and wait for that listing: one round trip and one barrier. Refusing the read without a majority would stop a player whose download is
+accepted, so after 2 s the phone serves it, unless its listing or one of its requests has shown a change.

@@ -69,3 +69,11 @@ prefetches: 0.132 s, and 10.
 
 A seek gets only what rescue grants leave. That planner kept the origin busy with them for a phone without a radio whose clip took 9 s of
 the whole cap, and a seek waited 8.4 s. With rescue grants only at the pace that the deadline needs, it waits 1.7 s.
+
+## A small origin
+
+`workload generate --preset demo --demand 3 --cells 2 --cell-size 100 --low-rendition-ratio 0.125 --seek-share 0.3 --seed 9101` has a median wait
+of 6.2 s. Its origin is at its cap of 60 Mbit/s throughout, which is three streams, and 78 viewers seek within 30 s. Each needs a stream until its
+last segment decodes. The same preset with one cell and a tenth of the viewers seeking waits 0.36 s. Serving the newest jump first would shorten
+the measured wait and stall every player right after it, so it was not built. A real gain needs the planner to move the last segment forward on the
+bus, which costs that request its XOR partners.

@@ -25,6 +25,10 @@ fn get_uptime_us() -> i64 {
     Duration::try_from(clock_gettime(UPTIME_CLOCK)).expect("the uptime is not negative").as_micros() as i64
 }
 
+pub fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 fn get_system_time_us() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }

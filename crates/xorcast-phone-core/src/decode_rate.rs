@@ -1,6 +1,6 @@
 //! The rate at which this phone decodes and verifies a clip (journal/decode-rate.md).
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use xorcast_coding::{Coder, hash_bytes};
 use xorcast_proto::{Geometry, Manifest, PieceIndex, count_code_pieces};
@@ -21,7 +21,8 @@ const STORAGE_COST_FACTOR: f64 = 1.5;
 
 /// Decodes and hashes one stripe in memory, and returns the rate for [`PhoneConfig::decode_mb_s`].
 /// It takes 5 to 50 ms, and also builds the coder's tables, for which the first download would otherwise wait.
-pub fn measure_decode_rate(geometry: Geometry) -> u32 {
+/// `get_cpu_time` reads the thread's CPU clock: the load at an app's start says nothing about that at its requests.
+pub fn measure_decode_rate(geometry: Geometry, mut get_cpu_time: impl FnMut() -> Duration) -> u32 {
     let symbol = vec![1; geometry.symbol_bytes as usize];
     let mut output = vec![0; CALIBRATION_SOURCE_PIECES as usize * symbol.len()];
     let manifest = Manifest {
@@ -37,9 +38,9 @@ pub fn measure_decode_rate(geometry: Geometry) -> u32 {
     // The cost does not depend on the bytes, so the symbols are arbitrary and the stripe's hash does not match.
     let mut time_decoding = || {
         let symbols = (0..CALIBRATION_SOURCE_PIECES as PieceIndex).map(|index| (2 * index, &symbol));
-        let started_at = Instant::now();
+        let started_at = get_cpu_time();
         std::hint::black_box((coder.decode_stripe(&manifest, 0, symbols, &mut output).is_ok(), hash_bytes(&output)));
-        started_at.elapsed()
+        get_cpu_time() - started_at
     };
     let duration = time_decoding().min(time_decoding());
     ((manifest.size_bytes as f64 / 1e6 / (STORAGE_COST_FACTOR * duration.as_secs_f64())) as u32).max(1)

@@ -140,10 +140,13 @@ fn planner_that_sends_orders_but_no_replies_is_reported_to_the_other_replicas() 
 }
 
 #[test]
-fn calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols() {
+fn calibration_follows_the_cpu_clock_for_the_smallest_and_the_largest_symbols() {
     for symbol_bytes in [2, MAX_SYMBOL_BYTES] {
-        let decode_mb_s = xorcast_phone_core::measure_decode_rate(Geometry { symbol_bytes, ..GEOMETRY });
-        assert!((1..100_000).contains(&decode_mb_s), "{decode_mb_s} MB/s");
+        // The faster run takes 1,024 µs of CPU time, which is 1 µs per symbol with the cost of storage.
+        let mut cpu_times = [0, 9000, 10_000, 11_024].into_iter().map(std::time::Duration::from_micros);
+        let geometry = Geometry { symbol_bytes, ..GEOMETRY };
+        let decode_mb_s = xorcast_phone_core::measure_decode_rate(geometry, || cpu_times.next().unwrap());
+        assert!(decode_mb_s.abs_diff(symbol_bytes) <= 1, "{decode_mb_s} MB/s");
     }
 }
 

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use xorcast_net::generate_random_bytes;
+use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
 use xorcast_phone_core::PhoneConfig;
 use xorcast_proto::{CellId, PhoneId, ReplicaIndex};
@@ -68,7 +68,8 @@ impl Driver {
         })
         .await?;
         let (storage, geometry) = (Arc::new(storage), cluster.venue.geometry);
-        let decode_mb_s = run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry)).await;
+        let decode_mb_s =
+            run_blocking(move || xorcast_phone_core::measure_decode_rate(geometry, get_thread_cpu_time)).await;
         let (gateway, listener) = Gateway::bind(options.gateway_port, geometry).map_err(StartError::Gateway)?;
 
         let config = PhoneConfig {
