@@ -37,9 +37,9 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
     builder.timer(TokioTimer::new()).header_read_timeout(HTTP_HEADER_TIMEOUT);
     // Converts the handlers to services once, instead of at each request.
     let router = TowerToHyperService::new(router.with_state(()));
-    // Idle connections may use 3/5 of the process's files and all connections 3/4, so that other sockets still open.
+    // After a new clip, every phone calls one origin. Most of the file limit must remain for its other sockets.
     let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let (max_persistent_count, max_count) = (file_limit / 5 * 3, file_limit / 4 * 3);
+    let (max_persistent_count, max_count) = (file_limit / 4, file_limit / 8 * 3);
     loop {
         let (stream, address) = tokio::select! {
             connection = listener.accept(), if connections.len() < max_count => connection,

@@ -23,6 +23,8 @@ pub const CAP_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 pub const CAP_LEASE_DURATION: Duration = Duration::from_millis(400);
 /// A candidate stops using a vote this much earlier, to allow for clocks that run at different rates.
 const CLOCK_DRIFT_MARGIN: Duration = Duration::from_millis(5);
+/// The replicas are asked once an origin's vote has less than this left, which is after one missed renewal.
+const MIN_REMAINING_VOTE: Duration = Duration::from_millis(320);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Voter {
@@ -102,7 +104,10 @@ impl CapLease {
         self.next_renewal = now + CAP_LEASE_RENEWAL_INTERVAL;
         let request = LeaseRequest { origin_index: self.origin_index, sent_at: now };
         let origins = (0..self.origin_votes.len() as u8).filter(|&index| index != self.origin_index).map(Voter::Origin);
-        let replicas = (0..self.replica_votes.len() as u8).map(|index| Voter::Replica(ReplicaIndex(index)));
+        // While every origin votes, the lease needs no replica.
+        let is_unanimous = self.origin_votes.iter().all(|&expiry| expiry >= now + MIN_REMAINING_VOTE);
+        let replica_count = if is_unanimous { 0 } else { self.replica_votes.len() as u8 };
+        let replicas = (0..replica_count).map(|index| Voter::Replica(ReplicaIndex(index)));
         outputs.extend(origins.chain(replicas).map(|voter| OriginOutput::RequestLease { voter, request }));
     }
 

@@ -14,7 +14,7 @@ use xorcast_proto::{
 use super::proposals::ProposalQueue;
 use crate::{AnonymousReport, Command, ControlConfig, Output, VenueState};
 
-const BATCH_INTERVAL: Duration = Duration::from_millis(200);
+const BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The next batch does not wait longer than this for the previous one's commit.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds a log entry. Further phones wait for the next batch.
