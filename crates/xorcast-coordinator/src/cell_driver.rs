@@ -38,18 +38,23 @@ pub async fn drive_cell(
             () = sleep_until(wakeup_time) => {}
         }
         let (now, is_lagging) = {
+            // A commit that waits for one cell's guard blocks all other cells, so each guard covers only one call.
+            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
+            let input_time = get_timestamp();
+            for (input, _) in batch.drain(..) {
+                controller.handle_input(input_time, &context.venue.read_state(), input, &mut outputs);
+            }
             let state = context.venue.read_state();
             // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
             let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
-            if controller.is_planning() && wakeup_time.is_some_and(|time| time <= read_at) {
+            if controller.is_planning() && controller.next_timeout().is_some_and(|time| time <= read_at) {
                 context
                     .phones
                     .read_queued_datagrams(|connection, message| forward_datagram(&context, connection, message));
             }
             batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
-            let input_time = get_timestamp();
             for (input, _) in batch.drain(..) {
-                controller.handle_input(input_time, &state, input, &mut outputs);
+                controller.handle_input(read_at, &state, input, &mut outputs);
             }
             let now = get_timestamp();
             let input_lag = input_lag + (now - read_at);

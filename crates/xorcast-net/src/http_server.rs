@@ -38,8 +38,7 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
     // Converts the handlers to services once, instead of at each request.
     let router = TowerToHyperService::new(router.with_state(()));
     // After a new clip, every phone calls one origin. Most of the file limit must remain for its other sockets.
-    let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-    let (max_persistent_count, max_count) = (file_limit / 4, file_limit / 8 * 3);
+    let max_count = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 4);
     loop {
         let (stream, address) = tokio::select! {
             connection = listener.accept(), if connections.len() < max_count => connection,
@@ -52,7 +51,6 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
             router.call(request.map(|body| Body::new(RequestBody::new(body))))
         });
         while connections.try_join_next().is_some() {}
-        builder.keep_alive(connections.len() < max_persistent_count);
         connections.spawn(drain.watch(builder.serve_connection(TokioIo::new(stream), service)));
     }
     drop(listener);

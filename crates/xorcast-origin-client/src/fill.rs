@@ -126,6 +126,15 @@ impl FillClient {
         result
     }
 
+    pub fn is_connected(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    /// The next request connects to the same origin again.
+    pub fn close_connection(&mut self) {
+        self.connection = None;
+    }
+
     fn select_next_origin(&mut self) {
         self.origin_index = (self.origin_index + 1) % self.addresses.len();
         self.connection = None;

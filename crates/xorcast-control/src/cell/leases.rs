@@ -111,7 +111,7 @@ impl Leases {
         let is_newer = |lease: &&mut Lease| lease.expires_at <= expires_at && lease.ended_at < requested_at;
         let Some(lease) = self.leases.get_mut(&phone).filter(is_newer) else { return };
         if self.path.record_answer(now, requested_at.min(now)) {
-            context.shared.load_control.record_pause();
+            context.shared.load_control.record_late_answer();
         }
         let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
         if lease.expires_at <= now {

@@ -17,8 +17,8 @@ const MIN_USEFUL_EFFORT: f64 = 0.4;
 const IDLING_ROUND_DELAY: Duration = Duration::from_millis(90);
 /// Limit on the median round trip above its minimum.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
-/// One stall ends with one or two late answers that are each the newest. A standing queue has more in a window.
-const MAX_PAUSE_COUNT: u32 = 4;
+/// Limit on the ticks of a window in which orders are paused, of 10. Shorter pauses cost less than shedding.
+const MAX_PAUSED_TICK_COUNT: u32 = 5;
 const MIN_ROUND_TRIP_COUNT: usize = 5;
 /// Added to the minimum in each window, so that a slower route stops counting as a queue.
 const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_millis(2);
@@ -36,8 +36,9 @@ pub(super) struct LoadControl {
     max_round_delay: Duration,
     round_trips: Vec<Duration>,
     base_round_trip: Duration,
-    /// Late answers that have ended or prolonged a pause of the orders, in this window.
-    pause_count: u32,
+    paused_tick_count: u32,
+    /// In this window. Without one, the cause of a pause is not overload but crashed sharers.
+    has_late_answer: bool,
     has_overload_evidence: bool,
     next_overload_report_at: Timestamp,
 }
@@ -52,7 +53,8 @@ impl LoadControl {
             max_round_delay: Duration::ZERO,
             round_trips: Vec::new(),
             base_round_trip: Duration::MAX,
-            pause_count: 0,
+            paused_tick_count: 0,
+            has_late_answer: false,
             has_overload_evidence: false,
             next_overload_report_at: Timestamp(0),
         }
@@ -73,8 +75,12 @@ impl LoadControl {
         self.round_trips.push(round_trip);
     }
 
-    pub(super) fn record_pause(&mut self) {
-        (self.pause_count, self.has_overload_evidence) = (self.pause_count + 1, true);
+    pub(super) fn record_paused_tick(&mut self) {
+        self.paused_tick_count += 1;
+    }
+
+    pub(super) fn record_late_answer(&mut self) {
+        (self.has_late_answer, self.has_overload_evidence) = (true, true);
     }
 
     /// Returns whether the planner has just been slow. It does so at most once in a window.
@@ -97,7 +103,8 @@ impl LoadControl {
             self.shed_share == 1.0 && (round_delay > IDLING_ROUND_DELAY || queue_delay > 2 * MAX_QUEUE_DELAY);
         let (increase, decrease) = SHEDDING_STEPS;
         self.refused_share = (self.refused_share + if is_saturated { increase } else { -increase }).clamp(0.0, 1.0);
-        let has_queue = std::mem::take(&mut self.pause_count) > MAX_PAUSE_COUNT || queue_delay > MAX_QUEUE_DELAY;
+        let is_paused = std::mem::take(&mut self.paused_tick_count) > MAX_PAUSED_TICK_COUNT;
+        let has_queue = (std::mem::take(&mut self.has_late_answer) && is_paused) || queue_delay > MAX_QUEUE_DELAY;
         let is_overloaded = lacks_cpu || has_queue || self.refused_share > 0.0;
         self.shed_share = (self.shed_share + if is_overloaded { increase } else { decrease }).clamp(0.0, 1.0);
     }

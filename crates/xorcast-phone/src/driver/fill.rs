@@ -20,8 +20,9 @@ use crate::{FillError, PhoneOptions};
 const COMMIT_INTERVAL: Duration = Duration::from_secs(60);
 /// During a live match, the planner needs new clips soon.
 const LIVE_COMMIT_INTERVAL: Duration = Duration::from_secs(5);
-/// An idle connection to the origin stays open this long after pieces from the radio, because more usually follow.
-const STORE_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// An idle connection to the origin stays open this long after pieces from the radio, for the clips that are ready too.
+/// It is short, because all phones of the venue call the same origin.
+const STORE_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a batch has done so far.
 #[derive(Default)]
@@ -55,8 +56,8 @@ impl CacheWriter {
             let operation = tokio::select! {
                 biased;
                 operation = operations.recv() => operation,
-                () = tokio::time::sleep(STORE_IDLE_TIMEOUT), if self.client.is_some() => {
-                    self.client = None;
+                () = tokio::time::sleep(STORE_IDLE_TIMEOUT), if self.client.as_ref().is_some_and(FillClient::is_connected) => {
+                    self.client.iter_mut().for_each(FillClient::close_connection);
                     continue;
                 }
             };

@@ -24,6 +24,9 @@ pub type Raft<A> = openraft::Raft<TypeConfig, StateMachine<A>>;
 
 /// A snapshot is due after this many bytes of commands. It bounds the log's memory and the replay after a restart.
 const SNAPSHOT_INTERVAL_BYTES: usize = 24 << 20;
+/// One call of the application ends with the batch that reaches one of these limits, because readers wait for it.
+const MAX_APPLIED_BATCHES: usize = 64;
+const MAX_APPLIED_BYTES: usize = 128 << 10;
 
 /// The serial of the last applied batch of each proposer.
 type AppliedSerials = BTreeMap<u64, u64>;
@@ -79,30 +82,46 @@ impl<A: Application> StateMachine<A> {
         self.applied_serials.get(&proposer_id).is_some_and(|&applied_serial| serial <= applied_serial)
     }
 
-    async fn apply_batch(&mut self, batch: Batch) -> io::Result<()> {
+    /// Returns whether `batch` is the first copy, which takes effect.
+    fn record_batch(&mut self, batch: &Batch) -> bool {
         if self.is_applied(batch.proposer_id, batch.serial) {
-            return Ok(());
+            return false;
         }
         self.applied_serials.insert(batch.proposer_id, batch.serial);
         self.bytes_since_snapshot += batch.count_bytes();
         if self.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES {
             self.snapshot_due.notify_waiters();
         }
-        let application = self.application.clone();
-        let apply_commands = move || {
-            if batch.format_version < FORMAT_VERSION {
-                return application.replay_commands(batch.format_version, &batch.commands).map(|()| Vec::new());
-            }
-            let commands: Result<Vec<_>, _> = batch.commands.iter().map(|bytes| decode_message(bytes)).collect();
-            commands.map(|commands| application.apply_commands(&commands)).map_err(io::Error::other)
-        };
-        let responses = spawn_blocking(apply_commands).await??;
-        if let Some((_, sender)) =
-            self.response_slot.lock().take_if(|(key, _)| *key == (batch.proposer_id, batch.serial))
-        {
-            drop(sender.send(responses));
+        true
+    }
+
+    /// Applies the current format's batches in one call, because each call waits for every reader of the state.
+    async fn apply_batches(&self, batches: Vec<Batch>) -> io::Result<()> {
+        if batches.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let (application, response_slot) = (self.application.clone(), self.response_slot.clone());
+        let apply_commands = move || {
+            let (legacy, current) =
+                batches.split_at(batches.partition_point(|batch| batch.format_version < FORMAT_VERSION));
+            legacy.iter().try_for_each(|batch| application.replay_commands(batch.format_version, &batch.commands))?;
+            if current.is_empty() {
+                return Ok(());
+            }
+            let commands: Result<Vec<_>, _> =
+                current.iter().flat_map(|batch| &batch.commands).map(|bytes| decode_message(bytes)).collect();
+            let mut responses = application.apply_commands(&commands.map_err(io::Error::other)?).into_iter();
+            for batch in current {
+                let responses = responses.by_ref().take(batch.commands.len()).collect();
+                if let Some((_, sender)) =
+                    response_slot.lock().take_if(|(key, _)| *key == (batch.proposer_id, batch.serial))
+                {
+                    drop(sender.send(responses));
+                }
+            }
+            Ok(())
+        };
+        spawn_blocking(apply_commands).await?
     }
 }
 
@@ -120,23 +139,28 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
-        let mut has_legacy_batch = false;
+        let (mut has_legacy_batch, mut batches, mut responders) = (false, Vec::new(), Vec::new());
         while let Some((entry, responder)) = entries.try_next().await? {
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(batch) => {
                     has_legacy_batch |= batch.format_version < FORMAT_VERSION;
-                    self.apply_batch(batch).await?;
+                    batches.extend(self.record_batch(&batch).then_some(batch));
+                    if batches.len() == MAX_APPLIED_BATCHES
+                        || batches.iter().map(Batch::count_bytes).sum::<usize>() >= MAX_APPLIED_BYTES
+                    {
+                        self.apply_batches(std::mem::take(&mut batches)).await?;
+                    }
                 }
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
             }
             self.applied.last_log_id = Some(entry.log_id);
-            if let Some(responder) = responder {
-                responder.send(());
-            }
+            responders.extend(responder);
         }
+        self.apply_batches(batches).await?;
+        responders.into_iter().for_each(|responder| responder.send(()));
         if has_legacy_batch {
             let application = self.application.clone();
             spawn_blocking(move || application.publish_replayed_state()).await?;
