@@ -12,7 +12,7 @@ use xorcast_proto::Timestamp;
 /// Orders pause while answers are this much later than the usual round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// This many consecutive requests must be overdue, because some phones have crashed.
-const MIN_OVERDUE_COUNT: usize = 6;
+const MIN_OVERDUE_COUNT: usize = 10;
 /// When pauses have exceeded the time between them by this much, the round trip counts as the usual one.
 const MAX_NET_PAUSE: Duration = Duration::from_millis(1500);
 /// Each faster answer moves the usual round trip by the difference divided by this.
@@ -96,7 +96,7 @@ mod tests {
     fn queue_pauses_orders_until_it_drains() {
         let pauses_ms =
             list_pauses_ms(|time_ms| Some(if (1000..1900).contains(&time_ms) { 1940 - time_ms } else { 40 }));
-        assert!((750..800).contains(&pauses_ms[1]) && pauses_ms.iter().sum::<u64>() == pauses_ms[1], "{pauses_ms:?}");
+        assert!((700..800).contains(&pauses_ms[1]) && pauses_ms.iter().sum::<u64>() == pauses_ms[1], "{pauses_ms:?}");
     }
 
     #[test]
