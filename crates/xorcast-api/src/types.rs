@@ -79,6 +79,17 @@ pub struct Problem {
     pub remedy: String,
 }
 
+impl Problem {
+    pub fn for_unreachable_replica(replica: ReplicaIndex) -> Self {
+        Self {
+            summary: format!("Replica {replica} is down or cut off"),
+            remedy: format!(
+                "Check its machine, network and log, and start it: `xorcast coordinator --index {replica}`"
+            ),
+        }
+    }
+}
+
 /// Lists the problems of all `statuses`. Replicas can word one problem differently, but give it the same remedy.
 pub fn merge_problems<'a>(statuses: impl IntoIterator<Item = &'a Status>) -> Vec<&'a Problem> {
     let mut problems: Vec<&Problem> = Vec::new();

@@ -52,7 +52,7 @@ pub(crate) fn render_refused_clips(clips: &[ClipView]) -> Markup {
     let count_failures = |clip: &ClipView| clip.counts.refused_count + clip.counts.late_count;
     let mut clips: Vec<_> = clips.iter().filter(|clip| count_failures(clip) > 0).collect();
     clips.sort_by_key(|clip| Reverse(count_failures(clip)));
-    render_clips("refused-clips", &clips, "No request has been refused or late.")
+    render_clips("refused-clips", &clips, "No request for a clip of the catalog has been refused or late.")
 }
 
 fn count_requests(counts: &RequestCounts) -> u64 {

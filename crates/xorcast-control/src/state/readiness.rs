@@ -62,9 +62,12 @@ impl VenueState {
         }
         let mut clips: Vec<_> = self.catalog.list_current().collect();
         clips.sort_by(|first, second| second.forecast_weight.total_cmp(&first.forecast_weight));
+        // During a match, each clip's share is a separate estimate, so their sum is not 1.
+        let total_share: f64 = clips.iter().map(|clip| self.get_forecast_share(clip.version.content)).sum();
         for clip in &clips {
             let (content, source_piece_count) =
                 (clip.version.content, clip.version.manifest.payload.source_piece_count);
+            let request_share = self.get_forecast_share(content) / total_share.max(f64::MIN_POSITIVE);
             let supplies =
                 self.get_layout(content).map(|layout| count_holders(&layout, clip.slot, &phones_by_role, cells.len()));
             for (index, cell) in cells.iter_mut().enumerate() {
@@ -75,7 +78,7 @@ impl VenueState {
                         .is_some_and(|supplies| availability.is_rebuildable(&supplies[index], source_piece_count))
                     {
                         coverage.rebuildable_clip_count += 1;
-                        coverage.rebuildable_request_share += self.get_forecast_share(content);
+                        coverage.rebuildable_request_share += request_share;
                     } else {
                         coverage.missing_clip_ids.push(clip.clip_id.clone());
                     }

@@ -132,6 +132,18 @@ fn refusals_correct_the_forecast_and_recent_ones_weigh_more() {
 }
 
 #[test]
+fn cell_that_can_rebuild_every_clip_is_ready_for_all_requests_during_a_match() {
+    let parameters = VenueParameters { cell_count: 1, phones_per_cell: 200, ..VenueParameters::reference(50) };
+    let mut state = crate::venue::create_filled_state(&parameters, 3);
+    state.apply(&Command::SetPhase(Phase::Live));
+    let clip_id = state.list_demand(DemandQuery::default()).unwrap().remove(0).clip_id;
+    add_viewers(&mut state, 1000, 0..100, &clip_id);
+    let coverage = state.get_readiness(&parameters).cells.remove(0).at_forecast_refusals;
+    assert_eq!(coverage.rebuildable_clip_count, 3);
+    assert!((coverage.rebuildable_request_share - 1.0).abs() < 1e-9, "{coverage:?}");
+}
+
+#[test]
 fn clip_published_during_a_match_is_popular_until_requests_disprove_it() {
     let mut state = start_match();
     add_viewers(&mut state, 1000, 0..3000, "0");

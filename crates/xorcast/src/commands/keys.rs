@@ -112,9 +112,14 @@ async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
             ensure!(!matches!(result, Ok(Ok(false))), "{server} still uses the previous keys. {INSTALL_STEP}");
         }
     }
-    replace_signatures(change, &setup).await?;
+    let outcome = if setup.config.trust.is_rotating() {
+        replace_signatures(change, &setup).await?;
+        "The previous keys, and the tokens that they signed, are no longer accepted."
+    } else {
+        "No rotation is in progress, so no key was retired. `xorcast keys rotate` starts one."
+    };
     let (config, text) = change.commit(config).await?;
-    Ok((config, format!("{text}\nThe previous keys, and the tokens that they signed, are no longer accepted.")))
+    Ok((config, format!("{text}\n{outcome}")))
 }
 
 /// Signs the stored manifests with the origins' current key, one page at a time.

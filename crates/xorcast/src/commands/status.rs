@@ -1,5 +1,6 @@
 //! `xorcast status`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -90,14 +91,21 @@ fn get_status(report: &ReplicaReport) -> Option<&Status> {
     if let ReplicaReport::Status(status) = report { Some(status) } else { None }
 }
 
-/// Shows the problems that `newest` knows, and those of the replicas that do not serve.
+/// Shows the replicas that nobody reaches, the problems that `newest` knows, and those of replicas that do not serve.
 fn format_problems(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
     let problems = xorcast_api::merge_problems(
         newest
             .into_iter()
             .chain(reports.iter().filter(|report| get_serving_status(report).is_none()).filter_map(get_status)),
     );
-    problems.iter().map(|Problem { summary, remedy }| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n")).collect()
+    let statuses = reports.iter().filter_map(get_status);
+    let replicas = statuses.flat_map(|status| &status.replicas);
+    let is_reached = |index| replicas.clone().any(|replica| replica.replica == index && replica.is_reachable);
+    let unreachable =
+        BTreeSet::from_iter(replicas.clone().map(|replica| replica.replica).filter(|&index| !is_reached(index)));
+    let replica_problems = Vec::from_iter(unreachable.into_iter().map(Problem::for_unreachable_replica));
+    let format_problem = |Problem { summary, remedy }: &Problem| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n");
+    replica_problems.iter().chain(problems).map(format_problem).collect()
 }
 
 fn format_versions(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {

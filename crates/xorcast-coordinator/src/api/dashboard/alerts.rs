@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_api::{Phase, Status, merge_problems};
+use xorcast_api::{Phase, Problem, Status, merge_problems};
 use xorcast_control::RadioState;
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
+use xorcast_proto::ReplicaIndex;
 
 use crate::monitor::{Observations, PlannerSample};
 
@@ -59,10 +60,10 @@ fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Aler
                 "does not answer on its API address",
                 format!("Open its `api_address` to replica {}; its cells are missing from this page.", status.replica),
             ),
-            None => (
-                "is down or cut off",
-                format!("Check its machine, network and log, and start it: `xorcast coordinator --index {index}`."),
-            ),
+            None => {
+                alerts.push(Alert::from(&Problem::for_unreachable_replica(ReplicaIndex(index as u8))));
+                continue;
+            }
             Some(other) if !other.is_ready => {
                 ("is not ready", "Unless another alert names a cause, it is catching up or shutting down.".to_owned())
             }

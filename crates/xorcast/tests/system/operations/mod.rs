@@ -176,12 +176,14 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
         xorcast backup first.backup
         check_service() { watch_clip goal; phone=uncached watch_clip goal; }
 
+        xorcast keys retire | grep 'no key was retired'
         xorcast keys rotate
         check_service
         expect_error 'a rotation is in progress' xorcast keys rotate
         for index in 0 1 2; do
             expect_error "replica $index still uses the previous keys" xorcast keys retire
             stop_process ${replica_pids[index]}; check_service
+            wait_for_status "Problem: Replica $index is down"
             start_replica $index; wait_for_replica $index; sleep 2; check_service
         done
         for index in 0 1; do
