@@ -64,3 +64,23 @@ enough; if the third is lost, the operator starts an empty replacement. The firs
   snapshot, and a restored directory is an old disk.
 - The match-week test stalled after a restore: allocation revisions had gone backwards, and running phones ignore an
   older revision. The restored replica now commits a command that skips revisions and content IDs.
+
+## Power loss during placement
+
+SIGKILL keeps the page cache, so the system test cannot tell whether a write was synced. Six virtual machines ran 3 replicas (disks
+capped at 300 operations a second), an origin and 600 phones with 8 MB quotas, on commit 160a7cb. Three times, the machines of all
+replicas and of half of the phones lost power together, which dropped unsynced writes; an unsynced marker file vanished each time.
+
+A phone that reconnects repeats its report, which would hide a loss. So the other phones were frozen, and the crashed ones stayed
+down, until the restarted replicas' records had been read and every piece in the crashed phones' caches verified. A loop issued staff
+tokens meanwhile. The counts are cumulative.
+
+| Power loss | Phones complete, of enrolled | Acknowledged reports | Their pieces | Missing from the records | Caches read | Missing from them | Acknowledged tokens, lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 89 of 97 | 276 | 1,122,213 | 0 | 48 | 0 | 117, 0 |
+| 2 | 252 of 367 | 938 | 3,386,444 | 0 | 193 | 0 | 279, 0 |
+| 3 | 441 of 522 | 1,570 | 5,688,664 | 0 | 257 | 0 | 374, 0 |
+
+No record named a piece that its phone's disk lacked. The replicas formed a majority without an operator, and all 600 phones were
+complete 21 s after the last restart. As a control, the comparison reports 2,264,538 missing pieces and reports for round 1's records against round 2's
+acknowledgments.
