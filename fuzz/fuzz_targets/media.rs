@@ -1,11 +1,11 @@
-//! Any file gives an error, or a playback that the origin accepts.
+//! Any file gives an error, or a playback that the origin accepts, and edits that are in order and inside it.
 
 #![no_main]
 
 use std::io::{Read, Result, Seek, SeekFrom};
 
 use libfuzzer_sys::fuzz_target;
-use xorcast_proto::{Geometry, Manifest, count_code_pieces};
+use xorcast_proto::{Geometry, Manifest, MediaType, count_code_pieces};
 
 const GEOMETRY: Geometry = Geometry { symbol_bytes: 1344, stripe_count: 1 };
 
@@ -40,9 +40,11 @@ fuzz_target!(|input: &[u8]| {
     let Some((&padding_bytes, prefix)) = input.split_first_chunk() else { return };
     let size_bytes = prefix.len() as u64 + u64::from(u32::from_be_bytes(padding_bytes) % 40_000_000);
     let mut file = PaddedFile { prefix, size_bytes, position: 0 };
-    let Ok(Some(playback)) = xorcast_media::probe_media(&mut file, None, GEOMETRY).map(|media| media.playback) else {
-        return;
-    };
+    // Only the name confirms the short signature of a transport stream.
+    let Ok(media) = xorcast_media::probe_media(&mut file, Some(MediaType::MpegTs), GEOMETRY) else { return };
+    let edit_offsets = media.index_edits.iter().flatten().flat_map(|edit| [edit.range.start, edit.range.end]);
+    assert!(edit_offsets.chain([size_bytes]).is_sorted());
+    let Some(playback) = media.playback else { return };
     let source_piece_count = GEOMETRY.count_source_pieces(size_bytes).unwrap();
     let manifest = Manifest {
         clip_hash: [0; 32],

@@ -1,10 +1,11 @@
-//! Decoding never panics, and a decoded message survives a round trip.
+//! Decoding never panics, and a decoded message survives a round trip and a session's validation.
 #![no_main]
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xorcast_control::{Heartbeat, Session};
 use xorcast_proto::wire::{decode_message, encode_message};
-use xorcast_proto::{CoordinatorMessage, OriginRequest, OriginResponse, PhoneMessage};
+use xorcast_proto::{CoordinatorMessage, OriginRequest, OriginResponse, PhoneId, PhoneMessage, VenueParameters};
 
 fn check_round_trip<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(bytes: &[u8]) {
     if let Ok(message) = decode_message::<T>(bytes) {
@@ -17,4 +18,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check_round_trip::<CoordinatorMessage>(bytes);
     check_round_trip::<OriginRequest>(bytes);
     check_round_trip::<OriginResponse>(bytes);
+    check_round_trip::<Heartbeat>(bytes);
+    if let Ok(messages) = decode_message::<Vec<PhoneMessage>>(bytes) {
+        let mut outputs = Vec::new();
+        let mut session = Session::open(&VenueParameters::reference(50), PhoneId(1), 1, &mut outputs);
+        _ = messages.into_iter().try_for_each(|message| session.handle_message(message, &mut outputs));
+        session.close(&mut outputs);
+    }
 });

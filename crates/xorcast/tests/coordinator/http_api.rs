@@ -39,7 +39,8 @@ fn list_documented_endpoints() -> Vec<(String, &'static str)> {
         let request_line = request_line.replace("{phone_id}", "1").replace("{token_id}", "1");
         request_line.contains(" /").then_some((request_line, remainder.split_once(" |")?.0))
     };
-    include_str!("../../../../docs/http-api.md").lines().filter_map(parse_row).collect()
+    let lines = include_str!("../../../../docs/http-api.md").lines();
+    lines.take_while(|&line| line != "## Origin endpoints").filter_map(parse_row).collect()
 }
 
 #[tokio::test]
