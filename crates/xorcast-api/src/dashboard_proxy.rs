@@ -18,9 +18,6 @@ use xorcast_net::{generate_random_bytes, serve_http};
 
 use crate::{ApiClient, Problem, merge_problems};
 
-/// The path of the page on a replica.
-pub const DASHBOARD_PATH: &str = "/dashboard";
-
 /// Dropping it stops the server.
 pub struct DashboardProxy {
     url: String,

@@ -13,9 +13,9 @@ mod types;
 
 pub use catalog::*;
 #[cfg(feature = "client")]
-pub use client::{ApiClient, ApiError, DEFAULT_WAIT_TIMEOUT};
+pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
 #[cfg(feature = "client")]
-pub use dashboard_proxy::{DASHBOARD_PATH, DashboardProxy};
+pub use dashboard_proxy::DashboardProxy;
 pub use demand::*;
 pub use origins::*;
 pub use readiness::*;

@@ -4,6 +4,7 @@
 //! on such a cluster and writes the result files.
 
 mod cluster;
+mod cluster_options;
 mod fan_page;
 mod node;
 mod operator;
@@ -14,7 +15,8 @@ mod process;
 mod run;
 mod usage;
 
-pub use cluster::{ClusterOptions, LocalCluster, get_default_work_directory};
+pub use cluster::LocalCluster;
+pub use cluster_options::{ClusterOptions, get_default_work_directory};
 pub use fan_page::FanPage;
 pub use node::NodeId;
 pub use operator::{ClipContent, Operator, wait_until};

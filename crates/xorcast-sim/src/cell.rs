@@ -9,13 +9,14 @@ use rustc_hash::FxHashMap;
 use xorcast_control::CellController;
 use xorcast_phone_core::JobWorkspace;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, to_bytes_per_second};
-use xorcast_radio::{Bus, BusConfig, BusSink, RadioCommand, RadioEvent, Station};
-use xorcast_workload::{EventKind, FrameRecord, OrderRecord, TrafficRecord};
+use xorcast_radio::{Bus, BusConfig, BusSink, RadioEvent, Station};
+use xorcast_workload::{EventKind, FrameRecord, OrderRecord};
 
 use crate::context::{Context, to_seconds};
 use crate::coordinator::ClusterView;
-use crate::message::{Mailbox, Message, OriginInput, Outbox, PhoneInput, find_next_time};
-use crate::phone::{ClientRequest, PhoneNode};
+use crate::message::{Mailbox, Message, Outbox, PhoneInput, find_next_time};
+use crate::phone::PhoneNode;
+use crate::runtime::{Records, Runtime};
 use crate::statistics::{Counters, IdleGap};
 
 pub(crate) struct Cell<'a> {
@@ -28,60 +29,11 @@ pub(crate) struct Cell<'a> {
     idle_time_s: f64,
 }
 
-/// What a phone uses of its cell.
-pub(crate) struct Runtime<'a> {
-    pub context: &'a Context<'a>,
-    pub cell: CellId,
-    pub mailbox: Mailbox,
-    /// Messages for nodes outside this cell.
-    pub outbox: Outbox,
-    pub timers: BinaryHeap<Reverse<(Timestamp, PhoneId)>>,
-    /// Buffered, because the bus is borrowed while it delivers frames.
-    pub radio_commands: Vec<(PhoneId, RadioCommand)>,
-    pub phone_outputs: Vec<xorcast_phone_core::Output>,
-    pub control_outputs: Vec<xorcast_control::Output>,
-    pub workspace: JobWorkspace,
-    pub accepted_request_count: usize,
-    /// Airtime of the frames that have ended in the current window.
-    window_airtime_s: f64,
-    pub records: Records,
-    pub counters: Counters,
-}
-
-/// The venue collects these after each window.
-#[derive(Default)]
-pub(crate) struct Records {
-    pub requests: Vec<ClientRequest>,
-    /// The request, the time and the share of each seek in a clip that was already complete.
-    pub completed_seeks: Vec<(xorcast_proto::RequestSerial, f64, f64)>,
-    pub frames: Vec<FrameRecord>,
-    pub traffic: Vec<TrafficRecord>,
-    pub orders: Vec<OrderRecord>,
-    pub error: Option<crate::SimulationError>,
-}
-
 /// A phone between two cells.
 pub(crate) struct MovingPhone {
     node: Box<PhoneNode>,
     station: Option<Station>,
     messages: Outbox,
-}
-
-impl Runtime<'_> {
-    /// Sends `control_outputs`, which a session of `replica` has pushed, over the control network.
-    pub fn send_session_outputs(&mut self, now: Timestamp, replica: ReplicaIndex) {
-        let time = now + self.context.network_delay;
-        for output in self.control_outputs.drain(..) {
-            match Message::from_output(replica, output) {
-                message @ Message::Controller(cell, ..) if cell == self.cell => self.mailbox.push(time, message),
-                message => self.outbox.push((time, message)),
-            }
-        }
-    }
-
-    pub fn send_to_origin(&mut self, now: Timestamp, origin: u8, input: OriginInput) {
-        self.outbox.push((now + self.context.network_delay, Message::Origin(origin, Box::new(input))));
-    }
 }
 
 impl<'a> Cell<'a> {

@@ -6,6 +6,7 @@ mod check;
 mod error;
 mod event;
 mod figures;
+mod files;
 mod fill_setting;
 mod generator;
 mod html_report;

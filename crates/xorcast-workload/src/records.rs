@@ -9,9 +9,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xorcast_csv::CsvReader;
 use xorcast_proto::{CellId, PhoneId, RefusalReason, Rendition, SourceBytes};
 
-use crate::check::get_window_index;
 use crate::phone_labels::deserialize_phone_id;
 use crate::{PhoneLabels, WorkloadError};
+
+/// Rates are averaged over consecutive windows of this length.
+pub(crate) const RATE_WINDOW_S: f64 = 5.0;
 
 /// The columns that a result file may omit.
 const OPTIONAL_COLUMNS: [&str; 2] = ["rendition", "refusal_reason"];
@@ -206,6 +208,10 @@ pub enum Outcome {
 
 fn deserialize_rendition<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rendition, D::Error> {
     Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
+pub(crate) fn get_window_index(time_s: f64) -> i64 {
+    (time_s / RATE_WINDOW_S).floor() as i64
 }
 
 impl From<&FrameRecord> for TrafficRecord {

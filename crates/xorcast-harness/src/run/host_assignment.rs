@@ -9,9 +9,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use xorcast_net::{ClusterConfig, ClusterSetup, validate_config};
 use xorcast_proto::{Timestamp, VenueParameters};
-use xorcast_workload::Workload;
+use xorcast_workload::{EventKind, Workload};
 
-use super::preflight::has_partitions;
 use crate::NodeId;
 
 /// Selects one host's part of a run on several hosts.
@@ -100,4 +99,8 @@ fn group_events(workload: &Workload, phones: impl Iterator<Item = usize>) -> BTr
         }
     }
     groups
+}
+
+pub fn has_partitions(workload: &Workload) -> bool {
+    workload.events.iter().any(|event| matches!(event.kind, EventKind::CoordinatorPartition { .. }))
 }

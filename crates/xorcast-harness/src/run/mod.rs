@@ -5,6 +5,7 @@ mod editor;
 mod faults;
 mod host_assignment;
 mod merge;
+mod observations;
 mod phone_pool;
 mod phone_replay;
 mod preflight;
@@ -136,7 +137,7 @@ impl Run {
             work_directory: options.work_directory.clone(),
             log_directory: options.output_directory.as_ref().map(|directory| directory.join(records::LOG_DIRECTORY)),
             log_filter: options.log_filter.clone(),
-            enable_partitions: preflight::has_partitions(&workload),
+            enable_partitions: host_assignment::has_partitions(&workload),
             trace_frames: options.trace_frames,
             tolerates_exits: options.tolerates_exits,
             radio_seed: scenario.seed,

@@ -9,7 +9,8 @@ use xorcast_workload::Workload;
 
 use super::clock::MatchClock;
 use super::host_assignment::HostAssignment;
-use super::phone_replay::{Observations, PhoneReplay, ReplayContext, SharedObservations};
+use super::observations::{Observations, SharedObservations};
+use super::phone_replay::{PhoneReplay, ReplayContext};
 use crate::PhoneLauncher;
 
 const CONCURRENT_FILLS_PER_CORE: usize = 16;

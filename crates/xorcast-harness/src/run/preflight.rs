@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use xorcast_workload::{EventKind, Workload};
 
-use super::host_assignment::HostAssignment;
+use super::host_assignment::{HostAssignment, has_partitions};
 
 /// An origin stores the primary pieces of a clip: two to three times its size.
 const ORIGIN_EXPANSION: f64 = 3.0;
@@ -47,10 +47,6 @@ fn count_replica_connections(workload: &Workload, assignment: &HostAssignment) -
             .for_each(|replica| counts[usize::from(replica.0)] += 1);
     }
     counts.into_iter().max().unwrap_or(0)
-}
-
-pub fn has_partitions(workload: &Workload) -> bool {
-    workload.events.iter().any(|event| matches!(event.kind, EventKind::CoordinatorPartition { .. }))
 }
 
 fn estimate_disk_bytes(workload: &Workload, assignment: &HostAssignment) -> f64 {

@@ -15,8 +15,8 @@ use xorcast_workload::{
 };
 
 use super::clock::MatchClock;
+use super::observations::count_pieces;
 use super::phone_pool::PhonePool;
-use super::phone_replay::count_pieces;
 use crate::node::{EGRESS_LOG, FRAME_LOG, ORDER_LOG, SENDER_LOG, TRAFFIC_LOG};
 use crate::{LocalCluster, ProcessKind};
 

@@ -9,8 +9,8 @@ use xorcast_phone_core::{Buffer, CompletedClip, RequestEvent};
 use xorcast_proto::{PhoneId, RequestSerial, Timestamp};
 use xorcast_workload::{Outcome, RequestRecord, SeekLog};
 
-use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
+use crate::runtime::Runtime;
 
 #[derive(Default)]
 pub(crate) struct Client {

@@ -20,9 +20,9 @@ use self::pause::InputBacklog;
 use self::placement::PlacementDriver;
 pub(crate) use self::placement::count_held_pieces;
 use self::process::Process;
-use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, PhoneInput, ReplicaStatus};
+use crate::runtime::Runtime;
 
 /// A phone repeats a failed connection attempt within this time.
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);

@@ -7,8 +7,8 @@ use xorcast_proto::Timestamp;
 use xorcast_radio::{Bus, RadioEvent};
 
 use super::PhoneNode;
-use crate::cell::Runtime;
 use crate::message::{PhoneInput, ReplicaStatus};
+use crate::runtime::Runtime;
 
 /// What has arrived for a paused process, in order.
 #[derive(Default)]

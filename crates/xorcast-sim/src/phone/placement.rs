@@ -16,9 +16,9 @@ use xorcast_radio::RadioEvent;
 
 use super::PhoneNode;
 use super::cache::Cache;
-use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
+use crate::runtime::Runtime;
 
 /// The speed at which a phone reads and verifies its whole cache.
 const SCRUB_BYTES_PER_SECOND: f64 = 300e6;

@@ -14,10 +14,10 @@ use xorcast_radio::{RadioCommand, RadioEvent};
 
 use super::PhoneNode;
 use crate::SimulationError;
-use crate::cell::Runtime;
 use crate::context::{Context, to_seconds};
 use crate::message::{Message, OriginInput, PhoneInput, ProcessInput};
 use crate::origins::build_connection_id;
+use crate::runtime::Runtime;
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use playback::INITIAL_BUFFER_S;
 pub(crate) use requests::{MAX_REFUSAL_DELAY_S, RequestSummary};
-pub(crate) use traffic::get_window_index;
 
 use self::replay::ReplayHistory;
 use crate::{Figures, Workload, WorkloadError, read_records};

@@ -10,14 +10,13 @@ use xorcast_proto::{CellId, MAX_FRAME_BYTES, PhoneId, to_bytes_per_second};
 use super::Promise::{Consent, ConsistentRecords, RateCaps};
 use super::replay::ReplayHistory;
 use super::{EVENT_TOLERANCE_S, Findings};
+use crate::records::{RATE_WINDOW_S, get_window_index};
 use crate::timeline::Timeline;
 use crate::{
     EventKind, Figures, FrameRecord, OrderRecord, OriginRecord, Record, SenderRecord, TrafficRecord, Workload,
     WorkloadError, read_records, visit_records,
 };
 
-/// Rates are averaged over consecutive windows of this length.
-const RATE_WINDOW_S: f64 = 5.0;
 /// Allows for a token bucket's burst and for frames at a window's edge.
 const RATE_TOLERANCE: f64 = 1.02;
 
@@ -122,10 +121,6 @@ pub(super) fn check_traffic(
     })?;
     figures.max_phone_sent_bytes = figures.max_phone_sent_bytes.or(sender_bytes.values().map(|&sum| sum as u64).max());
     Ok(())
-}
-
-pub(crate) fn get_window_index(time_s: f64) -> i64 {
-    (time_s / RATE_WINDOW_S).floor() as i64
 }
 
 fn check_window(rule: &str, source: &str, window_index: i64, byte_count: f64, mbit_s: f64, findings: &mut Findings) {

@@ -7,6 +7,7 @@ mod faults;
 mod moves;
 mod options;
 mod pauses;
+mod presets;
 mod random_presets;
 mod seeks;
 mod stalls;
@@ -17,7 +18,8 @@ use fastrand::Rng;
 use xorcast_proto::{CellId, PhoneId, VenueParameters};
 
 pub use faults::{Fault, FaultKind};
-pub use options::{ArrivalShape, GeneratorOptions, HighlightWeight, Preset};
+pub use options::{ArrivalShape, GeneratorOptions, HighlightWeight};
+pub use presets::Preset;
 
 use crate::timeline::Timeline;
 use crate::{Clip, Event, EventKind, Phone, Scenario, Workload, WorkloadError};

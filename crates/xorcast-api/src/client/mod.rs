@@ -3,7 +3,8 @@
 //! Any ready replica answers any request, and every request is idempotent, so the client repeats a request at the
 //! next replica after a transport error, a timeout or a status of 503.
 
-use std::collections::BTreeMap;
+mod endpoints;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -12,12 +13,11 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xorcast_net::{ClusterConfig, ConfigError, Rejection, ServerRole, Token, build_https_client, is_other_authority};
-use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
 
-use crate::catalog::*;
-use crate::tokens::*;
 use crate::types::*;
 
+/// The path of the dashboard on a replica.
+pub const DASHBOARD_PATH: &str = "/dashboard";
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Covers the open requests of crashed phones, which end at most 20 s after their deadline.
 pub const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -96,178 +96,6 @@ impl ApiClient {
     /// Sets for how long a change is repeated while it is not safe (default: 120 s). `report_wait` gets each reason.
     pub fn with_wait_timeout(self, wait_timeout: Duration, report_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
         Self { wait_timeout, report_wait: Arc::new(report_wait), ..self }
-    }
-
-    /// Returns the status of the first ready replica that answers.
-    pub async fn get_status(&self) -> Result<Status, ApiError> {
-        self.get_json("/v1/status").await
-    }
-
-    /// Returns the status of `replica`, ready or not, after one attempt with a timeout of 1 s.
-    pub async fn get_replica_status(&self, replica: ReplicaIndex) -> Result<Status, ApiError> {
-        self.get_replica_status_within(replica, MIN_PROBE_TIMEOUT).await
-    }
-
-    pub async fn get_replica_status_within(
-        &self,
-        replica: ReplicaIndex,
-        timeout: Duration,
-    ) -> Result<Status, ApiError> {
-        let request = self.build_request(usize::from(replica.0), Method::GET, "/v1/replica-status");
-        Ok(send_once(request.timeout(timeout)).await?.json().await?)
-    }
-
-    pub async fn get_origin_policy(&self) -> Result<OriginPolicy, ApiError> {
-        self.get_json("/v1/origin-policy").await
-    }
-
-    pub async fn list_origin_clips(&self) -> Result<Vec<crate::OriginClip>, ApiError> {
-        self.get_json("/v1/origin-clips").await
-    }
-
-    /// Returns the next content ID of the first replica, after one attempt with a timeout of 2 s.
-    pub async fn send_origin_report(&self, report: &crate::OriginReport) -> Result<xorcast_proto::ContentId, ApiError> {
-        let request = self.build_request(0, Method::POST, "/v1/origin-reports").json(report);
-        Ok(send_once(request.timeout(2 * MIN_PROBE_TIMEOUT)).await?.json().await?)
-    }
-
-    pub async fn set_phase(&self, phase: Phase) -> Result<(), ApiError> {
-        self.send_json(Method::PUT, "/v1/phase", &phase).await
-    }
-
-    pub async fn set_peering(&self, is_enabled: bool) -> Result<(), ApiError> {
-        self.send_json(Method::PUT, "/v1/peering", &is_enabled).await
-    }
-
-    /// Publishes or replaces clips in one commit, and returns them in the same order. A publication whose clip hash
-    /// equals that of the clip's current version creates no version.
-    pub async fn publish_clips(&self, publications: &[Publication]) -> Result<Vec<Clip>, ApiError> {
-        self.send_json(Method::POST, "/v1/clips", &publications).await
-    }
-
-    /// Changes stored versions in one commit, and returns the clips in the same order.
-    pub async fn update_clips(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, ApiError> {
-        self.send_json(Method::PATCH, "/v1/clips", &updates).await
-    }
-
-    pub async fn list_clips(&self) -> Result<Vec<Clip>, ApiError> {
-        self.get_json("/v1/clips").await
-    }
-
-    pub async fn take_down_clips(&self, clip_ids: &[String]) -> Result<(), ApiError> {
-        self.send_json(Method::POST, "/v1/takedowns", &clip_ids).await
-    }
-
-    /// Changes the weights of the named clips only.
-    pub async fn set_forecast(&self, forecast: &[Forecast]) -> Result<(), ApiError> {
-        self.send_json(Method::PATCH, "/v1/forecast", &forecast).await
-    }
-
-    /// Lists the viewers of each clip in one match.
-    pub async fn list_demand(&self, query: crate::DemandQuery) -> Result<Vec<crate::ClipDemand>, ApiError> {
-        let selection = query.match_number.map(|number| format!("&match={number}")).unwrap_or_default();
-        self.get_json(&format!("/v1/demand?previous={}{selection}", query.previous)).await
-    }
-
-    pub async fn list_matches(&self) -> Result<Vec<crate::MatchSummary>, ApiError> {
-        self.get_json("/v1/matches").await
-    }
-
-    /// Returns the totals of the current match, indexed by cell.
-    pub async fn list_request_counts(&self) -> Result<Vec<xorcast_proto::RequestCounts>, ApiError> {
-        self.get_json("/v1/request-counts").await
-    }
-
-    pub async fn get_placement_progress(&self) -> Result<PlacementProgress, ApiError> {
-        self.get_json("/v1/placement").await
-    }
-
-    pub async fn get_readiness(&self) -> Result<crate::Readiness, ApiError> {
-        self.get_json("/v1/readiness").await
-    }
-
-    /// Returns the statuses of the replicas that answer, ready or not.
-    pub async fn list_replica_statuses(&self) -> Vec<Status> {
-        let mut statuses = Vec::new();
-        for replica in (0..self.base_urls.len() as u8).map(ReplicaIndex) {
-            statuses.extend(self.get_replica_status(replica).await);
-        }
-        statuses
-    }
-
-    /// Returns the dashboard's HTML, after one attempt at each replica.
-    pub async fn get_dashboard_page(&self) -> Result<String, ApiError> {
-        let client = self.clone().with_retry_timeout(Duration::ZERO);
-        Ok(client.send_with_failover(Method::GET, crate::DASHBOARD_PATH, |request| request).await?.text().await?)
-    }
-
-    /// Returns the committed records of `phone`, or `None` if it is not enrolled. The read is linearizable.
-    pub async fn get_phone_placement(&self, phone: PhoneId) -> Result<Option<PhonePlacement>, ApiError> {
-        match self.get_json(&format!("/v1/phones/{phone}")).await {
-            Err(ApiError::Rejected { status: 404, .. }) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    /// Replaces the seat map with the content of a CSV file that has the columns `seat` and `cell`.
-    pub async fn import_seats(&self, csv_bytes: &[u8]) -> Result<SeatImport, ApiError> {
-        let add_body = |request: RequestBuilder| request.header("content-type", "text/csv").body(csv_bytes.to_vec());
-        Ok(self.send_with_failover(Method::PUT, "/v1/seats", add_body).await?.json().await?)
-    }
-
-    pub async fn list_seats(&self) -> Result<BTreeMap<String, CellId>, ApiError> {
-        self.get_json("/v1/seats").await
-    }
-
-    pub async fn issue_token(&self, request: &TokenRequest) -> Result<IssuedToken, ApiError> {
-        self.send_json(Method::POST, "/v1/tokens", request).await
-    }
-
-    /// Lists the valid tokens that the API has issued, except those of phones.
-    pub async fn list_tokens(&self) -> Result<Vec<StaffToken>, ApiError> {
-        self.get_json("/v1/tokens").await
-    }
-
-    pub async fn revoke_token(&self, token_id: u64) -> Result<Revocation, ApiError> {
-        let path = format!("/v1/tokens/{token_id}");
-        Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
-    }
-
-    /// Returns the text of the committed cluster configuration.
-    pub async fn get_config(&self) -> Result<String, ApiError> {
-        Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)
-    }
-
-    /// Commits a cluster configuration whose `revision` follows the committed one. Returns the revision that it gets,
-    /// which is higher after a restore.
-    pub async fn set_config(&self, text: String) -> Result<u64, ApiError> {
-        Ok(self
-            .send_with_failover(Method::PUT, "/v1/config", |request| request.body(text.clone()))
-            .await?
-            .json()
-            .await?)
-    }
-
-    /// Returns the next page of the stored manifests, in ascending order from `first_content`. It is empty at the end.
-    pub async fn list_manifests(
-        &self,
-        first_content: ContentId,
-    ) -> Result<Vec<(ContentId, Signed<Manifest>)>, ApiError> {
-        self.get_json(&format!("/v1/manifests?first_content={}", first_content.0)).await
-    }
-
-    /// Replaces the signatures of stored manifests with those of the origins' current key.
-    pub async fn replace_signatures(&self, manifests: &[(ContentId, Signed<Manifest>)]) -> Result<(), ApiError> {
-        self.send_json(Method::PATCH, "/v1/manifests", &manifests).await
-    }
-
-    /// Returns a backup that includes every write acknowledged before the call.
-    pub async fn download_backup(&self) -> Result<Vec<u8>, ApiError> {
-        let response = self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?;
-        tokio::select! {
-            bytes = response.bytes() => Ok(bytes?.into()),
-            error = self.wait_until_unresponsive(self.preferred_index.load(Ordering::Relaxed), MAX_PROBE_TIMEOUT) => Err(error),
-        }
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {

@@ -1,0 +1,168 @@
+//! Reads, validates and writes a workload directory.
+
+mod events;
+mod fields;
+
+use std::path::Path;
+
+use rustc_hash::FxHashMap;
+use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, normalize_id};
+use xorcast_proto::CellId;
+
+use self::events::{EVENT_COLUMNS, EventParser};
+use self::fields::{MAX_TIME_S, parse_cell, parse_in_range, parse_index, parse_optional};
+use crate::error::WorkloadError;
+use crate::process_state::ProcessState;
+use crate::scenario::DECODE_MB_S_RANGE;
+use crate::{Clip, ParsedPhoneId, Phone, PhoneLabels, Scenario, Workload};
+
+const CLIP_COLUMNS: [&str; 4] = ["clip_id", "size_bytes", "forecast_weight", "published_at_s"];
+const PHONE_COLUMNS: [&str; 6] = ["phone_id", "ticket_cell", "storage_bytes", "fill_fraction", "cell", "sharing"];
+const DECODE_RATE_COLUMN: &str = "decode_mb_s";
+
+impl Workload {
+    /// Reads and validates `directory`, applies `overrides` (each `KEY=VALUE`), and divides sizes and rates by `scale`.
+    pub fn load(directory: &Path, overrides: &[String], scale: u64) -> Result<Self, WorkloadError> {
+        let scenario = Scenario::load(&directory.join("scenario.toml"), overrides)?;
+        let mut parser =
+            EventParser { scenario: &scenario, phone_indexes: FxHashMap::default(), clip_indexes: IdIndex::default() };
+        let reader = CsvReader::open(&directory.join("clips.csv"), &CLIP_COLUMNS)?;
+        let mut clip_count = 0;
+        let mut clips = reader.reject_totals("clip_id", "size_bytes").map_rows(|row| {
+            let clip = parse_clip(row, &scenario)?;
+            if !parser.clip_indexes.insert_id(&clip.id, clip_count) {
+                return Err(row.make_error(format!("clip_id {:?} appears twice", clip.id)));
+            }
+            clip_count += 1;
+            if clip_count > xorcast_proto::MAX_CLIP_COUNT {
+                return Err(row.make_error(format!("the limit is {} clips", xorcast_proto::MAX_CLIP_COUNT)));
+            }
+            Ok(clip)
+        })?;
+        let mut phone_labels = PhoneLabels::default();
+        let phones = CsvReader::open(&directory.join("phones.csv"), &PHONE_COLUMNS)?.map_rows(|row| {
+            let phone = parse_phone(row, &scenario)?;
+            let text = row.get_text("phone_id");
+            if parser.phone_indexes.insert(phone.id, parser.phone_indexes.len()).is_some() {
+                let label = phone_labels.get_label(phone.id);
+                return Err(row.make_error(format!(
+                    "phone_id {text} is not unique: the earlier ID {label} has the same 64 bits"
+                )));
+            }
+            phone_labels.insert_label(phone.id, text);
+            Ok(phone)
+        })?;
+        for (file_name, row_count) in [("clips.csv", clips.len()), ("phones.csv", phones.len())] {
+            if row_count == 0 {
+                return Err(WorkloadError::from_read(&directory.join(file_name), "the file has no rows"));
+            }
+        }
+        let (mut previous_s, mut are_clip_ids_exact) = (f64::NEG_INFINITY, true);
+        let mut process_states: Vec<_> = phones.iter().map(ProcessState::new).collect();
+        let events_path = directory.join("events.csv");
+        let events = CsvReader::open(&events_path, &EVENT_COLUMNS)?.map_rows(|row| {
+            let event = parser.parse_row(row).map_err(|error| parser.append_unknown_ids(&events_path, error))?;
+            if event.time_s < previous_s {
+                return Err(row.make_error(format!("time_s {} follows {previous_s}; sort by time_s", event.time_s)));
+            }
+            previous_s = event.time_s;
+            let clip_id = row.get_untrimmed_text("clip_id");
+            are_clip_ids_exact &= parser.clip_indexes.find_index(clip_id).is_none_or(|clip| clips[clip].id == clip_id);
+            if let Some(phone) = event.kind.get_phone() {
+                let make_error = |cause| row.make_error(format!("phone_id {}: {cause}", row.get_text("phone_id")));
+                process_states[phone].validate_event(event.kind).map_err(make_error)?;
+                process_states[phone].apply_event(event.kind);
+            }
+            Ok(event)
+        })?;
+        // If the two files spell an ID differently, its spaces and its Unicode form are formatting, not content.
+        if !are_clip_ids_exact {
+            for (index, clip) in clips.iter_mut().enumerate() {
+                let id = normalize_id(&clip.id);
+                if parser.clip_indexes.find_index(&id) == Some(index) {
+                    clip.id = id;
+                }
+            }
+        }
+        Self { scenario, clips, phones, phone_labels, events, scale: 1, overrides: overrides.to_vec() }
+            .apply_scale(scale)
+    }
+
+    /// Writes the four files, with the sizes and rates that `self` has now. Creates `directory` if necessary.
+    pub fn save(&self, directory: &Path) -> Result<(), WorkloadError> {
+        std::fs::create_dir_all(directory).map_err(|error| WorkloadError::from_write(directory, error))?;
+        let path = directory.join("scenario.toml");
+        let text = toml::to_string(&self.scenario).map_err(|error| WorkloadError::from_write(&path, error))?;
+        std::fs::write(&path, text).map_err(|error| WorkloadError::from_write(&path, error))?;
+        let clips =
+            self.clips.iter().map(|clip| (&clip.id, clip.size_bytes, clip.forecast_weight, clip.published_at_s));
+        write_table(&directory.join("clips.csv"), &CLIP_COLUMNS, clips)?;
+        let optional_column_count = usize::from(self.phones.iter().any(|phone| phone.decode_mb_s.is_some()));
+        let phones = self.phones.iter().map(|phone| {
+            let label = self.phone_labels.get_label(phone.id);
+            let Phone { ticket_cell, storage_bytes, fill_fraction, cell, is_sharing, decode_mb_s, .. } = *phone;
+            (
+                label,
+                ticket_cell,
+                storage_bytes,
+                fill_fraction,
+                cell,
+                is_sharing,
+                vec![decode_mb_s; optional_column_count],
+            )
+        });
+        let phone_columns = [&PHONE_COLUMNS, &[DECODE_RATE_COLUMN][..optional_column_count]].concat();
+        write_table(&directory.join("phones.csv"), &phone_columns, phones)?;
+        write_table(
+            &directory.join("events.csv"),
+            &EVENT_COLUMNS,
+            self.events.iter().map(|event| event.format_row(self)),
+        )
+    }
+}
+
+fn write_table(
+    path: &Path,
+    columns: &[&str],
+    mut rows: impl Iterator<Item = impl serde::Serialize>,
+) -> Result<(), WorkloadError> {
+    let mut write_rows = || -> csv::Result<()> {
+        let mut writer = csv::Writer::from_path(path)?;
+        writer.write_record(columns)?;
+        rows.try_for_each(|row| writer.serialize(row))?;
+        Ok(writer.flush()?)
+    };
+    write_rows().map_err(|error| WorkloadError::from_write(path, error))
+}
+
+fn parse_clip(row: &Row, scenario: &Scenario) -> Result<Clip, CsvError> {
+    let id = row.get_untrimmed_text("clip_id").to_owned();
+    if id.trim().is_empty() || id.contains(char::is_control) {
+        return Err(row.make_error(format!("clip_id is {id:?}; expected non-empty text without control characters")));
+    }
+    // Result files repeat the ID verbatim, because programs join them with the workload by it.
+    if xorcast_csv::is_formula(&id) {
+        return Err(row.make_error(format!("clip_id is {id:?}, which a spreadsheet evaluates; prefix an apostrophe")));
+    }
+    xorcast_proto::validate_clip_id(&id).map_err(|error| row.make_error(format!("clip_id is {id:?}: {error}")))?;
+    let size_bytes = row.parse_field("size_bytes")?;
+    Ok(Clip {
+        id,
+        size_bytes,
+        duration_s: scenario.compute_duration_s(size_bytes),
+        forecast_weight: parse_in_range(row, "forecast_weight", 0.0, 1e30)?,
+        published_at_s: parse_optional(row, "published_at_s", (-MAX_TIME_S, MAX_TIME_S))?,
+    })
+}
+
+fn parse_phone(row: &Row, scenario: &Scenario) -> Result<Phone, CsvError> {
+    Ok(Phone {
+        id: row.parse_field::<ParsedPhoneId>("phone_id")?.0,
+        ticket_cell: CellId(parse_index(row, "ticket_cell", scenario.cell_count)?),
+        storage_bytes: row.parse_field("storage_bytes")?,
+        fill_fraction: parse_in_range(row, "fill_fraction", 0.0, 1.0)?,
+        cell: parse_cell(row, "cell", scenario)?,
+        is_sharing: row.parse_field("sharing")?,
+        decode_mb_s: parse_optional(row, DECODE_RATE_COLUMN, DECODE_MB_S_RANGE)?,
+    })
+}
