@@ -110,7 +110,7 @@ impl Leases {
         let (now, expires_at) = (context.now, requested_at.min(context.now) + LEASE_DURATION);
         let is_newer = |lease: &&mut Lease| lease.expires_at <= expires_at && lease.ended_at < requested_at;
         let Some(lease) = self.leases.get_mut(&phone).filter(is_newer) else { return };
-        if self.path.record_answer(now, requested_at.min(now)) {
+        if self.path.record_answer(now, phone, requested_at.min(now)) {
             context.shared.load_control.record_late_answer();
         }
         let mut margin = (RENEWAL_MARGIN + context.shared.config.parameters.control_rtt()).min(LEASE_DURATION / 2);
@@ -168,6 +168,10 @@ impl Leases {
     pub(super) fn send_requests(&mut self, context: &mut Context) {
         // While all answers are late, retries would only lengthen the queue, and move the phones' orders to TCP.
         let (now, is_delayed) = (context.now, self.path.is_delayed(context.now));
+        for phone in self.path.take_probe_targets(now) {
+            let answered_lease = self.leases.get_mut(&phone).filter(|lease| lease.unanswered_count == 0);
+            answered_lease.into_iter().for_each(|lease| lease.next_request_at = now);
+        }
         let is_due = |lease: &Lease| lease.next_request_at <= now && !(is_delayed && lease.unanswered_count > 0);
         for (&phone, lease) in self.leases.iter_mut().filter(|(_, lease)| is_due(lease)) {
             let is_retry = lease.unanswered_count > 0;

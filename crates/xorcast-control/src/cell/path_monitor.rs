@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use xorcast_proto::Timestamp;
+use xorcast_proto::{PhoneId, Timestamp};
 
 /// Orders pause while answers are this much later than the usual round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -17,11 +17,16 @@ const MIN_OVERDUE_COUNT: usize = 10;
 const MAX_NET_PAUSE: Duration = Duration::from_millis(1500);
 /// Each faster answer moves the usual round trip by the difference divided by this.
 const ROUND_TRIP_SMOOTHING: u32 = 16;
+/// Before a pause, this many of the phones that have answered last are asked again at each tick.
+const PROBES_PER_TICK: usize = 8;
+const MAX_RESPONDER_COUNT: usize = 4 * PROBES_PER_TICK;
 
 #[derive(Default)]
 pub(super) struct PathMonitor {
     /// The times of the requests that are newer than every answered one.
     open_requests: VecDeque<Timestamp>,
+    /// The phones that have answered last, newest first.
+    responders: VecDeque<PhoneId>,
     /// `None` before the first answer.
     usual_round_trip: Option<Duration>,
     last_round_trip: Duration,
@@ -36,7 +41,9 @@ impl PathMonitor {
     }
 
     /// Returns whether the answer shows a queue: it is the newest so far, and late.
-    pub(super) fn record_answer(&mut self, now: Timestamp, requested_at: Timestamp) -> bool {
+    pub(super) fn record_answer(&mut self, now: Timestamp, phone: PhoneId, requested_at: Timestamp) -> bool {
+        self.responders.truncate(MAX_RESPONDER_COUNT - 1);
+        self.responders.push_front(phone);
         let (round_trip, was_delayed) = (now - requested_at, self.is_delayed(now));
         let usual = self.usual_round_trip.get_or_insert(round_trip);
         let answered_count = self.open_requests.partition_point(|&time| time <= requested_at);
@@ -50,8 +57,18 @@ impl PathMonitor {
     }
 
     pub(super) fn is_delayed(&self, now: Timestamp) -> bool {
+        self.get_queue_delay(now) > MAX_QUEUE_DELAY
+    }
+
+    /// Returns the phones to ask now, in case the overdue requests all went to phones that have crashed.
+    pub(super) fn take_probe_targets(&mut self, now: Timestamp) -> Vec<PhoneId> {
+        let count = if self.get_queue_delay(now).is_zero() { 0 } else { PROBES_PER_TICK };
+        self.responders.drain(..count.min(self.responders.len())).collect()
+    }
+
+    fn get_queue_delay(&self, now: Timestamp) -> Duration {
         let oldest = self.open_requests.get(MIN_OVERDUE_COUNT - 1).zip(self.usual_round_trip);
-        oldest.is_some_and(|(&time, usual)| now - time > usual + MAX_QUEUE_DELAY)
+        oldest.map_or(Duration::ZERO, |(&time, usual)| now - (time + usual))
     }
 
     pub(super) fn handle_tick(&mut self, now: Timestamp) {
@@ -78,7 +95,7 @@ mod tests {
             monitor.record_request(now);
             answers.extend(get_round_trip_ms(time_ms).map(|round_trip_ms| (time_ms + round_trip_ms, now)));
             for (_, requested_at) in answers.extract_if(.., |&mut (due_ms, _)| due_ms <= time_ms) {
-                monitor.record_answer(now, requested_at);
+                monitor.record_answer(now, PhoneId(1), requested_at);
             }
             monitor.handle_tick(now);
             pauses_ms[time_ms as usize / 1000] += 5 * u64::from(monitor.is_delayed(now));
@@ -90,6 +107,18 @@ mod tests {
     fn slow_route_and_slow_or_crashed_phones_cause_no_pause() {
         assert_eq!(list_pauses_ms(|_| Some(600)), [0; 6]);
         assert_eq!(list_pauses_ms(|time_ms| [Some(40), None, Some(900), None][time_ms as usize / 5 % 4]), [0; 6]);
+    }
+
+    #[test]
+    fn recent_responders_are_asked_before_crashed_phones_cause_a_pause() {
+        let (mut monitor, at_ms) = (PathMonitor::default(), |time_ms: u64| Timestamp(time_ms * 1000));
+        monitor.record_answer(at_ms(40), PhoneId(7), at_ms(0));
+        (0..MIN_OVERDUE_COUNT).for_each(|_| monitor.record_request(at_ms(100)));
+        assert_eq!([140, 150].map(|time_ms| monitor.take_probe_targets(at_ms(time_ms))), [vec![], vec![PhoneId(7)]]);
+        assert!(monitor.is_delayed(at_ms(300)));
+        monitor.record_request(at_ms(150));
+        monitor.record_answer(at_ms(190), PhoneId(7), at_ms(150));
+        assert!(!monitor.is_delayed(at_ms(300)));
     }
 
     #[test]
