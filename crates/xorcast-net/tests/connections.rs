@@ -155,3 +155,16 @@ async fn client_with_protocol_version_1_is_told_both_versions() {
     write_message(&mut stream, &[1u8, 0]).await.unwrap();
     assert_eq!(read_message::<[u8; 4]>(&mut stream, 16).await.unwrap(), [1, 0, 1, 3]);
 }
+
+#[test]
+fn cached_token_expires() {
+    let (setup, cache) = (generate_setup(), TokenCache::default());
+    let claims = Claims::new(Scope::Editor, Duration::from_millis(500));
+    let value = format!("Bearer {}", Token::issue(claims, &setup.coordinator.token_key).as_str());
+    let headers = HeaderMap::from_iter([(axum::http::header::AUTHORIZATION, value.parse().unwrap())]);
+    while let Ok(verified) = cache.authenticate_request(&headers, &setup.config) {
+        assert!(verified == claims && get_timestamp() < claims.expires_at + Duration::from_secs(10));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert_eq!(cache.authenticate_request(&headers, &setup.config), Err(TokenError::Expired));
+}

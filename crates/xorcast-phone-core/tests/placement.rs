@@ -391,3 +391,22 @@ fn finished_fill_ignores_the_rounding_of_a_top_up() {
     model.complete_fill();
     assert_eq!(model.downloaded_count, 800);
 }
+
+#[test]
+fn filled_phone_follows_a_live_match_with_short_assignments_unless_it_lacks_older_clips() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    model.complete_fill();
+    model.is_live = true;
+    for (assigned, expected_kinds) in [
+        (&[(1, 20), (2, 10), (3, 5)], &["refresh_assignment"][..]),
+        (&[(1, 20), (2, 30), (3, 5)], &["refresh_assignment", "enrol"]),
+    ] {
+        model.change_allocation(assigned);
+        let mut kinds: Vec<&str> = Vec::new();
+        while model.run_step() {
+            kinds.extend(model.requests.iter().map(|(_, request)| <&str>::from(request)));
+        }
+        kinds.retain(|&kind| kind != "report_placement");
+        assert_eq!((&kinds[..], &model.stored), (expected_kinds, &build_lengths(assigned)));
+    }
+}

@@ -27,6 +27,7 @@ pub struct Phone {
     pub epoch: Option<Epoch>,
     pub is_sharing: bool,
     pub has_placement_budget: bool,
+    pub has_ignored_lease_request: bool,
     pub inbox: Vec<CoordinatorMessage>,
     acceptances: Vec<Signed<Acceptance>>,
 }
@@ -72,6 +73,7 @@ impl Cluster {
             epoch: None,
             is_sharing: true,
             has_placement_budget: true,
+            has_ignored_lease_request: false,
             inbox: Vec::new(),
             acceptances: Vec::new(),
         };
@@ -261,6 +263,7 @@ impl Cluster {
 
     fn renew_lease(&mut self, phone: usize, replica: usize, requested_at: Timestamp) {
         let Phone { is_sharing, has_placement_budget, .. } = self.phones[phone];
+        self.phones[phone].has_ignored_lease_request |= !is_sharing;
         if is_sharing {
             self.send_message(phone, replica, PhoneMessage::RenewLease { requested_at, has_placement_budget });
         }

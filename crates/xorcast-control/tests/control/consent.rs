@@ -60,13 +60,18 @@ fn idle_cell_requests_no_leases_and_has_senders_one_round_trip_after_a_request()
     assert!(count_messages(&mut cluster, is_order) > 0);
 }
 
-/// Keeps one request of phone 0 reporting for `duration_ms`, and returns the orders to the other phones.
-fn count_orders(cluster: &mut Cluster, duration_ms: u64) -> usize {
+/// Keeps the request of phone 0 reporting for `duration_ms`.
+fn report_progress(cluster: &mut Cluster, duration_ms: u64) {
     let acceptance = cluster.list_decisions(0).into_iter().flatten().next_back().unwrap();
     for _ in 0..duration_ms / 50 {
         cluster.send_to_planner(0, PhoneMessage::Progress(create_progress(&acceptance)));
         cluster.advance_ms(50);
     }
+}
+
+/// Runs for `duration_ms`, and returns the orders to the other phones since the last count.
+fn count_orders(cluster: &mut Cluster, duration_ms: u64) -> usize {
+    report_progress(cluster, duration_ms);
     count_messages(cluster, is_order)
 }
 
@@ -95,4 +100,24 @@ fn end_of_a_lease_stops_orders_without_the_status_and_despite_an_earlier_renewal
     // A phone that consents again needs no further status.
     cluster.phones.iter_mut().for_each(|phone| phone.is_sharing = true);
     assert!(count_orders(&mut cluster, 1000) > 0);
+}
+
+#[test]
+fn planner_orders_nothing_while_its_lease_requests_are_overdue() {
+    let mut cluster = start_busy_cluster();
+    // Every phone has opted out, but its messages are in a queue.
+    cluster.phones.iter_mut().for_each(|phone| phone.is_sharing = false);
+    let opted_out_at = cluster.now;
+    while cluster.phones.iter().filter(|phone| phone.has_ignored_lease_request).count() < PHONES_PER_CELL * 3 / 5 {
+        report_progress(&mut cluster, 50);
+    }
+    assert!(cluster.now - opted_out_at < LEASE_DURATION * 3 / 4, "the leases have nearly expired");
+    count_orders(&mut cluster, 200);
+    // The first request has used its allowance of airtime.
+    cluster.send_request(0, 2, "clip-1");
+    cluster.advance_ms(100);
+    assert_eq!((count_orders(&mut cluster, 400), cluster.list_decisions(0)[1].is_ok()), (0, true));
+    let renewal = PhoneMessage::RenewLease { requested_at: cluster.now, has_placement_budget: true };
+    cluster.send_to_planner(1, renewal);
+    assert!(count_orders(&mut cluster, 200) > 0);
 }

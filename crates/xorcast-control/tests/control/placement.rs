@@ -194,3 +194,23 @@ fn missing_piece_is_ordered_only_from_a_sharer_with_spare_upload_budget() {
     };
     assert_eq!(Vec::from_iter((0..PHONES_PER_CELL).filter(is_asked_to_send)), [1]);
 }
+
+#[test]
+fn short_assignment_has_the_same_lengths_and_each_phones_own_sequence() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    cluster.send_message(0, 1, create_report(5, false, 7));
+    // The first phones of two cells have the same role.
+    for phone in [0, crate::cluster::PHONES_PER_CELL] {
+        let (ticket_cell, quota_bytes) = (cluster.phones[phone].cell, cluster.parameters.typical_quota_bytes);
+        cluster.advance_ms(100);
+        cluster.send_message(phone, 1, PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes });
+        cluster.advance_ms(100);
+        let Some(CoordinatorMessage::Assignment(short)) = cluster.phones[phone].inbox.pop() else {
+            panic!("no answer")
+        };
+        let full = cluster.state.get_assignment(PhoneId(phone as u64)).unwrap();
+        let lengths: Vec<_> = full.entries.iter().map(|entry| (entry.layout.content, entry.piece_count)).collect();
+        assert_eq!((short.entries, short.kept_lengths, short.report_sequence), (vec![], lengths, full.report_sequence));
+    }
+}

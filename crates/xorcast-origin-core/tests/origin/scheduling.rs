@@ -217,6 +217,17 @@ fn acceptance_covers_one_copy_and_one_retry_and_unsent_pieces_are_refunded() {
 }
 
 #[test]
+fn signature_precedes_the_pieces_of_an_earlier_fill() {
+    let mut driver = Driver::new();
+    driver.request_fill(1, 50_000);
+    driver.request_fill(2, 0);
+    driver.run_until_idle();
+    let mut phones: Vec<_> = driver.log.iter().map(|(_, phone, _)| *phone).collect();
+    phones.dedup();
+    assert!(phones.ends_with(&[2, 1]), "{phones:?}");
+}
+
+#[test]
 fn fill_above_its_grant_is_rejected() {
     let mut driver = Driver::new();
     driver.request_fill(1, 50_001);
