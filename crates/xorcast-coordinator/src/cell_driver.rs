@@ -5,9 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use xorcast_control::{CellController, CellInput, Output};
-use xorcast_net::{get_timestamp, sleep_until};
+use xorcast_net::{get_thread_cpu_time, get_timestamp, sleep_until};
 use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
 
 use crate::context::Context;
@@ -116,8 +115,4 @@ impl RoundTimer {
             ended_at - self.due_at
         })
     }
-}
-
-fn get_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
