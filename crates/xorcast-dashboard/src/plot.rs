@@ -55,7 +55,7 @@ impl Axis {
         Self { start, end, ticks: indexes.map(|index| index as f64 * step).collect(), is_logarithmic: false }
     }
 
-    fn interpolate(&self, value: f64, from: f64, to: f64) -> f64 {
+    fn map_value(&self, value: f64, from: f64, to: f64) -> f64 {
         let [value, start, end] = [value, self.start, self.end].map(|x| if self.is_logarithmic { x.ln() } else { x });
         ((from + (to - from) * (value - start) / (end - start)) * 10.0).round() / 10.0
     }
@@ -77,11 +77,11 @@ pub struct Plot<'a> {
 
 impl Plot<'_> {
     pub fn map_x(&self, value: f64) -> f64 {
-        self.x_axis.interpolate(value, LEFT, RIGHT)
+        self.x_axis.map_value(value, LEFT, RIGHT)
     }
 
     pub fn map_y(&self, value: f64) -> f64 {
-        self.y_axis.interpolate(value, BOTTOM, TOP)
+        self.y_axis.map_value(value, BOTTOM, TOP)
     }
 
     /// Renders the axes, and `content` above them.

@@ -76,7 +76,7 @@ impl Supervisor {
             let ids = running.iter().filter(|(_, other)| **other == kind).map(|(id, _)| *id);
             (
                 kind,
-                Usage::measure(
+                Usage::measure_processes(
                     ids,
                     exited_cpu_s.get(&kind).copied().unwrap_or(0.0),
                     thread_waits.entry(kind).or_default(),

@@ -44,7 +44,7 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn measure(
+    pub(crate) fn measure_processes(
         process_ids: impl Iterator<Item = u32>,
         exited_cpu_s: f64,
         thread_waits: &mut ThreadWaits,

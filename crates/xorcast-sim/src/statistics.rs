@@ -115,7 +115,7 @@ impl Counters {
     }
 
     pub fn add_controller(&mut self, statistics: &CellStatistics) {
-        self.merge(Self {
+        self.add_counters(Self {
             transmission_counts: statistics.planner_totals.transmission_counts,
             rescue_piece_count: statistics.planner_totals.rescue_piece_count,
             spare_piece_count: statistics.planner_totals.spare_piece_count,
@@ -125,7 +125,7 @@ impl Counters {
         });
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn add_counters(&mut self, other: Self) {
         self.transmission_counts.iter_mut().zip(other.transmission_counts).for_each(|(sum, count)| *sum += count);
         self.rescue_piece_count += other.rescue_piece_count;
         self.spare_piece_count += other.spare_piece_count;

@@ -338,7 +338,7 @@ impl<'a> Venue<'a> {
 
     fn take_statistics(&mut self) -> Statistics {
         let mut counters = std::mem::take(&mut self.coordinator.counters);
-        self.cells.iter_mut().for_each(|cell| counters.merge(cell.take_counters()));
+        self.cells.iter_mut().for_each(|cell| counters.add_counters(cell.take_counters()));
         let [origin_bytes_by_clip, placement_origin_bytes_by_clip] = [false, true].map(|is_fill| {
             let mut bytes_by_clip = BTreeMap::new();
             for (content, record) in (0..).map(ContentId).zip(&self.versions) {

@@ -51,7 +51,7 @@ pub struct Figures {
 
 impl Figures {
     /// Computes the figures that come from requests.csv.
-    pub(crate) fn compute(workload: &Workload, summaries: &[RequestSummary]) -> Self {
+    pub(crate) fn from_summaries(workload: &Workload, summaries: &[RequestSummary]) -> Self {
         let mut counted: Vec<_> = summaries.iter().filter(|summary| !summary.is_abandoned).collect();
         let mut request_counts = vec![0; workload.clips.len()];
         let mut by_cell: BTreeMap<CellId, Vec<_>> = BTreeMap::new();

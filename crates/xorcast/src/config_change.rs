@@ -23,7 +23,7 @@ pub struct ConfigChange<'a> {
 }
 
 impl<'a> ConfigChange<'a> {
-    pub async fn begin(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow::Result<Self> {
+    pub async fn load_committed(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow::Result<Self> {
         let (local, token) = api.load_credentials()?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, &token)?);
         let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
@@ -44,7 +44,7 @@ impl<'a> ConfigChange<'a> {
 
     /// Commits `config` as the next revision unless it changes nothing, and updates the operator's files.
     /// Returns the committed configuration and the text for the operator.
-    pub async fn commit(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
+    pub async fn commit_config(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
         config.revision = self.committed.revision;
         let sampler = ClusterSampler::new(&config)?;
         let first_survey = sampler.fetch_survey().await;

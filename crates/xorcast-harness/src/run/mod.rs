@@ -195,7 +195,7 @@ impl Run {
     }
 
     /// Like [`Self::execute_and_show`], without output.
-    pub async fn execute(&mut self) -> Result<Option<Report>> {
+    pub async fn replay_workload(&mut self) -> Result<Option<Report>> {
         self.execute_and_show(|_| {}).await
     }
 

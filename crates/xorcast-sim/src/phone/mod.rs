@@ -204,7 +204,7 @@ impl PhoneNode {
             EventKind::OptIn { .. } => self.set_consent(now, true, runtime),
             EventKind::PhoneCrash { .. } => {
                 (self.process, self.pause_backlog) = (None, None);
-                self.placement.reset();
+                self.placement.reset_process_state();
                 self.client.close_requests(now, Outcome::Interrupted, |_, _| true, runtime);
                 bus.detach_phone(now, self.id);
             }

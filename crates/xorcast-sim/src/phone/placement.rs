@@ -134,7 +134,7 @@ impl PlacementDriver {
     }
 
     /// Discards what a crash loses.
-    pub fn reset(&mut self) {
+    pub fn reset_process_state(&mut self) {
         self.machine = start_machine(self.config, self.cache.list_holdings());
         (self.open_fill, self.is_scrubbing) = (None, false);
     }

@@ -180,7 +180,7 @@ pub(crate) fn check_records(workload: &Workload, directory: &Path) -> Result<(Fi
     let mut findings = Findings::new();
     let (requests, replay) = (read_records(directory)?, ReplayHistory::read(directory)?);
     let summaries = requests::check_requests(workload, directory, &requests, &replay, &mut findings)?;
-    let mut figures = Figures::compute(workload, &summaries);
+    let mut figures = Figures::from_summaries(workload, &summaries);
     traffic::check_traffic(workload, directory, &replay, &mut figures, &mut findings)?;
     figures.set_seek_waits(playback::check_seeks(directory, &requests, &mut findings)?);
     placement::check_placement(&workload.phone_labels, directory, &mut findings)?;

@@ -55,7 +55,7 @@ enum Role {
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     block_on(async {
-        let change = ConfigChange::begin(&api, &wait).await?;
+        let change = ConfigChange::load_committed(&api, &wait).await?;
         let mut config = change.committed.clone();
         if !matches!(action, Action::Apply | Action::Pull) {
             change.check_unedited()?;
@@ -93,7 +93,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 .take(1)
                 .for_each(|radio| radio.cells.end = new_count);
         }
-        let (config, text) = change.commit(config).await?;
+        let (config, text) = change.commit_config(config).await?;
         change.print_result(&config, text)
     })?
 }

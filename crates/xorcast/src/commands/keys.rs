@@ -41,7 +41,7 @@ enum Action {
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     block_on(async {
-        let change = ConfigChange::begin(&api, &wait).await?;
+        let change = ConfigChange::load_committed(&api, &wait).await?;
         change.check_unedited()?;
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
@@ -91,7 +91,7 @@ async fn rotate_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
             setup.config.trust
         }
     };
-    let (config, text) = change.commit(ClusterConfig { trust, ..committed.clone() }).await?;
+    let (config, text) = change.commit_config(ClusterConfig { trust, ..committed.clone() }).await?;
     for file in SecretFile::ALL {
         let path = file.get_path(config_path);
         fs::create_dir_all(path.with_file_name(""))?;
@@ -118,7 +118,7 @@ async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::R
     } else {
         "No rotation is in progress, so no key was retired. `xorcast keys rotate` starts one."
     };
-    let (config, text) = change.commit(config).await?;
+    let (config, text) = change.commit_config(config).await?;
     Ok((config, format!("{text}\n{outcome}")))
 }
 

@@ -63,7 +63,7 @@ fn run_workload(workload: Workload, replicas_per_phone: Option<usize>) -> Result
     let options = RunOptions { output_directory: Some(directory.clone()), trace_frames: true, ..defaults };
     let execute = async {
         let _permit = acquire_cluster_permit().await;
-        Run::start(workload.clone(), options).await?.execute().await
+        Run::start(workload.clone(), options).await?.replay_workload().await
     };
     let report = tokio::runtime::Runtime::new().unwrap().block_on(execute).unwrap().unwrap();
     println!("{name}\n{report}\n");

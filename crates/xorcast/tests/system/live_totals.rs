@@ -50,7 +50,7 @@ async fn totals_match_the_report_after_a_radio_outage_and_a_lost_majority() -> R
     let (workload, directory) = (workload.apply_scale(SCALE)?, tempfile::tempdir()?);
     let options = RunOptions { output_directory: Some(directory.path().to_owned()), ..RunOptions::new(XORCAST) };
     let mut run = Run::start(workload.clone(), options).await?;
-    let figures = run.execute().await?.unwrap().figures;
+    let figures = run.replay_workload().await?.unwrap().figures;
 
     let records: Vec<RequestRecord> = read_records(directory.path())?;
     let completed = workload.list_requests().zip(&records).filter(|(_, record)| record.outcome == Outcome::Completed);
