@@ -1,5 +1,7 @@
 //! The planner's measurements of one segment of one request.
 
+use crate::time_budget::get_origin_time_s;
+
 /// What one segment of one request still needs. Functions take slices in the order of `time_left_s`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
@@ -10,6 +12,8 @@ pub struct Demand {
     pub flow: usize,
     /// Time until the last piece must have arrived.
     pub time_left_s: f64,
+    /// The reserve for a stall of the radio, which follows `time_left_s`. The origin can use it.
+    pub radio_reserve_s: f64,
     /// Time until a player needs the segment; at most `time_left_s`. Only the planner's preferences depend on it.
     pub due_in_s: f64,
     pub piece_count: f64,
@@ -49,8 +53,13 @@ pub struct Demand {
 impl Demand {
     /// Returns a demand for nothing that has the same deadline.
     pub fn without_work(&self) -> Self {
-        let Self { request, segment, flow, time_left_s, due_in_s, .. } = *self;
-        Self { request, segment, flow, time_left_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
+        let Self { request, segment, flow, time_left_s, radio_reserve_s, due_in_s, .. } = *self;
+        Self { request, segment, flow, time_left_s, radio_reserve_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
+    }
+
+    /// Returns the time in which the origin can send the pieces.
+    pub fn get_origin_time_s(&self) -> f64 {
+        get_origin_time_s(self.time_left_s + self.radio_reserve_s)
     }
 
     /// Returns the plain transmissions that deliver the pieces that no XOR carries, after loss.

@@ -9,6 +9,8 @@ use crate::time_budget::get_usable_time_s;
 pub const HEADROOM: f64 = 0.8;
 /// The frame loss that the envelope tolerates at a receiver.
 pub(crate) const MAX_RECEIVER_LOSS: f64 = 0.4;
+/// A cell in which fewer sharers than this are expected cannot be said to have lost them.
+const MIN_EXPECTED_SHARER_COUNT: f64 = 10.0;
 
 /// Each scenario includes the takeovers of [`crate::time_budget`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,16 @@ impl Envelope {
             surviving_share,
             sufficient_sharer_count: (sufficient_share * f64::from(parameters.phones_per_cell)).max(1.0),
         }
+    }
+
+    /// Returns whether the origin's reserve can stand in for a cell's radio.
+    pub fn has_outage_reserve(&self) -> bool {
+        self.outage_count > 0
+    }
+
+    /// A cell of a few phones can have no sharer without any fault.
+    pub fn has_lost_all_sharers(&self, phone_count: usize, sharer_count: usize) -> bool {
+        sharer_count == 0 && self.sharing_share * phone_count as f64 >= MIN_EXPECTED_SHARER_COUNT
     }
 
     /// Returns the probability that a current sharer still transmits after the tolerated sharer loss.

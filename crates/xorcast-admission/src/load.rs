@@ -5,7 +5,6 @@ use std::time::Duration;
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::schedule::find_largest_request;
-use crate::time_budget::get_origin_time_s;
 use crate::{CellLoad, Conditions, Demand, Envelope, Scenario, ScenarioLoad, Work, compute_schedule};
 
 /// The load of overdue requests counts for this long, unless it is reported again.
@@ -19,6 +18,8 @@ pub struct CellState {
     /// Measured share of frames that reach a typical receiver.
     pub delivery_ratio: f64,
     pub sharer_count: usize,
+    /// Whether the cell has lost its sharers or most of its radio for longer than a stall.
+    pub has_failed: bool,
     /// The origin rate of the requests that have just left, which their new cells may not have booked yet.
     pub departed_rate: f64,
 }
@@ -52,7 +53,7 @@ impl Envelope {
             let mut total_count = 0.0;
             let measure_prefix = |(work, demand): (&Work, &Demand)| {
                 total_count += count_pieces(work);
-                total_count / get_origin_time_s(demand.time_left_s)
+                total_count / demand.get_origin_time_s()
             };
             schedule.iter().zip(demands).map(measure_prefix).fold(0.0, f64::max)
         };
@@ -64,8 +65,7 @@ impl Envelope {
         };
 
         let nominal_rate = to_bytes(measure_rate(nominal, |work| work.origin_count));
-        let goodput = if state.sharer_count > 0 { state.conditions.bus_rate * state.delivery_ratio } else { 0.0 };
-        let has_failed = nominal_rate > 0 && 2.0 * goodput < self.bus_goodput && self.outage_count > 0;
+        let has_failed = nominal_rate > 0 && state.has_failed && self.outage_count > 0;
         let scenarios = Scenario::ALL.map(|scenario| {
             let rate = to_bytes(measure_rate(&schedules[scenario as usize], |work| work.origin_count));
             let (summed_rate, peak_rate) = match scenario {

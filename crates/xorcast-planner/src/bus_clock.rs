@@ -44,6 +44,12 @@ struct Round {
     is_overdue: bool,
 }
 
+impl Round {
+    fn is_expired(&self, now: Timestamp) -> bool {
+        self.due_at + 2 * FRAME_LIFETIME <= now
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct SampleOutcomes {
     pub answered_count: u32,
@@ -65,6 +71,7 @@ pub struct BusClock {
     turnaround_share: f64,
     free_at: Timestamp,
     congested_at: Timestamp,
+    dropped_at: Timestamp,
     /// When a bus that had been healthy began to drop frames, and its `speed` until then.
     interruption: Option<(Timestamp, f64)>,
     next_index: RoundIndex,
@@ -84,6 +91,7 @@ impl BusClock {
             turnaround_share: 0.5,
             free_at: now,
             congested_at: Timestamp::default(),
+            dropped_at: Timestamp::default(),
             interruption: None,
             // Time advances faster than rounds do, so tags differ from those of the previous planner's last frames.
             next_index: now.0 / 1000,
@@ -112,6 +120,11 @@ impl BusClock {
     /// Returns the conditions of a schedule on this bus, without movement.
     pub fn get_conditions(&self, extra_time_s: f64) -> Conditions {
         Conditions { bus_rate: self.get_transmission_rate(), moving_share: 0.0, leaving_rate: 0.0, extra_time_s }
+    }
+
+    /// Returns the estimated rate as a share of the configured one.
+    pub fn get_speed(&self) -> f64 {
+        self.speed
     }
 
     /// Returns whether the bus is so slow that its rate cannot be told from an outage.
@@ -181,7 +194,8 @@ impl BusClock {
         tag: RoundTag,
         outcome: OrderOutcome,
     ) -> Option<Duration> {
-        let position = self.find_position(tag)?;
+        // A planner that hears no phone plans no round, so its old rounds remain. Their results measure the partition.
+        let position = self.find_position(tag).filter(|&position| !self.rounds[position].is_expired(now))?;
         let round = &mut self.rounds[position];
         let sample_index = round.unanswered.iter().position(|&sampled| sampled == phone)?;
         round.unanswered.swap_remove(sample_index);
@@ -206,7 +220,7 @@ impl BusClock {
             // A frame is dropped only after its lifetime, so an earlier claim is false.
             OrderOutcome::Dropped if !round.has_dropped_sample && now > round.due_at => {
                 round.has_dropped_sample = true;
-                if now - self.congested_at > CONGESTION_MEMORY {
+                if now - std::mem::replace(&mut self.dropped_at, now) > CONGESTION_MEMORY {
                     self.interruption = Some((round.due_at, self.speed));
                 }
                 self.speed = (self.speed * 0.7).max(MIN_SPEED);
@@ -256,7 +270,7 @@ impl BusClock {
                 outcomes.silent.extend(&round.unanswered);
             }
         }
-        while self.rounds.pop_front_if(|round| round.due_at + 2 * FRAME_LIFETIME <= now).is_some() {}
+        while self.rounds.pop_front_if(|round| round.is_expired(now)).is_some() {}
         outcomes
     }
 

@@ -136,7 +136,9 @@ impl Cell {
         };
         let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
         let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);
-        request.stall_reserve = Duration::from_secs_f64(self.parameters.tolerated_stall_s);
+        // The phone and the radio can both stall. The origin makes up for a radio only if it is booked for an outage.
+        let stall_count = 1 + u32::from(self.is_peering && !self.envelope.has_outage_reserve());
+        request.stall_reserve = stall_count * Duration::from_secs_f64(self.parameters.tolerated_stall_s);
         request.delivery_deadline =
             get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, self.parameters.control_rtt());
     }
@@ -159,6 +161,7 @@ impl Cell {
         let request = &mut self.requests[slot];
         let released_time = duration.min(request.stall_reserve);
         request.stall_reserve -= released_time;
+        request.recovery_time += released_time;
         request.delivery_deadline += released_time;
         request.discard_samples();
         self.requeue_request(slot);
@@ -166,11 +169,7 @@ impl Cell {
 
     /// The frames that a stalled radio has dropped say nothing about the loss of the next ones.
     pub fn end_radio_stall(&mut self, duration: Duration) {
-        for slot in self.queue.clone() {
-            let request = &mut self.requests[slot];
-            request.recovery_time += duration.min(request.stall_reserve);
-            self.record_stall(slot, duration);
-        }
+        self.queue.clone().into_iter().for_each(|slot| self.record_stall(slot, duration));
         self.long_term_ratio = 1.0 - self.parameters.bus_loss;
         self.delivery_ratio = self.long_term_ratio;
     }

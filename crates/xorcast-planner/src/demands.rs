@@ -52,6 +52,7 @@ impl Cell {
                     segment,
                     flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
                     time_left_s,
+                    radio_reserve_s: (request.stall_reserve.as_secs_f64() - self.parameters.tolerated_stall_s).max(0.0),
                     due_in_s: state
                         .start_time
                         .map_or(time_left_s, get_due_in_s)

@@ -120,7 +120,7 @@ pub struct Request {
     pub delivery_deadline: Timestamp,
     /// The part of the time after `delivery_deadline` that is kept for stalls.
     pub stall_reserve: Duration,
-    /// The part of that reserve that a stall of the radio has used. Rounds regain it if they can, for a further stall.
+    /// The part of that reserve that stalls have used. Rounds regain it if they can, for a further stall.
     pub recovery_time: Duration,
     /// From the last report.
     pub stalled_ms: u32,

@@ -29,6 +29,7 @@ impl Venue {
             conditions,
             delivery_ratio: 1.0,
             sharer_count: 100,
+            has_failed: false,
             departed_rate: 0.0,
         };
         let mut venue = Self { envelope: Envelope::new(&parameters, true), ledger: OriginLedger::default(), state };
@@ -204,7 +205,8 @@ fn origin_work_of_departed_requests_stays_booked() {
 #[test]
 fn failed_cell_counts_against_the_tolerated_outages() {
     let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
-    let failed_state = CellState { cell: CellId(1), conditions: build_conditions(0.0), ..venue.state };
+    let failed_state =
+        CellState { cell: CellId(1), conditions: build_conditions(0.0), has_failed: true, ..venue.state };
     let load = venue.envelope.assess_demands(failed_state, &[build_outage_demand(0, 300.0)]).load;
     assert!(load.has_failed);
     venue.ledger.record_load(load);

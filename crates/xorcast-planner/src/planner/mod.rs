@@ -57,6 +57,8 @@ pub struct Planner {
     next_round_at: Timestamp,
     /// When the bus and loss estimates last got samples or recovered.
     estimated_at: Timestamp,
+    /// When a request of another planner last arrived.
+    resumed_at: Timestamp,
     prober: Prober,
     /// The requests of phones that have left. A phone that returns gets no new allowances.
     departed_requests: Vec<DepartedRequest>,
@@ -91,6 +93,7 @@ impl Planner {
             backlog_share: 0.0,
             next_round_at: now,
             estimated_at: now,
+            resumed_at: Timestamp::default(),
             prober: Prober::default(),
             departed_requests: Vec::new(),
             random,
@@ -217,9 +220,10 @@ impl Planner {
     ) -> Result<Activation, Refusal> {
         let slot = self.cell.find_request(request).ok_or_else(|| self.draw_refusal(RefusalReason::Unavailable))?;
         if !self.cell.requests[slot].is_active() {
-            // A commit of ordinary length changes no schedule.
-            let is_delayed = now.seconds_since(self.cell.requests[slot].reported_at) > FAULT_GAP_S / 2.0;
-            if is_delayed && self.check_request(now, view, slot, Occasion::Activation).is_err() {
+            // A commit of ordinary length changes no schedule, unless other planners' requests have arrived meanwhile.
+            let admitted_at = self.cell.requests[slot].reported_at;
+            let is_outdated = now.seconds_since(admitted_at) > FAULT_GAP_S / 2.0 || self.resumed_at >= admitted_at;
+            if is_outdated && self.check_request(now, view, slot, Occasion::Activation).is_err() {
                 self.remove_request(slot);
                 return Err(self.draw_refusal(RefusalReason::Overloaded));
             }
@@ -260,6 +264,7 @@ impl Planner {
             self.cell.requests[slot].stage = Stage::Activated;
         }
         if known_slot.is_none() {
+            self.resumed_at = now;
             self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.get_deadline();
         }
         self.handle_progress(now, slot, progress);
