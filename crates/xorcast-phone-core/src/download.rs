@@ -59,7 +59,7 @@ pub(crate) struct Download {
     pub is_fetch_delayed: bool,
     /// Delays this phone's fetch of an overdue segment, so that phones without a planner do not start together.
     pub fetch_jitter: Duration,
-    pub has_granted_pieces: bool,
+    pub granted_pieces: PieceSet,
     /// The number of times that the whole file has not matched its hash.
     pub restart_count: u32,
 }
@@ -101,7 +101,7 @@ impl Download {
             is_verified: false,
             is_fetch_delayed: false,
             fetch_jitter: Duration::ZERO,
-            has_granted_pieces: false,
+            granted_pieces: PieceSet::default(),
             restart_count: 0,
         })
     }

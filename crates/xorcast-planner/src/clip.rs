@@ -156,6 +156,10 @@ impl Clip {
         requester_count >= MANY_REQUESTERS && self.cached_supply < MIN_SURPLUS_SUPPLY
     }
 
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
     pub fn load_holders(&mut self) {
         if std::mem::replace(&mut self.is_loaded, true) {
             return;
@@ -294,7 +298,7 @@ impl Clip {
         if sum > 0.0 { (square_sum - sum * sum / phone_count).max(0.0).sqrt() / sum } else { 0.0 }
     }
 
-    fn invalidate_availability(&mut self) {
+    pub fn invalidate_availability(&mut self) {
         self.refreshed_at = None;
     }
 

@@ -12,6 +12,7 @@ mod demands;
 mod flow;
 mod grants;
 mod groups;
+mod inherited_pieces;
 mod interface;
 mod matcher;
 mod obligation;

@@ -28,6 +28,7 @@ use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::obligation::{Obligation, find_bus_obligation};
+use crate::request::RequestSlot;
 use crate::segments::Part;
 
 /// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast.
@@ -103,6 +104,8 @@ pub struct CellSchedule {
     pub backlog_share: f64,
     /// By class, and within it in the order of service.
     pub origin_work: Vec<OriginWork>,
+    /// The requests for which the round has found no sender, although the schedule has counted on one.
+    pub unserved_requests: Vec<RequestSlot>,
     /// The bus's part of `demands`, in the order of the deadlines and of the due times.
     bus_demands: [Vec<Demand>; 2],
     envelope: Envelope,
@@ -136,7 +139,7 @@ impl CellSchedule {
         }
         let conditions = [if origin_load == OriginLoad::Slack { rescue_conditions } else { conditions }, conditions];
         let bus_demands = [by_deadline, by_due_time];
-        Self { demands, backlog_share, origin_work, bus_demands, envelope, conditions }
+        Self { demands, backlog_share, origin_work, unserved_requests: Vec::new(), bus_demands, envelope, conditions }
     }
 
     /// Returns the most pressing obligation, after limiting each segment to the transmissions that it can still use.
@@ -164,6 +167,7 @@ impl CellSchedule {
     pub fn remove_targets(&mut self, obligation: &Obligation) {
         let targets = self.bus_demands.iter_mut().flatten().filter(|demand| obligation.has_target(demand));
         targets.for_each(|demand| demand.bus_piece_count = 0.0);
+        self.unserved_requests.extend(obligation.targets.iter().map(|(target, _)| target.request));
     }
 }
 

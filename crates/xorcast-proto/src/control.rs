@@ -89,6 +89,8 @@ pub enum PhoneMessage {
     EndLease,
     /// Like `Enrol`, from a phone that has ended its fill. A live match's answer then has [`Assignment::kept_lengths`].
     RefreshAssignment { ticket_cell: CellId, quota_bytes: u64 },
+    /// To a new planner, after the `Resume` messages: the sharer can send these pieces, which it has fetched under grants.
+    FetchedPieces { content: ContentId, pieces: PieceSet },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, IntoStaticStr)]

@@ -189,7 +189,8 @@ impl Phone {
             self.link.send_to_replica(replica, PhoneMessage::Superseded { cell, epoch: highest }, outputs);
             return false;
         }
-        if self.link.epoch != Some(epoch) {
+        let is_new_planner = self.link.epoch != Some(epoch);
+        if is_new_planner {
             // The new planner knows nothing of these grants, and would grant the same pieces again.
             self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
         }
@@ -197,6 +198,9 @@ impl Phone {
         self.send_status(replica, outputs);
         lease_requested_at.into_iter().for_each(|requested_at| self.renew_lease(replica, requested_at, outputs));
         self.synchronize_planner(now, outputs);
+        if is_new_planner && self.is_sharing() {
+            self.report_fetched_pieces(outputs);
+        }
         true
     }
 

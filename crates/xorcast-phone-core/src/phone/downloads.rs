@@ -56,7 +56,7 @@ impl Phone {
             let download = self.downloads.remove(index);
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
             self.update_subscriptions(outputs);
-            if download.has_granted_pieces {
+            if download.granted_pieces.count_pieces() > 0 {
                 self.retained.retain_stores(download, now + self.config.deadline);
             }
         }

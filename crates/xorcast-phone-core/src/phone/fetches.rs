@@ -139,7 +139,7 @@ impl Phone {
             chunk.for_each(|(&piece, data)| self.retained.push_fill_piece(Term { content, piece }, data));
         } else if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
             let previous_deficits = download.list_deficits();
-            download.has_granted_pieces |= is_planned;
+            pieces.iter().filter(|_| is_planned).for_each(|&piece| download.granted_pieces.insert(piece));
             let unchecked_sender = (purpose == Purpose::Seek && !has_whole_pieces).then_some(self.config.phone);
             let result = chunk.try_for_each(|(&piece, data)| {
                 download.append_origin_symbols(piece, stripes.clone(), data, unchecked_sender)

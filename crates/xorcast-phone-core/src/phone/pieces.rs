@@ -1,13 +1,13 @@
 //! The verified pieces that a phone holds outside its cache, and the lookup of a piece in all sources.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, PieceIndex, PieceMap, RELAY_BUFFER_PIECES,
-    Signed, Term, Timestamp, fits_phone_size_limit,
+    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, PhoneMessage, PieceIndex, PieceMap,
+    PieceSet, RELAY_BUFFER_PIECES, Signed, Term, Timestamp, fits_phone_size_limit,
 };
 
 use super::Phone;
@@ -144,6 +144,21 @@ impl Phone {
         let store = self.find_download(term.content).map(|index| self.downloads[index].locate_store(term.piece));
         store.is_some_and(|(store, local_piece)| store.read_verified_piece(local_piece, output))
             || self.retained.read_piece(term, output)
+    }
+
+    /// Tells a new planner what earlier ones have had the phone fetch, so that the origin need not send it again.
+    pub(super) fn report_fetched_pieces(&self, outputs: &mut Vec<Output>) {
+        let mut fetched: BTreeMap<_, PieceSet> = BTreeMap::new();
+        self.retained
+            .relay_buffer
+            .iter()
+            .for_each(|(term, _)| fetched.entry(term.content).or_default().insert(term.piece));
+        for download in self.downloads.iter().filter(|download| download.granted_pieces.count_pieces() > 0) {
+            fetched.insert(download.content, download.granted_pieces.clone());
+        }
+        for (content, pieces) in fetched {
+            self.link.send_to_planner(PhoneMessage::FetchedPieces { content, pieces }, outputs);
+        }
     }
 
     /// Deletes the offered clip and the fetched pieces of a clip version. Accepted requests for it still finish.

@@ -17,6 +17,7 @@ use crate::cell::Cell;
 use crate::clip::Clip;
 use crate::grants::GrantIssuer;
 use crate::groups::GroupPool;
+use crate::inherited_pieces::{InheritedPieces, PieceReport};
 use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
@@ -51,6 +52,7 @@ pub struct Planner {
     pool: GroupPool,
     matcher: Matcher,
     issuer: GrantIssuer,
+    inherited_pieces: InheritedPieces,
     admission: Admission,
     /// The airtime of the plain schedule at the last round, as a share of the venue's deadline.
     backlog_share: f64,
@@ -89,6 +91,7 @@ impl Planner {
             matcher: Matcher::new(random.u64(..)),
             // A random start keeps the grant serials of different planners apart.
             issuer: GrantIssuer::new(random.u64(..1 << 55)),
+            inherited_pieces: InheritedPieces::default(),
             admission: Admission::new(cell),
             backlog_share: 0.0,
             next_round_at: now,
@@ -295,7 +298,7 @@ impl Planner {
         self.remove_requests(|open| open.id == request);
     }
 
-    /// Handles `RenewLease`, `Progress`, `OrderResult`, `FetchResult` and `ReportSenders`; ignores other messages.
+    /// Handles `RenewLease`, `Progress`, `OrderResult`, `FetchResult`, `FetchedPieces` and `ReportSenders` only.
     pub fn handle_message(
         &mut self,
         now: Timestamp,
@@ -329,6 +332,10 @@ impl Planner {
             }
             PhoneMessage::FetchResult { grant, fetched_count } => {
                 self.issuer.open.handle_result(&mut self.cell, phone_slot, grant, fetched_count);
+            }
+            PhoneMessage::FetchedPieces { content, ref pieces } => {
+                let pieces = pieces.clone();
+                self.inherited_pieces.insert_report(PieceReport { received_at: now, phone, content, pieces });
             }
             PhoneMessage::ReportSenders { serial, ref senders }
                 if self.cell.find_request(RequestId { phone, serial }).is_some() =>

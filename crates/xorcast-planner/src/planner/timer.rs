@@ -27,6 +27,15 @@ const MAX_TESTED_SETS: f64 = 6000.0;
 impl Planner {
     /// Plans the next round if it is due.
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
+        self.run_round(now, true, outputs);
+    }
+
+    /// Like [`Self::handle_timeout`], but orders no transmission, because opt-outs may be unread.
+    pub fn handle_paused_timeout(&mut self, now: Timestamp, outputs: &mut Vec<PlannerOutput>) {
+        self.run_round(now, false, outputs);
+    }
+
+    fn run_round(&mut self, now: Timestamp, may_order: bool, outputs: &mut Vec<PlannerOutput>) {
         if now < self.next_round_at {
             return;
         }
@@ -38,6 +47,7 @@ impl Planner {
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.update_estimates(now);
+        self.inherited_pieces.apply_reports(now, &mut self.cell, &mut self.issuer.open.relays);
         let demands = self.cell.list_demands(&self.clock, now, |_| true);
         for demand in &demands {
             let segment = &mut self.cell.requests[demand.request].segments[demand.segment];
@@ -48,7 +58,7 @@ impl Planner {
         self.backlog_share = schedule.backlog_share;
         self.issue_grants(now, &schedule, outputs);
         self.next_round_at = now + ROUND_DURATION;
-        if now >= self.clock.get_next_round_time() {
+        if may_order && now >= self.clock.get_next_round_time() {
             self.search_groups();
             let unplanned_counts = self.list_unplanned_counts(now, &schedule.demands);
             let weights = Weights::new(&self.cell, &schedule.demands, &unplanned_counts, schedule.backlog_share);
@@ -56,6 +66,10 @@ impl Planner {
                 RoundPlanner::new(&mut self.cell, &mut self.pool, &mut self.matcher, &self.clock, weights);
             let plan = round_planner.plan_round(&mut schedule);
             self.issue_orders(now, plan, outputs);
+            // The only holder of their pieces may have left since the last refresh.
+            for slot in schedule.unserved_requests {
+                self.cell.clips[self.cell.requests[slot].clip].invalidate_availability();
+            }
         }
         self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
     }
