@@ -132,7 +132,7 @@ impl CellSchedule {
             }
         }
         origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
-        let steps = by_deadline.iter().filter_map(|demand| find_pace_step(cell, demand));
+        let steps = by_deadline.iter().filter(|_| origin_load != OriginLoad::Slack).filter_map(|demand| find_pace_step(cell, demand));
         let by_due_time = sort_by_due_time(&by_deadline.iter().copied().chain(steps).collect::<Vec<_>>());
         if backlog_share > SPARE_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
