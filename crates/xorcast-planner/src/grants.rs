@@ -116,18 +116,22 @@ impl GrantIssuer {
         }
     }
 
-    /// Chooses who fetches the shortfall of `part`: its own phone, unless that does not share and others wait too.
+    /// Chooses who fetches the shortfall of `part`: its own phone if no other waits. Otherwise many relays do, so that
+    /// no single opt-out loses much.
     fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Fetcher {
         let slot = part.request;
         let Request { phone, clip, deadline, allowances, .. } = cell.requests[slot];
         let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
         let mut waiting =
             requests.filter(|(_, other)| other.is_active() && other.estimate_remaining(part.segment) > 0.0);
-        if cell.phones.can_relay(phone) || allowances.relay <= 0 || waiting.clone().count() <= 1 {
+        if allowances.relay <= 0 || waiting.clone().count() <= 1 {
             return Fetcher::Requester(slot);
         }
         if let Some(relay) = self.open.relays.find_free_relay(cell, clip, piece_count) {
             return Fetcher::Relay(relay);
+        }
+        if cell.phones.can_relay(phone) {
+            return Fetcher::Requester(slot);
         }
         // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
         let can_fetch = |other: &Request| {
