@@ -14,7 +14,7 @@ const FINAL_OCCUPANCY: f64 = 1.25;
 /// The reserve when the later requests would just fill the bus, and the power of their load with which it grows.
 const UNIT_RESERVE: f64 = 0.4;
 const RESERVE_EXPONENT: f64 = 0.65;
-/// The lowest target. Requests meet few XOR partners below it, so airtime is free.
+/// The lowest target. Requests meet few XOR partners below it, and below three quarters of it airtime is free.
 const MIN_OCCUPANCY: f64 = 0.58;
 
 /// What a cell can deliver.
@@ -34,7 +34,7 @@ pub fn compute_price(recent: &ArrivalCounts, forecast: &ArrivalForecast, capacit
     let Capacity { rate, window_s, occupancy } = capacity;
     let horizon_s = (HORIZON_SHARE * window_s).min(forecast.duration_s);
     let request_count = forecast.count_requests(horizon_s);
-    if request_count <= 0.0 || occupancy < MIN_OCCUPANCY {
+    if request_count <= 0.0 || occupancy < 0.75 * MIN_OCCUPANCY {
         return f64::INFINITY;
     }
     let later_s = HORIZON_SHARE * window_s / 2.0;
