@@ -57,6 +57,11 @@ impl Demand {
         Self { request, segment, flow, time_left_s, radio_reserve_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
     }
 
+    /// Returns the demand as it is if the bus may use the reserve for a stall of the radio.
+    pub fn without_radio_reserve(&self) -> Self {
+        Self { time_left_s: self.time_left_s + self.radio_reserve_s, radio_reserve_s: 0.0, ..*self }
+    }
+
     /// Returns the time in which the origin can send the pieces.
     pub fn get_origin_time_s(&self) -> f64 {
         get_origin_time_s(self.time_left_s + self.radio_reserve_s)

@@ -117,10 +117,15 @@ impl CellSchedule {
     pub fn new(cell: &Cell, clock: &BusClock, demands: Vec<Demand>, origin_load: OriginLoad) -> Self {
         let (envelope, conditions) = (cell.envelope, clock.get_conditions(0.0));
         // The origin starts only when a fault, or playback, has used a part of the time for takeovers. An overloaded
-        // origin is left to what no sharer holds, until the bus has used the time of two takeovers.
+        // origin is left to what no sharer holds, until the bus has used the time of two takeovers. Only one with
+        // slack restores the reserve for a stall of the radio.
         let gap_count = if origin_load == OriginLoad::Overloaded { 2.0 } else { 0.5 };
         let rescue_conditions = clock.get_conditions(gap_count * FAULT_GAP_S);
-        let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &demands);
+        let rescued: Vec<_> = match origin_load {
+            OriginLoad::Slack => demands.clone(),
+            _ => demands.iter().map(Demand::without_radio_reserve).collect(),
+        };
+        let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &rescued);
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
         let overflow_counts = works.iter().map(|work| work.overflow_count);
@@ -132,7 +137,10 @@ impl CellSchedule {
             }
         }
         origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
-        let steps = by_deadline.iter().filter(|_| origin_load != OriginLoad::Slack).filter_map(|demand| find_pace_step(cell, demand));
+        let steps = by_deadline
+            .iter()
+            .filter(|_| origin_load != OriginLoad::Slack)
+            .filter_map(|demand| find_pace_step(cell, demand));
         let by_due_time = sort_by_due_time(&by_deadline.iter().copied().chain(steps).collect::<Vec<_>>());
         if backlog_share > SPARE_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
