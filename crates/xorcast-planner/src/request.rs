@@ -128,6 +128,8 @@ pub struct Request {
     pub decode_time: Duration,
     /// The time from which the schedule lets the player run without a stall.
     pub playback_start: Timestamp,
+    /// Whether admission has removed the playback times of its segments.
+    pub has_lost_playback: bool,
     pub stage: Stage,
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
@@ -186,6 +188,7 @@ impl Request {
             stalled_ms: 0,
             decode_time: Duration::ZERO,
             playback_start: now + STARTUP_TIME,
+            has_lost_playback: false,
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,

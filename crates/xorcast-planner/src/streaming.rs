@@ -14,7 +14,7 @@ use crate::schedule::sort_by_due_time;
 const PLAYBACK_DELAY_SHARE: f64 = 0.35;
 /// The same on a slow bus, whose few requests find few XORs.
 const SLOW_DELAY_SHARE: f64 = 0.2;
-/// A full and slow bus tolerates no delay once this share of its requests has no playback times. It then gives up all,
+/// A full and slow bus tolerates no delay once this share of its requests has lost its playback times. It then gives up all,
 /// so that it serves as many requests as whole-clip delivery does.
 const MAX_UNTIMED_SHARE: f64 = 0.125;
 /// A bus is slow if a first segment takes this long, so that it carries only about seven streams.
@@ -32,7 +32,7 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
     };
     let delay_share = if is_bus_slow(cell, clock, slot) {
         let occupancy = cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), demands, demands.len() - 1);
-        let untimed_count = cell.requests.iter().filter(|(_, request)| !request.is_timed()).count();
+        let untimed_count = cell.requests.iter().filter(|(_, request)| request.has_lost_playback).count();
         let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
         SLOW_DELAY_SHARE * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE)
     } else {

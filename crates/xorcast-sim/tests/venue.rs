@@ -214,6 +214,15 @@ fn stored_stress_failures_pass() {
     });
 }
 
+/// Radios with a long turnaround stall in turn, and then one fails. The origin has a sixth of the buses' rate, so the
+/// outage reserve refuses most requests.
+#[test]
+fn slow_or_stalled_radio_does_not_release_the_outage_reserve() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/false-outage-801213");
+    let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
+    assert_promises_and_share(&workload, Scheme::Coded, 1, 0.2, directory);
+}
+
 /// The reserve would hide a delay that has made a request of `workload` late before.
 fn remove_stall_reserve(mut workload: Workload) -> Workload {
     workload.scenario.tolerated_stall_s = 0.0;
