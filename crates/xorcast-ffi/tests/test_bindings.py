@@ -124,6 +124,17 @@ class BindingsTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(PhoneError.InvalidOptions, "expected SCHEME://HOST"):
             phone.allow_web_origin("*")
 
+    async def test_phone_takes_new_credentials_and_rejects_invalid_ones(self) -> None:
+        options = self.build_options()
+        phone = await self.start_phone(options)
+        with self.assertRaisesRegex(PhoneError.InvalidOptions, "invalid phone token"):
+            phone.update_credentials(options.cluster_config, "")
+        with self.assertRaisesRegex(PhoneError.InvalidOptions, "cluster_config"):
+            phone.update_credentials("", options.token)
+        phone.update_credentials(options.cluster_config, options.token)
+        clip = await phone.fetch_clip(CLIP_ID, RETRY_TIMEOUT)
+        self.assertEqual(clip.read_bytes(0, len(CONTENT)), CONTENT)
+
     async def test_phone_enforces_its_upload_budget(self) -> None:
         sharer = await self.start_sharer(upload_budget_bytes=100_000)
         clip = await (await self.start_phone(self.build_options())).fetch_clip(CLIP_ID, RETRY_TIMEOUT)
