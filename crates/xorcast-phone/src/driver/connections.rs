@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
@@ -46,7 +47,7 @@ impl super::Driver {
         }
     }
 
-    async fn maintain_replica_connection(&self, replica: ReplicaIndex, address: &Address) {
+    async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
         loop {
             match self.get_credentials().replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
@@ -58,9 +59,14 @@ impl super::Driver {
                         replica,
                         Some(ReplicaSender { stream: sender.clone(), datagrams: datagrams.clone() }),
                     );
+                    // With its own task, an order does not poll this one's many futures. Dropping the set ends it.
+                    let (mut tasks, driver, client, address) =
+                        (JoinSet::new(), self.clone(), datagrams.clone(), address.clone());
+                    tasks.spawn(async move {
+                        client.run(&address, |message| driver.pass_message_to_delivery(replica, message)).await
+                    });
                     let error = tokio::select! {
                         error = self.receive_replica_messages(replica, reader, &datagrams) => error,
-                        never = datagrams.run(address, |message| self.pass_message_to_delivery(replica, message)) => match never {},
                         () = sender.wait_until_closed() => ReceiveError::Closed,
                     };
                     tracing::debug!(%replica, %error, "lost the connection to a replica");
