@@ -17,7 +17,9 @@ use crate::phone_server::forward_datagram;
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
 /// No round is planned while the phone threads lag by more than this, because an opt-out could be unread.
 const MAX_INPUT_LAG: Duration = Duration::from_millis(150);
-const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A cell handles inputs for this long before it yields its thread.
+const TIME_SLICE: Duration = Duration::from_millis(5);
 
 /// Fails only if the order log cannot be written.
 pub async fn drive_cell(
@@ -33,32 +35,44 @@ pub async fn drive_cell(
         let wakeup_time = controller.next_timeout().into_iter().chain(statistics_due_at).min();
         tokio::select! {
             biased;
+            () = std::future::ready(()), if !batch.is_empty() => {}
             input = inputs.recv() => batch.extend(input),
             () = sleep_until(wakeup_time) => {}
         }
-        let (now, is_lagging) = {
-            // A commit that waits for one cell's guard blocks all other cells, so each guard covers only one call.
-            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
-            let input_time = get_timestamp();
-            for (input, _) in batch.drain(..) {
-                controller.handle_input(input_time, &context.venue.read_state(), input, &mut outputs);
+        // A takeover or a burst of admissions can take a second. The other cells and the connections run meanwhile.
+        let input_time = get_timestamp();
+        batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
+        let mut slice_end = input_time + TIME_SLICE;
+        for (input, _) in batch.drain(..) {
+            if get_timestamp() >= slice_end {
+                outputs.drain(..).for_each(|output| context.deliver_output(output));
+                tokio::task::yield_now().await;
+                slice_end = get_timestamp() + TIME_SLICE;
             }
+            // A commit that waits for one cell's guard blocks all other cells, so the guard covers only this call.
             let state = context.venue.read_state();
-            // All queued inputs precede a round, so that it is planned with every opt-out that has arrived.
+            controller.set_running_period(context.running_period.lock().clone());
+            controller.handle_input(get_timestamp(), &state, input, &mut outputs);
+        }
+        let (now, is_lagging) = {
+            let state = context.venue.read_state();
+            // A round is planned with every opt-out that has arrived. Other new inputs wait in `batch`.
             let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
-            if controller.is_planning() && controller.next_timeout().is_some_and(|time| time <= read_at) {
+            controller.set_running_period(context.running_period.lock().clone());
+            let is_due = controller.next_timeout().is_some_and(|time| time <= read_at);
+            if is_due && controller.is_planning() {
                 context
                     .phones
                     .read_queued_datagrams(|connection, message| forward_datagram(&context, connection, message));
-            }
-            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
-            for (input, _) in batch.drain(..) {
-                controller.handle_input(read_at, &state, input, &mut outputs);
+                batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
+                for (input, _) in batch.extract_if(.., |(input, _)| is_unordered(input)) {
+                    controller.handle_input(get_timestamp(), &state, input, &mut outputs);
+                }
             }
             let now = get_timestamp();
             let input_lag = input_lag + (now - read_at);
             let is_lagging = input_lag > MAX_INPUT_LAG;
-            if let Some(due_at) = controller.next_timeout().filter(|&due_at| due_at <= now && !is_lagging) {
+            if let Some(due_at) = controller.next_timeout().filter(|_| is_due && !is_lagging) {
                 // An input can make a round due in the past; that is no sign of a CPU shortage.
                 let timer =
                     RoundTimer::start(due_at.max(wakeup_time.map_or(input_time, |time| time.min(input_time))), now);
@@ -86,10 +100,18 @@ pub async fn drive_cell(
         }
         if is_lagging {
             tokio::time::sleep(INPUT_LAG_POLL_INTERVAL).await;
-        } else if !inputs.is_empty() || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp()) {
+        } else if !batch.is_empty()
+            || !inputs.is_empty()
+            || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp())
+        {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Returns whether `input` may overtake earlier ones. `EndLease` is among those.
+fn is_unordered(input: &CellInput) -> bool {
+    matches!(input, CellInput::Message { message, .. } if message.tolerates_loss())
 }
 
 struct RoundTimer {

@@ -1,5 +1,6 @@
 //! What the threads of a replica share, and the delivery of the state machines' outputs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -74,6 +75,8 @@ pub struct Context {
     pub phones: PhoneTable,
     pub verified_tokens: TokenCache,
     pub input_lag: InputLag,
+    /// See [`xorcast_control::CellController::set_running_period`].
+    pub running_period: Mutex<Range<Timestamp>>,
     pub cells: Vec<CellHandle>,
     pub replica_mailbox: Mailbox<ReplicaInput>,
     pub replica_view: watch::Sender<ReplicaView>,

@@ -128,6 +128,7 @@ impl Coordinator {
             phones: Default::default(),
             verified_tokens: Default::default(),
             input_lag: Default::default(),
+            running_period: Default::default(),
             cells,
             replica_mailbox,
             replica_view: watch::Sender::default(),

@@ -21,6 +21,8 @@ const INPUT_TIME_SLICE: Duration = Duration::from_millis(2);
 const STATE_TIMEOUT: Duration = Duration::from_millis(5);
 /// The planners' threads are overloaded if they lag by this much. With a longer lag, they hang or have been suspended.
 const OVERLOAD_LAGS: Range<Duration> = Duration::from_millis(100)..Duration::from_millis(600);
+/// After a longer gap between its heartbeats, the process counts as having been suspended.
+const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(500);
 /// A replica that cannot compare its clock within this time becomes ready without the comparison.
 const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -73,6 +75,8 @@ pub async fn drive_replica(
                 None => replica.send_heartbeats(get_timestamp(), &mut outputs),
             }
             publish_view(&context, &replica);
+            let (now, period) = (get_timestamp(), &mut *context.running_period.lock());
+            *period = if period.contains(&now) { period.start } else { now }..now + MAX_HEARTBEAT_GAP;
         }
         outputs.drain(..).for_each(|output| context.deliver_output(output));
         tokio::task::yield_now().await;

@@ -90,8 +90,12 @@ impl OpenRequests {
     pub(super) fn admit_held_request(&mut self, context: &mut Context, id: RequestId) {
         let Some(request) = self.pending_requests.get(&id).filter(|request| request.proposal.is_none()) else { return };
         let state = context.state;
-        let version = state.get_current_version(&request.clip_id);
-        self.admit_version(context, id, version.filter(|_| state.get_phase() != Phase::Closed).cloned());
+        let version = state.get_current_version(&request.clip_id).filter(|_| state.get_phase() != Phase::Closed);
+        // Pricing an original costs most of an admission's CPU time, and heavy shedding would refuse it anyway.
+        let shed_share = context.shared.load_control.shed_share;
+        let skips_original = shed_share > 0.0 && context.shared.random.f64() < shed_share.powi(3);
+        let low_rendition = version.and_then(|version| self.find_low_rendition(context, id, version));
+        self.admit_version(context, id, low_rendition.filter(|_| skips_original).or(version).cloned());
     }
 
     fn admit_version(&mut self, context: &mut Context, id: RequestId, version: Option<ClipVersion>) {

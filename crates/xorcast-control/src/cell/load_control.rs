@@ -34,6 +34,8 @@ pub(super) struct LoadControl {
     pub(super) refused_share: f64,
     window_end: Timestamp,
     max_round_delay: Duration,
+    /// The window's rounds that have left the bus idle, less those that have not.
+    idling_round_excess: i32,
     round_trips: Vec<Duration>,
     base_round_trip: Duration,
     paused_tick_count: u32,
@@ -51,6 +53,7 @@ impl LoadControl {
             refused_share: 0.0,
             window_end: Timestamp(0),
             max_round_delay: Duration::ZERO,
+            idling_round_excess: 0,
             round_trips: Vec::new(),
             base_round_trip: Duration::MAX,
             paused_tick_count: 0,
@@ -63,6 +66,7 @@ impl LoadControl {
     /// Additive increase, multiplicative decrease: the cells converge on equal shares of the available CPU time.
     pub(super) fn record_round_delay(&mut self, delay: Duration) {
         self.max_round_delay = self.max_round_delay.max(delay);
+        self.idling_round_excess += if delay > IDLING_ROUND_DELAY { 1 } else { -1 };
         self.has_overload_evidence |= delay > IDLING_ROUND_DELAY;
         if delay > MAX_ROUND_DELAY {
             self.search_effort *= 0.8;
@@ -99,14 +103,21 @@ impl LoadControl {
         self.window_end = now + WINDOW_DURATION;
         let (round_delay, queue_delay) = (std::mem::take(&mut self.max_round_delay), self.take_queue_delay());
         let lacks_cpu = round_delay > MAX_ROUND_DELAY && self.search_effort < MIN_USEFUL_EFFORT;
-        let is_saturated =
-            self.shed_share == 1.0 && (round_delay > IDLING_ROUND_DELAY || queue_delay > 2 * MAX_QUEUE_DELAY);
+        let is_idling = std::mem::take(&mut self.idling_round_excess) > 0;
+        let is_saturated = self.shed_share == 1.0 && (is_idling || queue_delay > 2 * MAX_QUEUE_DELAY);
         let (increase, decrease) = SHEDDING_STEPS;
         self.refused_share = (self.refused_share + if is_saturated { increase } else { -increase }).clamp(0.0, 1.0);
         let is_paused = std::mem::take(&mut self.paused_tick_count) > MAX_PAUSED_TICK_COUNT;
         let has_queue = (std::mem::take(&mut self.has_late_answer) && is_paused) || queue_delay > MAX_QUEUE_DELAY;
         let is_overloaded = lacks_cpu || has_queue || self.refused_share > 0.0;
-        self.shed_share = (self.shed_share + if is_overloaded { increase } else { decrease }).clamp(0.0, 1.0);
+        let step = if is_idling {
+            2.0 * increase
+        } else if is_overloaded {
+            increase
+        } else {
+            decrease
+        };
+        self.shed_share = (self.shed_share + step).clamp(0.0, 1.0);
     }
 
     fn take_queue_delay(&mut self) -> Duration {

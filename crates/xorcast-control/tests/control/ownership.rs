@@ -291,3 +291,19 @@ fn reports_replace_an_overloaded_planner_only_after_it_has_stopped_making_progre
     report_unresponsive(&mut cluster, 20, 1600);
     assert_eq!(cluster.list_planners(0), [1]);
 }
+
+#[test]
+fn planner_without_cpu_time_stays_while_its_replica_sends_heartbeats() {
+    for (was_running, expected_count) in [(true, 1), (false, 2)] {
+        let mut cluster = Cluster::start();
+        let (start, placeholder) = (cluster.now, cluster.create_node(0).cells.remove(0));
+        let mut controller = std::mem::replace(&mut cluster.nodes[0].cells[0], placeholder);
+        controller.handle_timeout(start, &cluster.state, &mut Vec::new());
+        cluster.advance_ms(1500);
+        let gap = std::time::Duration::from_millis(if was_running { 0 } else { 1400 });
+        controller.set_running_period(start + gap..Timestamp(u64::MAX));
+        cluster.nodes[0].cells[0] = controller;
+        cluster.advance_ms(1000);
+        assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], expected_count));
+    }
+}

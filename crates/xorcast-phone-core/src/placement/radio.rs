@@ -20,6 +20,8 @@ use crate::Buffer;
 
 /// The phone ignores the frames of at most this many senders. It forgets the oldest first.
 const MAX_EXCLUDED_SENDERS: usize = 128;
+/// A busy cell polls nobody, so the interval between unanswered demands doubles this many times.
+const MAX_DOUBLING_COUNT: u32 = 2;
 /// Pieces arrive one clip at a time. Their reports, each a Raft entry, are at least this far apart.
 const REPORT_INTERVAL: Duration = Duration::from_secs(15);
 /// The same for a version that was published during the match.
@@ -43,6 +45,8 @@ pub(super) struct RadioFill {
     pub has_demand_changed: bool,
     /// Present while the last demand that was sent is not empty.
     pub repeat_demand_at: Option<Timestamp>,
+    /// Demands since the last poll or change.
+    repeat_count: u32,
     outputs: Vec<PlacementOutput>,
 }
 
@@ -105,7 +109,7 @@ impl Placement {
         };
         let pieces = self.open_collection(content).map(Collection::list_missing_pieces).unwrap_or_default();
         let radio = &mut self.radio;
-        radio.repeat_demand_at = radio.repeat_demand_at.map(|_| now + FILL_DEMAND_INTERVAL);
+        (radio.repeat_demand_at, radio.repeat_count) = (radio.repeat_demand_at.map(|_| now + FILL_DEMAND_INTERVAL), 0);
         if !pieces.is_empty() {
             radio.subscribe_to_pieces(content, pieces.iter().copied().collect());
         }
@@ -188,8 +192,9 @@ impl Placement {
     fn send_demand(&mut self, now: Timestamp, is_active: bool, outputs: &mut Vec<PlacementOutput>) {
         let radio = &mut self.radio;
         let contents: Vec<_> = self.plan.list_contents().take_while(|_| is_active).collect();
-        let repeat_at = (!contents.is_empty()).then_some(now + FILL_DEMAND_INTERVAL);
-        radio.has_demand_changed = false;
+        let has_changed = std::mem::take(&mut radio.has_demand_changed);
+        radio.repeat_count = if has_changed { 0 } else { (radio.repeat_count + 1).min(MAX_DOUBLING_COUNT) };
+        let repeat_at = (!contents.is_empty()).then_some(now + FILL_DEMAND_INTERVAL * (1 << radio.repeat_count));
         if std::mem::replace(&mut radio.repeat_demand_at, repeat_at).or(repeat_at).is_some() {
             let wrong_senders = std::mem::take(&mut radio.unreported_senders);
             let message = PhoneMessage::Fill(FillReport::Demand { contents, wrong_senders });

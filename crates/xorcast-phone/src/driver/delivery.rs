@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use xorcast_net::{Rejection, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
-use xorcast_proto::{OriginRequest, ReplicaIndex, RequestSerial, Timestamp};
+use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::RadioCommand;
 
 use super::Driver;
@@ -60,6 +60,14 @@ impl DeliveryState {
             last_serial: 0,
             settings: Settings::default(),
             is_corrupting_payloads: false,
+        }
+    }
+
+    /// Placement does not know the planner, and addresses its demands to every replica. The others would ignore them.
+    pub fn send_placement_message(&self, replica: ReplicaIndex, message: &PhoneMessage) {
+        let is_standby = self.machine.get_epoch().is_some_and(|epoch| epoch.replica != replica);
+        if !(is_standby && matches!(message, PhoneMessage::Fill(FillReport::Demand { .. }))) {
+            _ = self.replicas.get(&replica).map(|sender| sender.send(message));
         }
     }
 

@@ -89,7 +89,7 @@ impl Driver {
         for output in outputs {
             match output {
                 PlacementOutput::Send { replica, message } => {
-                    _ = self.delivery.lock().replicas.get(&replica).map(|sender| sender.send(&message));
+                    self.delivery.lock().send_placement_message(replica, &message)
                 }
                 PlacementOutput::Download(batch) => _ = state.cache_operations.send(CacheOperation::Fill(batch, None)),
                 PlacementOutput::Store(batch, received) => {
