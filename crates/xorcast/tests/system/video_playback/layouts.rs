@@ -70,9 +70,7 @@ async fn play_layouts(cell: Cell, layouts: &[(&str, &str)]) -> Result<()> {
     });
     try_join_all(encodings).await?;
     let (mut peers, phones) = cell.place_clips(&cluster, names.len()).await?;
-    let page = FanPage::start(&phones[0]).await?;
-    phones.iter().try_for_each(|phone| phone.allow_web_origin(page.url.split_once("/#").unwrap().0))?;
-    let browser = open_page(&page).await?;
+    let (_page, browser) = open_page_for_phones(&phones).await?;
     browser.evaluate_expression(PLAY_VIDEO_SCRIPT).await?;
 
     apply_load(&mut peers, 0..cell.load_clip_count / 2).await?;

@@ -32,6 +32,14 @@ async fn open_page(page: &FanPage) -> Result<Browser> {
     Ok(browser)
 }
 
+/// Opens the first phone's page, and lets it use the gateways of all `phones`.
+async fn open_page_for_phones(phones: &[Phone]) -> Result<(FanPage, Browser)> {
+    let page = FanPage::start(&phones[0]).await?;
+    phones.iter().try_for_each(|phone| phone.allow_web_origin(page.url.split_once("/#").unwrap().0))?;
+    let browser = open_page(&page).await?;
+    Ok((page, browser))
+}
+
 async fn run_program(directory: &Path, program: &str, arguments: &str) -> Result<()> {
     let mut command = Command::new(program);
     command.args(arguments.split_whitespace()).current_dir(directory);
