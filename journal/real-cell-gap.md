@@ -76,3 +76,25 @@ behind every other program on the machine.
 
 The delays of 1.3 s on virtual machines were not reproduced. On one core, 78 to 107 requests were late in all four runs, while the longest
 stall was 0.1 s: the scheduler favors a thread that mostly sleeps. The statistics therefore also have each kind of process's wait for a core.
+
+## The full venue's gap
+
+40,000 processes served 2.7 points less than the simulator, with a coded share of 42% against 50%. The guess was that waiting for a core
+lowered the search effort. It was wrong: 3 to 13% of the rounds had a reduced search before the fault, and the forecast clips had about the simulator's
+sources. The highlights did not. Their requesters had cached 33 to 73% of the simulator's share.
+
+A phone verifies pieces from the radio with a signature from the holder of the cap lease. It began at a random origin, and each standby
+refused it within its part of 1% of the cap. With 14 origins, most phones waited for minutes. The simulator has no such walk. One cell with
+`--set origin_count=14` reproduces it (`unforecast`, seed 9001, scale 100):
+
+| | Served | Cached share of the five placed highlights |
+| --- | --- | --- |
+| Simulated | 71.5% | 0.33, 0.06, 0.09, 0.35, 0.15 |
+| Real | 69.3% | 0.15, 0.04, 0.06, 0.24, 0.08 |
+| Real, starting at origin 0 | not comparable: the machine's load average was 113 | 0.33, 0.07, 0.08, 0.35, 0.15 |
+
+That alone made the full venue worse (57.4%, run 6). All phones now reached origin 0 and kept their connections for 20 s, so it ran out of
+its 20,000 files, and relays could not fetch. Keeping 12,000 connections alive and closing the others had been meant to prevent that.
+Now a phone closes its connection after 0.5 s, HTTP may use a quarter of the files, and a signature is served before other fills. The
+origin then had at most 13,300 files open, and accepted about 2,000 connections a second. That rate is the remaining limit: a clip
+published 14 s before halftime is not recorded in time. Verifying several clips with one request, or at a standby, would lift it.

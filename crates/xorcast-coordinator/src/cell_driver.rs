@@ -15,8 +15,11 @@ use crate::metrics::Metrics;
 use crate::phone_server::forward_datagram;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_millis(250);
-/// No round is planned while the phone threads lag by more than this, because an opt-out could be unread.
-const MAX_INPUT_LAG: Duration = Duration::from_millis(150);
+/// While the phone threads lag by more than this, an opt-out could be unread on a connection. Only phones that use
+/// datagrams get orders, and no round is planned unless most do.
+const MAX_STREAM_LAG: Duration = Duration::from_millis(150);
+/// With more lag than this, no round is planned, because the UDP socket may have overflowed.
+const MAX_DATAGRAM_LAG: Duration = Duration::from_millis(700);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A cell handles inputs for this long before it yields its thread.
 const TIME_SLICE: Duration = Duration::from_millis(5);
@@ -30,6 +33,7 @@ pub async fn drive_cell(
     context.wait_until_ready().await;
     let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
     let (mut batch, mut outputs) = (Vec::new(), Vec::new());
+    let mut uses_datagrams = false;
     let mut statistics_due_at = Some(get_timestamp());
     loop {
         let wakeup_time = controller.next_timeout().into_iter().chain(statistics_due_at).min();
@@ -71,7 +75,7 @@ pub async fn drive_cell(
             }
             let now = get_timestamp();
             let input_lag = input_lag + (now - read_at);
-            let is_lagging = input_lag > MAX_INPUT_LAG;
+            let is_lagging = input_lag > if uses_datagrams { MAX_DATAGRAM_LAG } else { MAX_STREAM_LAG };
             if let Some(due_at) = controller.next_timeout().filter(|_| is_due && !is_lagging) {
                 // An input can make a round due in the past; that is no sign of a CPU shortage.
                 let timer =
@@ -79,7 +83,9 @@ pub async fn drive_cell(
                 controller.handle_timeout(now, &state, &mut outputs);
                 if let Some(delay) = timer.record_round(&context.metrics, &outputs) {
                     context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
-                    controller.record_round_delay(delay);
+                    let is_stream_lagging = input_lag > MAX_STREAM_LAG;
+                    controller.record_round_delay(if is_stream_lagging { delay.max(input_lag) } else { delay });
+                    uses_datagrams = filter_stream_orders(&context, &mut outputs, is_stream_lagging);
                 }
             }
             if is_lagging {
@@ -107,6 +113,18 @@ pub async fn drive_cell(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// With `is_dropped`, removes the orders to phones without a datagram path. Returns whether most orders' phones have one.
+fn filter_stream_orders(context: &Context, outputs: &mut Vec<Output>, is_dropped: bool) -> bool {
+    let mut datagram_excess = 0;
+    outputs.retain(|output| {
+        let Output::Phone { phone, message: CoordinatorMessage::Order(_) } = output else { return true };
+        let has_path = context.phones.has_datagram_path(*phone);
+        datagram_excess += if has_path { 1 } else { -1 };
+        has_path || !is_dropped
+    });
+    datagram_excess > 0
 }
 
 /// Returns whether `input` may overtake earlier ones. `EndLease` is among those.

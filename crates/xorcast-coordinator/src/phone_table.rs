@@ -53,6 +53,10 @@ impl PhoneTable {
         Transport::Stream
     }
 
+    pub fn has_datagram_path(&self, phone: PhoneId) -> bool {
+        self.connections.read().by_phone.get(&phone).is_some_and(|connection| connection.path.get_address().is_some())
+    }
+
     pub fn count_phones(&self) -> usize {
         self.connections.read().by_phone.len()
     }

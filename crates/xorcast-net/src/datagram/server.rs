@@ -102,11 +102,13 @@ impl DatagramPath {
 
     /// Returns false if the caller must use the connection: the path is closed, or the message does not fit.
     pub fn send_message<T: Serialize>(&self, server: &DatagramServer, message: &T) -> bool {
-        let reception = *self.last_reception.lock().expect("no holder of the path panics");
-        reception.is_some_and(|(address, received_at)| {
-            get_timestamp() - received_at < PATH_LIFETIME
-                && self.send_packet(server, address, &Packet::Message(message))
-        })
+        self.get_address().is_some_and(|address| self.send_packet(server, address, &Packet::Message(message)))
+    }
+
+    /// Returns the client's address while the path is open.
+    pub fn get_address(&self) -> Option<SocketAddr> {
+        let (address, received_at) = (*self.last_reception.lock().expect("no holder of the path panics"))?;
+        (get_timestamp() - received_at < PATH_LIFETIME).then_some(address)
     }
 
     /// Answers the handshake, and returns the message in `datagram` if it has an authentic one.
