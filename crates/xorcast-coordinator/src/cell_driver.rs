@@ -1,4 +1,6 @@
 //! Drives one [`CellController`]. The planner threads share the cells by work stealing.
+//!
+//! A cell that is short of CPU serves its accepted requests first: opt-outs, then rounds, reports and new requests.
 
 use std::convert::Infallible;
 use std::io;
@@ -9,6 +11,7 @@ use xorcast_control::{CellController, CellInput, Output};
 use xorcast_net::{get_thread_cpu_time, get_timestamp, sleep_until};
 use xorcast_proto::{CellId, CoordinatorMessage, Timestamp};
 
+use crate::cell_inputs::CellInputs;
 use crate::context::Context;
 use crate::mailbox::MailboxReceiver;
 use crate::metrics::Metrics;
@@ -23,95 +26,111 @@ const MAX_DATAGRAM_LAG: Duration = Duration::from_millis(700);
 const INPUT_LAG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A cell handles inputs for this long before it yields its thread.
 const TIME_SLICE: Duration = Duration::from_millis(5);
+/// An input that has waited this long shows a shortage of CPU, like a round that is as late.
+const MAX_INPUT_WAIT: Duration = Duration::from_millis(100);
 
 /// Fails only if the order log cannot be written.
 pub async fn drive_cell(
     context: Arc<Context>,
     cell: CellId,
-    mut inputs: MailboxReceiver<CellInput>,
+    inputs: MailboxReceiver<CellInput>,
 ) -> io::Result<Infallible> {
     context.wait_until_ready().await;
-    let mut controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
-    let (mut batch, mut outputs) = (Vec::new(), Vec::new());
-    let mut uses_datagrams = false;
+    let controller = CellController::new(context.control_config.clone(), cell, get_timestamp());
+    let inputs = CellInputs::new(inputs);
+    let mut driver = CellDriver { context: &context, controller, inputs, outputs: Vec::new(), uses_datagrams: false };
     let mut statistics_due_at = Some(get_timestamp());
     loop {
-        let wakeup_time = controller.next_timeout().into_iter().chain(statistics_due_at).min();
+        let timeout = driver.controller.next_timeout();
         tokio::select! {
             biased;
-            () = std::future::ready(()), if !batch.is_empty() => {}
-            input = inputs.recv() => batch.extend(input),
-            () = sleep_until(wakeup_time) => {}
+            () = driver.inputs.wait_for_input() => {}
+            () = sleep_until(timeout.into_iter().chain(statistics_due_at).min()) => {}
         }
-        // A takeover or a burst of admissions can take a second. The other cells and the connections run meanwhile.
-        let input_time = get_timestamp();
-        batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
-        let mut slice_end = input_time + TIME_SLICE;
-        for (input, _) in batch.drain(..) {
-            if get_timestamp() >= slice_end {
-                outputs.drain(..).for_each(|output| context.deliver_output(output));
-                tokio::task::yield_now().await;
-                slice_end = get_timestamp() + TIME_SLICE;
-            }
-            // A commit that waits for one cell's guard blocks all other cells, so the guard covers only this call.
-            let state = context.venue.read_state();
-            controller.set_running_period(context.running_period.lock().clone());
-            controller.handle_input(get_timestamp(), &state, input, &mut outputs);
+        let started_at = get_timestamp();
+        driver.handle_inputs(CellInputs::pop_input);
+        // An input can make a round due in the past; that is no sign of a CPU shortage.
+        let due_at = timeout.filter(|&time| time <= get_timestamp()).unwrap_or(started_at);
+        let has_backlog = driver.inputs.has_ordinary_input();
+        let is_lagging = !driver.handle_timeout(due_at)?;
+        if !has_backlog {
+            driver.handle_inputs(CellInputs::pop_request);
         }
-        let (now, is_lagging) = {
-            let state = context.venue.read_state();
-            // A round is planned with every opt-out that has arrived. Other new inputs wait in `batch`.
-            let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
-            controller.set_running_period(context.running_period.lock().clone());
-            let is_due = controller.next_timeout().is_some_and(|time| time <= read_at);
-            if is_due && controller.is_planning() {
-                context
-                    .phones
-                    .read_queued_datagrams(|connection, message| forward_datagram(&context, connection, message));
-                batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
-                for (input, _) in batch.extract_if(.., |(input, _)| is_unordered(input)) {
-                    controller.handle_input(get_timestamp(), &state, input, &mut outputs);
-                }
-            }
-            let now = get_timestamp();
-            let input_lag = input_lag + (now - read_at);
-            let is_lagging = input_lag > if uses_datagrams { MAX_DATAGRAM_LAG } else { MAX_STREAM_LAG };
-            if let Some(due_at) = controller.next_timeout().filter(|_| is_due && !is_lagging) {
-                // An input can make a round due in the past; that is no sign of a CPU shortage.
-                let timer =
-                    RoundTimer::start(due_at.max(wakeup_time.map_or(input_time, |time| time.min(input_time))), now);
-                controller.handle_timeout(now, &state, &mut outputs);
-                if let Some(delay) = timer.record_round(&context.metrics, &outputs) {
-                    context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
-                    let is_stream_lagging = input_lag > MAX_STREAM_LAG;
-                    controller.record_round_delay(if is_stream_lagging { delay.max(input_lag) } else { delay });
-                    uses_datagrams = filter_stream_orders(&context, &mut outputs, is_stream_lagging);
-                }
-            }
-            if is_lagging {
-                controller.record_round_delay(input_lag);
-            }
-            context.metrics.cell_busy_seconds.inc_by(get_timestamp().seconds_since(input_time));
-            (now, is_lagging)
-        };
-        if let Some(order_log) = &context.order_log {
-            let describe_error = |error| io::Error::other(format!("cannot write the order log: {error}"));
-            order_log.append_orders(now, &outputs).map_err(describe_error)?;
-        }
-        outputs.drain(..).for_each(|output| context.deliver_output(output));
+        let now = get_timestamp();
+        context.metrics.cell_busy_seconds.inc_by(now.seconds_since(started_at));
         // A standby's statistics change only with its inputs.
         if now >= *statistics_due_at.get_or_insert(now + STATISTICS_INTERVAL) {
             statistics_due_at = None;
-            *context.cells[cell.0 as usize].statistics.lock() = controller.get_statistics();
+            *context.cells[cell.0 as usize].statistics.lock() = driver.controller.get_statistics();
         }
-        if is_lagging {
+        if is_lagging && driver.inputs.is_empty() {
             tokio::time::sleep(INPUT_LAG_POLL_INTERVAL).await;
-        } else if !batch.is_empty()
-            || !inputs.is_empty()
-            || controller.next_timeout().is_some_and(|due_at| due_at <= get_timestamp())
-        {
+        } else if !driver.inputs.is_empty() || driver.controller.next_timeout().is_some_and(|time| time <= now) {
             tokio::task::yield_now().await;
         }
+    }
+}
+
+struct CellDriver<'a> {
+    context: &'a Arc<Context>,
+    controller: CellController,
+    inputs: CellInputs,
+    outputs: Vec<Output>,
+    /// Most phones of the last round had a datagram path.
+    uses_datagrams: bool,
+}
+
+impl CellDriver<'_> {
+    /// Handles the inputs that `pop` returns, for one time slice.
+    fn handle_inputs(&mut self, pop: fn(&mut CellInputs) -> Option<CellInput>) {
+        let slice_end = get_timestamp() + TIME_SLICE;
+        while let Some(input) = (get_timestamp() < slice_end).then(|| pop(&mut self.inputs)).flatten() {
+            // A commit that waits for one cell's guard blocks all other cells, so the guard covers only this call.
+            let state = self.context.venue.read_state();
+            self.controller.set_running_period(self.context.running_period.lock().clone());
+            self.controller.handle_input(get_timestamp(), &state, input, &mut self.outputs);
+        }
+        self.outputs.drain(..).for_each(|output| self.context.deliver_output(output));
+    }
+
+    /// Runs the controller's timeout if it is due, as it has been since `due_at`. Returns false if lag prevents that.
+    fn handle_timeout(&mut self, due_at: Timestamp) -> io::Result<bool> {
+        let Self { context, controller, inputs, outputs, uses_datagrams } = self;
+        if controller.next_timeout().is_none_or(|time| time > get_timestamp()) {
+            return Ok(true);
+        }
+        let state = context.venue.read_state();
+        let (read_at, input_lag) = (get_timestamp(), context.input_lag.get_lag());
+        controller.set_running_period(context.running_period.lock().clone());
+        // A round is planned with every opt-out that has arrived.
+        if controller.is_planning() {
+            context.phones.read_queued_datagrams(|connection, message| forward_datagram(context, connection, message));
+            for input in inputs.take_unordered_inputs() {
+                controller.handle_input(get_timestamp(), &state, input, outputs);
+            }
+        }
+        let now = get_timestamp();
+        let input_lag = input_lag + (now - read_at);
+        let is_permitted = input_lag <= if *uses_datagrams { MAX_DATAGRAM_LAG } else { MAX_STREAM_LAG };
+        if is_permitted {
+            let timer = RoundTimer::start(due_at, now);
+            controller.handle_timeout(now, &state, outputs);
+            if let Some(delay) = timer.record_round(&context.metrics, outputs) {
+                context.metrics.reduced_effort_count.inc_by(controller.is_search_reduced().into());
+                let backlog = Some(input_lag.max(inputs.get_longest_wait())).filter(|&wait| wait > MAX_INPUT_WAIT);
+                controller.record_round_delay(delay.max(backlog.unwrap_or_default()));
+                *uses_datagrams = filter_stream_orders(context, outputs, input_lag > MAX_STREAM_LAG);
+            }
+        } else {
+            controller.record_round_delay(input_lag);
+        }
+        drop(state);
+        if let Some(order_log) = &context.order_log {
+            let describe_error = |error| io::Error::other(format!("cannot write the order log: {error}"));
+            order_log.append_orders(now, outputs).map_err(describe_error)?;
+        }
+        outputs.drain(..).for_each(|output| context.deliver_output(output));
+        Ok(is_permitted)
     }
 }
 
@@ -125,11 +144,6 @@ fn filter_stream_orders(context: &Context, outputs: &mut Vec<Output>, is_dropped
         has_path || !is_dropped
     });
     datagram_excess > 0
-}
-
-/// Returns whether `input` may overtake earlier ones. `EndLease` is among those.
-fn is_unordered(input: &CellInput) -> bool {
-    matches!(input, CellInput::Message { message, .. } if message.tolerates_loss())
 }
 
 struct RoundTimer {

@@ -15,6 +15,7 @@ mod admission_pause;
 mod api;
 mod catalog_feed;
 mod cell_driver;
+mod cell_inputs;
 mod context;
 mod coordinator;
 mod heartbeats;
