@@ -28,6 +28,8 @@ pub struct Cell {
     pub tuning: Tuning,
     /// From 0 to 1.
     pub search_effort: f64,
+    /// How scarce airtime is, from 0 to 1: the share of typical requests that the price refuses.
+    pub refused_share: f64,
     pub envelope: Envelope,
     pub phones: PhoneTable,
     pub clips: Slab<Clip>,
@@ -49,6 +51,7 @@ impl Cell {
             parameters: parameters.clone(),
             tuning,
             search_effort: 1.0,
+            refused_share: 0.0,
             envelope: Envelope::new(parameters, false),
             phones: PhoneTable::default(),
             clips: Slab::new(),

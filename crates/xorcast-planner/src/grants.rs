@@ -176,7 +176,8 @@ impl GrantIssuer {
             Class::Deadline => (Priority::Rescue, request_deadline - Duration::from_secs_f64(work.airtime_s)),
             Class::Playback => (Priority::Playback, expires_at),
             Class::Spare if work.is_shortfall => (Priority::Spare, now + PREEMPTIBLE_LIFETIME / 2),
-            Class::Spare => (Priority::Spare, expires_at),
+            // So the cells that refuse the most get the spare capacity first.
+            Class::Spare => (Priority::Spare, now + PREEMPTIBLE_LIFETIME.mul_f64((1.0 - cell.refused_share).max(0.5))),
         };
         self.next_serial += 1;
         let grant = Grant {

@@ -48,6 +48,9 @@ pub struct Pricing {
     cell: CellId,
     /// The share of the originals, from 0 to 1, that are refused whatever the price. The costliest go first.
     pub shed_share: f64,
+    /// The cell's recent requests, and how many of them a typical mix would have lost to its price.
+    request_count: RateMeter,
+    refused_count: RateMeter,
     /// Includes the requests of earlier planners. `None` before the first request.
     totals: Option<ArrivalCounts>,
     /// The second of the first request that has not been reported.
@@ -65,6 +68,8 @@ impl Pricing {
         Self {
             cell,
             shed_share: 0.0,
+            request_count: meter,
+            refused_count: meter,
             totals: None,
             unreported_second: None,
             last_backlog: None,
@@ -89,8 +94,17 @@ impl Pricing {
             let efficiency = self.measure_efficiency(now, capacity);
             compute_price(history.get_recent(), forecast, capacity, efficiency)
         });
+        self.request_count.add_amount(now, 1.0);
+        if price.is_finite() {
+            self.refused_count.add_amount(now, 1.0 - history.get_recent().get_cost_quantile(price));
+        }
         let quantile = history.get_recent().get_cost_quantile(cost);
         (cost <= price && quantile <= 1.0 - self.shed_share).then_some(quantile)
+    }
+
+    /// Returns the share of a typical mix of requests that the cell's recent prices refuse.
+    pub fn get_refused_share(&self, now: Timestamp) -> f64 {
+        self.refused_count.get_rate(now) / self.request_count.get_rate(now).max(f64::MIN_POSITIVE)
     }
 
     pub fn has_low_renditions(&self) -> bool {

@@ -81,6 +81,7 @@ impl Planner {
 
     fn issue_grants(&mut self, now: Timestamp, schedule: &CellSchedule, outputs: &mut Vec<PlannerOutput>) {
         let first_output = outputs.len();
+        self.cell.refused_share = self.admission.pricing.get_refused_share(now);
         self.issuer.issue_grants(now, &mut self.cell, schedule, outputs);
         for output in &outputs[first_output..] {
             if let PlannerOutput::Grant { grant, .. } = output {
