@@ -11,8 +11,8 @@ use crate::arrivals::{ArrivalHistory, get_second};
 
 /// The reports of a second have committed this long after its end.
 const REPORT_DELAY: Duration = Duration::from_millis(300);
-/// Time constant of the weights in the fit of the trend.
-const TREND_MEMORY_S: f64 = 12.0;
+/// Time constant of the measurements behind a price: the trend of the arrivals, and a cell's efficiency.
+pub const PRICE_MEMORY_S: f64 = 12.0;
 /// The prior of the slope: a rate typically changes by its own value in this time.
 const TYPICAL_CHANGE_S: f64 = 50.0;
 /// A burst starts where the rate rises above this share of its recent value.
@@ -72,7 +72,7 @@ impl ArrivalForecast {
 }
 
 fn list_weights() -> impl Iterator<Item = f64> + Clone {
-    std::iter::successors(Some(1.0), |weight| Some(weight * (1.0 - TREND_MEMORY_S.recip())))
+    std::iter::successors(Some(1.0), |weight| Some(weight * (1.0 - PRICE_MEMORY_S.recip())))
 }
 
 /// Returns the seconds since the most likely start of the burst. `counts` has the latest second first.

@@ -25,7 +25,7 @@ pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
 pub use demand::Demand;
 pub use envelope::{Envelope, HEADROOM, Scenario};
 pub use feasibility::Limits;
-pub use forecast::ArrivalForecast;
+pub use forecast::{ArrivalForecast, PRICE_MEMORY_S};
 pub use ledger::{Booking, CellLoad, OriginLedger, ScenarioLoad};
 pub use load::{Assessment, CellState};
 pub use price::{Capacity, compute_price};

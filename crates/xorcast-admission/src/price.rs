@@ -11,9 +11,6 @@ use crate::{ArrivalCounts, ArrivalForecast};
 const HORIZON_SHARE: f64 = 0.65;
 /// The target when no more requests come. It exceeds 1, because the backlog leaves out most XORs.
 const FINAL_OCCUPANCY: f64 = 1.25;
-/// The reserve when the later requests would just fill the bus, and the power of their load with which it grows.
-const UNIT_RESERVE: f64 = 0.4;
-const RESERVE_EXPONENT: f64 = 0.65;
 /// The lowest target. Requests meet few XOR partners below it, and below three quarters of it airtime is free.
 const MIN_OCCUPANCY: f64 = 0.58;
 
@@ -40,7 +37,7 @@ pub fn compute_price(recent: &ArrivalCounts, forecast: &ArrivalForecast, capacit
     let later_s = HORIZON_SHARE * window_s / 2.0;
     let later_count = forecast.count_requests(horizon_s + later_s) - request_count;
     let later_load = later_count * recent.get_mean_work() / (later_s * rate);
-    let target = (FINAL_OCCUPANCY - UNIT_RESERVE * later_load.powf(RESERVE_EXPONENT)).max(MIN_OCCUPANCY);
+    let target = MIN_OCCUPANCY + (FINAL_OCCUPANCY - MIN_OCCUPANCY) * (-later_load).exp();
     let free_s = horizon_s * efficiency + (target - occupancy) * window_s;
     recent.find_cost_limit(rate * free_s / request_count)
 }

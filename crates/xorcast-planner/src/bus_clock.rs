@@ -15,12 +15,9 @@ use xorcast_proto::{OrderOutcome, PhoneId, RoundTag, Timestamp, VenueParameters,
 
 pub const ROUND_DURATION: Duration = Duration::from_millis(50);
 pub const SAMPLES_PER_ROUND: usize = 3;
-/// Orders reach the radio this long before the previous round ends, to absorb jitter.
-const QUEUE_TARGET: Duration = Duration::from_millis(50);
 /// A sample that is later than predicted by more than this indicates a slower bus.
-const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
 /// A sender is silent if its result is this much later than those of other senders.
-const SAMPLE_TIMEOUT: Duration = Duration::from_millis(150);
+const DELAY_TOLERANCE: Duration = Duration::from_millis(150);
 /// Time from the end of a round until every receiver has processed its frames.
 const SETTLING_TIME: Duration = Duration::from_millis(60);
 /// After this long without a late sample, the estimate returns to the configured rate quickly.
@@ -136,9 +133,9 @@ impl BusClock {
         self.next_index
     }
 
-    /// Returns when the next round must be planned to keep the bus busy.
+    /// Returns when the next round must be planned so that its orders reach the radio one round early.
     pub fn get_next_round_time(&self) -> Timestamp {
-        self.free_at - (self.one_way_delay + QUEUE_TARGET)
+        self.free_at - (self.one_way_delay + ROUND_DURATION)
     }
 
     /// Returns when a round that is planned at `now` goes on air.
@@ -248,11 +245,11 @@ impl BusClock {
                 self.speed = self.speed.min((self.speed + measured_speed) / 2.0).max(MIN_SPEED);
             }
             self.congested_at = now;
-        } else if due_at - now > QUEUE_TARGET + ROUND_DURATION / 4 || now - self.congested_at > CONGESTION_MEMORY {
+        } else if due_at - now > ROUND_DURATION * 5 / 4 || now - self.congested_at > CONGESTION_MEMORY {
             self.recover_speed(1.15);
         } else {
             // An early sample means that the queue has drained. Otherwise the estimate is near the real rate.
-            self.recover_speed(if due_at - now > QUEUE_TARGET / 2 { 1.005 } else { 1.001 });
+            self.recover_speed(if due_at - now > ROUND_DURATION / 2 { 1.005 } else { 1.001 });
         }
     }
 
@@ -264,7 +261,7 @@ impl BusClock {
         let mut overtaken_at = now;
         for round in self.rounds.iter_mut().rev() {
             overtaken_at = round.confirmed_at.map_or(overtaken_at, |time| time.min(overtaken_at));
-            let overdue_at = (overtaken_at + SAMPLE_TIMEOUT).min(round.due_at + FRAME_LIFETIME + DELAY_TOLERANCE);
+            let overdue_at = (overtaken_at + DELAY_TOLERANCE).min(round.due_at + FRAME_LIFETIME + DELAY_TOLERANCE);
             if now >= overdue_at && !std::mem::replace(&mut round.is_overdue, true) {
                 outcomes.answered_count += (round.sample_count - round.unanswered.len()) as u32;
                 outcomes.silent.extend(&round.unanswered);

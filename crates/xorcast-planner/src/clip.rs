@@ -9,6 +9,7 @@ use xorcast_placement::list_pieces;
 use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
 
 use crate::bits::{self, BitMatrix};
+use crate::demands::MIN_DELIVERY_RATIO;
 use crate::phones::{Phone, PhoneSlot, PhoneTable};
 use crate::request::RequestSlot;
 use crate::segments::SegmentTable;
@@ -20,8 +21,7 @@ const NEGLIGIBLE_PROBABILITY: f64 = 0.001;
 /// Standard deviations by which `surviving_share` is below its expected value.
 const SUPPLY_DEVIATION_COUNT: f64 = 2.0;
 /// The code that peers exchange has new pieces for this much loss above the cell's, down to a minimum delivery ratio.
-const RELAY_LOSS_MARGIN: f64 = 0.1;
-const MIN_RELAY_DELIVERY_RATIO: f64 = 0.3;
+pub const RELAY_LOSS_MARGIN: f64 = 0.1;
 pub const MANY_REQUESTERS: usize = 4;
 /// With fewer copies than this in the caches, the slowest of many requesters runs out of new pieces.
 const MIN_SURPLUS_SUPPLY: f64 = 1.3;
@@ -142,7 +142,7 @@ impl Clip {
 
     fn count_bus_pieces(source_piece_count: u32, layout: Option<Layout>, delivery_ratio: f64) -> usize {
         let relayed_count =
-            f64::from(source_piece_count) / (delivery_ratio - RELAY_LOSS_MARGIN).max(MIN_RELAY_DELIVERY_RATIO);
+            f64::from(source_piece_count) / (delivery_ratio - RELAY_LOSS_MARGIN).max(MIN_DELIVERY_RATIO);
         let placed_count = layout.map_or(0, |layout| layout.placed_piece_count);
         placed_count
             .max(relayed_count as u32)

@@ -1,17 +1,12 @@
 //! Origin pieces that sharers have fetched for an earlier planner, and that would otherwise be fetched again.
 
-use std::time::Duration;
-
 use xorcast_proto::{ContentId, GrantSerial, PhoneId, PieceIndex, PieceSet, Timestamp};
 
+use crate::admission::HANDOVER_TIME;
 use crate::bits;
 use crate::cell::Cell;
+use crate::planner::MAX_OPEN_REQUESTS;
 use crate::relays::RelayBuffers;
-
-/// A report waits this long for a requester of its clip to resume.
-const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// Further reports are ignored while this many wait.
-const MAX_REPORT_COUNT: usize = 1024;
 
 #[derive(Debug)]
 pub struct PieceReport {
@@ -27,14 +22,15 @@ pub struct InheritedPieces {
 }
 
 impl InheritedPieces {
+    /// A report waits for a requester of its clip to resume.
     pub fn insert_report(&mut self, report: PieceReport) {
-        self.reports.retain(|other| report.received_at - other.received_at < REPORT_LIFETIME);
-        self.reports.extend((self.reports.len() < MAX_REPORT_COUNT).then_some(report));
+        self.reports.retain(|other| report.received_at - other.received_at < HANDOVER_TIME);
+        self.reports.extend((self.reports.len() < MAX_OPEN_REQUESTS).then_some(report));
     }
 
     /// Makes each reporting phone the source of its pieces that no other sharer holds. `cell` must be up to date.
     pub fn apply_reports(&mut self, now: Timestamp, cell: &mut Cell, relays: &mut RelayBuffers) {
-        self.reports.retain(|report| now - report.received_at < REPORT_LIFETIME && !report.try_apply(cell, relays));
+        self.reports.retain(|report| now - report.received_at < HANDOVER_TIME && !report.try_apply(cell, relays));
     }
 }
 

@@ -1,7 +1,8 @@
 //! Estimates what a request costs, and compares that with the price of airtime.
 
 use xorcast_admission::{
-    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, RateMeter, compute_price, get_second,
+    ArrivalCounts, ArrivalForecast, ArrivalHistory, ArrivalReport, Capacity, PRICE_MEMORY_S, RateMeter, compute_price,
+    get_second,
 };
 use xorcast_proto::{CellId, Timestamp};
 
@@ -12,8 +13,6 @@ use crate::weights::estimate_price;
 
 /// The power of a segment's weight that is its airtime. Weights exaggerate what XORs save, to serve others first.
 const AIRTIME_EXPONENT: f64 = 0.6;
-/// Time constant of the measured efficiency. Its prior of 1 weighs as much as a measurement of this length.
-const EFFICIENCY_MEMORY_S: f64 = 15.0;
 
 /// In transmissions; see [`ArrivalCounts`].
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +63,7 @@ pub struct Pricing {
 
 impl Pricing {
     pub fn new(cell: CellId) -> Self {
-        let meter = RateMeter::new(EFFICIENCY_MEMORY_S);
+        let meter = RateMeter::new(PRICE_MEMORY_S);
         Self {
             cell,
             shed_share: 0.0,
@@ -122,7 +121,7 @@ impl Pricing {
     }
 
     /// Returns how fast the backlog has recently fallen, apart from the accepted work. That covers the origin's help,
-    /// the phones that move in, and every error of the estimates.
+    /// the phones that move in, and every error of the estimates. The prior of 1 weighs as much as a full measurement.
     fn measure_efficiency(&mut self, now: Timestamp, capacity: Capacity) -> f64 {
         // An overdue request makes the occupancy infinite.
         let backlog_s = capacity.occupancy.min(2.0) * capacity.window_s;

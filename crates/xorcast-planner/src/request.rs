@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::timing::PROGRESS_INTERVAL;
+use xorcast_proto::timing::{MIN_SUSPENSION, PROGRESS_INTERVAL};
 use xorcast_proto::{
     MAX_SEGMENTS, PerSegment, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
     count_code_pieces,
@@ -18,13 +18,10 @@ use crate::bits;
 use crate::bus_clock::{BusClock, RoundIndex};
 use crate::clip::{Clip, ClipSlot};
 use crate::phones::PhoneSlot;
+use crate::schedule::MIN_RELAY_TIME_S;
 
-/// A request whose phone has not reported for this long gets neither airtime nor grants.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The schedule lets playback start this long after the admission at the latest.
 const STARTUP_TIME: Duration = Duration::from_millis(400);
-/// With less time left than this, lost pieces are repeated rather than replaced by new ones from the origin.
-const MIN_REPLACEMENT_TIME: Duration = Duration::from_secs(1);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
 /// Weight that reception samples keep over one [`PROGRESS_INTERVAL`].
@@ -32,7 +29,6 @@ const SAMPLE_DECAY: f64 = 0.85;
 /// The initial [`Allowances`], as multiples of the clip.
 const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
-const RELAY_ALLOWANCE: f64 = 1.5;
 /// A file of up to 2% of a typical clip, such as a poster or a playlist, is due at once.
 const MAX_SMALL_FILE_PIECES: u32 = TYPICAL_SOURCE_PIECES.div_ceil(50) as u32;
 
@@ -200,7 +196,7 @@ impl Request {
             allowances: Allowances {
                 airtime: get_allowance(AIRTIME_ALLOWANCE),
                 grant: get_allowance(GRANT_ALLOWANCE),
-                relay: get_allowance(RELAY_ALLOWANCE),
+                relay: get_allowance(GRANT_ALLOWANCE),
             },
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
@@ -223,9 +219,10 @@ impl Request {
         self.stage != Stage::Admitted
     }
 
-    /// Returns whether the phone listens. If not, the planner may be partitioned, and its orders would arrive stale.
+    /// Returns whether the phone listens, and so gets airtime and grants.
+    /// If not, the planner may be partitioned, and its orders would arrive stale.
     pub fn is_reporting(&self, now: Timestamp) -> bool {
-        self.is_active() && now - self.reported_at <= REPORT_TIMEOUT
+        self.is_active() && now - self.reported_at <= MIN_SUSPENSION
     }
 
     /// Returns the pieces of `segment` that the phone is expected to lack after the transmissions in flight.
@@ -341,7 +338,7 @@ impl Request {
             let due_at = segment.start_time.map_or(self.deadline, |time| self.playback_start + time);
             let count_new = || bits::count_common_within(&self.unsent, &bits::create_full(clip.bus_piece_count), mask);
             segment.are_losses_repeated = !can_replace
-                || self.delivery_deadline.min(due_at) < now + MIN_REPLACEMENT_TIME
+                || self.delivery_deadline.min(due_at).seconds_since(now) < MIN_RELAY_TIME_S
                 || f64::from(count_new()) < segment.count_distinct_remaining();
             if segment.are_losses_repeated {
                 bits::unite(&mut self.unsent, mask);

@@ -30,9 +30,11 @@ use crate::cell::Cell;
 use crate::obligation::{Obligation, find_bus_obligation};
 use crate::request::RequestSlot;
 use crate::segments::Part;
+use crate::weights::PACING_BACKLOG_SHARE;
 
-/// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast.
-const MIN_RELAY_TIME_S: f64 = 1.0;
+/// With less time left than this, a requester fetches its shortfall itself instead of waiting for a broadcast,
+/// and lost pieces are repeated rather than replaced by new ones from the origin.
+pub const MIN_RELAY_TIME_S: f64 = 1.0;
 /// From planning a grant until the report of its pieces, when the origin is busy.
 pub const GRANT_TIME_S: f64 = 0.4;
 /// The origin drops a preemptible grant that it has not started within this time.
@@ -45,10 +47,6 @@ pub const MIN_GRANT_PIECES: f64 = 8.0;
 const MAX_PACE_LAG: f64 = 1.6;
 /// A round serves at least this many transmissions of a tight playback time, because each obligation costs a ranking.
 const MIN_PLAYBACK_COUNT: usize = 16;
-/// The origin saves airtime in a cell whose plain schedule is longer than this share of the deadline.
-const SPARE_BACKLOG_SHARE: f64 = 0.25;
-/// Among segments of nearly equal price, the one that lags most gets the spare grant.
-const SPARE_PACE_EXPONENT: f64 = 0.05;
 
 /// What the venue's deadlines need from the origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,7 +140,7 @@ impl CellSchedule {
             .filter(|_| origin_load != OriginLoad::Slack)
             .filter_map(|demand| find_pace_step(cell, demand));
         let by_due_time = sort_by_due_time(&by_deadline.iter().copied().chain(steps).collect::<Vec<_>>());
-        if backlog_share > SPARE_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
+        if backlog_share > PACING_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
         }
         let conditions = [if origin_load == OriginLoad::Slack { rescue_conditions } else { conditions }, conditions];
@@ -254,9 +252,7 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
     let evaluate_demand = |demand: &Demand| {
         let (request, part) = (&cell.requests[demand.request], Part::from(demand));
         let piece_count = cell.count_exclusive_pieces(part);
-        let pace = piece_count / f64::from(request.segments[part.segment].source_piece_count) / demand.due_in_s;
-        let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap)
-            * pace.powf(SPARE_PACE_EXPONENT);
+        let value = demand.airtime_price / demand.delivery_ratio / (1.0 + cell.clips[request.clip].expected_overlap);
         let work = OriginWork {
             part,
             class: Class::Spare,

@@ -12,8 +12,6 @@ use crate::schedule::sort_by_due_time;
 
 /// Plain multicast may miss a playback time by this share of the request's last one. XORs make up for most of that.
 const PLAYBACK_DELAY_SHARE: f64 = 0.35;
-/// The same on a slow bus, whose few requests find few XORs.
-const SLOW_DELAY_SHARE: f64 = 0.2;
 /// A full and slow bus tolerates no delay once this share of its requests has lost its playback times. It then gives up all,
 /// so that it serves as many requests as whole-clip delivery does.
 const MAX_UNTIMED_SHARE: f64 = 0.125;
@@ -34,7 +32,7 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
         let occupancy = cell.envelope.measure_bus_occupancy(clock.get_conditions(0.0), demands, demands.len() - 1);
         let untimed_count = cell.requests.iter().filter(|(_, request)| request.has_lost_playback).count();
         let untimed_share = untimed_count as f64 / cell.requests.len() as f64;
-        SLOW_DELAY_SHARE * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE)
+        PLAYBACK_DELAY_SHARE * (1.0 - untimed_share * occupancy.min(1.0).powi(3) / MAX_UNTIMED_SHARE)
     } else {
         PLAYBACK_DELAY_SHARE
     };

@@ -14,7 +14,7 @@ use xorcast_proto::{
 use crate::admission::{Admission, Occasion, Overloaded};
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
-use crate::clip::Clip;
+use crate::clip::{Clip, RELAY_LOSS_MARGIN};
 use crate::grants::GrantIssuer;
 use crate::groups::GroupPool;
 use crate::inherited_pieces::{InheritedPieces, PieceReport};
@@ -22,18 +22,15 @@ use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
 use crate::schedule::OriginLoad;
+use crate::weights::PACING_BACKLOG_SHARE;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
 
 /// A cell refuses new requests above this many open ones.
-const MAX_OPEN_REQUESTS: usize = 2048;
+pub const MAX_OPEN_REQUESTS: usize = 2048;
 /// The postponements that rescheduling tries, as multiples of the venue's deadline.
 const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
-/// Airtime is scarce when the plain schedule is longer than this share of the deadline.
-const SCARCE_BACKLOG_SHARE: f64 = 0.3;
-/// A receiver is lossy below this share of the cell's delivery ratio.
-const TYPICAL_DELIVERY_SHARE: f64 = 0.85;
 
 #[derive(Debug)]
 struct DepartedRequest {
@@ -416,9 +413,9 @@ impl Planner {
         }
         if let Some(pieces) = &progress.pieces {
             // The origin's reserve has no replacements for the excess losses of a lossy receiver.
-            let is_typical = request.delivery_ratio > TYPICAL_DELIVERY_SHARE * self.cell.delivery_ratio;
+            let is_typical = request.delivery_ratio > self.cell.delivery_ratio - RELAY_LOSS_MARGIN;
             let is_airtime_scarce =
-                self.admission.get_origin_load() == OriginLoad::Slack || self.backlog_share > SCARCE_BACKLOG_SHARE;
+                self.admission.get_origin_load() == OriginLoad::Slack || self.backlog_share > PACING_BACKLOG_SHARE;
             request.handle_piece_set(now, &self.cell.clips[request.clip], pieces, is_typical && is_airtime_scarce);
             self.issuer.open.mark_granted_pieces(now, &mut self.cell, slot);
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use xorcast_admission::Demand;
 use xorcast_admission::time_budget::FAULT_GAP_S;
+use xorcast_proto::timing::PROGRESS_INTERVAL;
 use xorcast_proto::{CoordinatorMessage, Order, Priority, RoundTag, Timestamp};
 
 use super::Planner;
@@ -16,8 +17,6 @@ use crate::weights::{PACING_BACKLOG_SHARE, Weights};
 
 /// A request whose phone has not reported for this long is forgotten. The phone resumes it if it returns.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
-/// A segment that is due within this time has no time for a further report and round.
-const URGENT_DUE_TIME_S: f64 = 0.2;
 /// Extra pieces against a burst of losses: at a deadline, and for a player while airtime is free.
 const DEADLINE_MARGIN: f64 = 3.0;
 const IDLE_MARGIN: f64 = 12.0;
@@ -117,7 +116,7 @@ impl Planner {
                 return 0.0;
             }
             // Shortly before a segment is needed, a few extra pieces are cheaper than another round trip.
-            let margin = if demand.time_left_s < FAULT_GAP_S || demand.due_in_s < URGENT_DUE_TIME_S {
+            let margin = if demand.time_left_s < FAULT_GAP_S || demand.due_in_s < PROGRESS_INTERVAL.as_secs_f64() {
                 let is_airtime_free = self.backlog_share < PACING_BACKLOG_SHARE;
                 let burst_count = if is_airtime_free {
                     IDLE_MARGIN
