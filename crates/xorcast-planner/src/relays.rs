@@ -8,7 +8,7 @@ use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
 
-/// The least used of this many phones with free space becomes the relay.
+/// Of this many phones with free space, the one that buffers the fewest pieces becomes the relay.
 const CANDIDATE_COUNT: usize = 16;
 
 /// The pieces of one grant.
@@ -61,7 +61,10 @@ impl RelayBuffers {
     pub fn find_free_relay(&self, cell: &Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
         let relays = bits::iterate(cell.phones.get_sharers())
             .filter(|&phone| is_relay(cell, clip, phone) && self.has_space(phone, piece_count));
-        cell.phones.select_least_used(relays.take(CANDIDATE_COUNT))
+        let candidates: Vec<_> = relays.take(CANDIDATE_COUNT).map(|phone| (phone, self.count_pieces(phone))).collect();
+        let min_count = candidates.iter().map(|&(_, count)| count).min()?;
+        cell.phones
+            .select_least_used(candidates.iter().filter(|&&(_, count)| count == min_count).map(|&(phone, _)| phone))
     }
 
     /// Like [`Self::find_free_relay`], but gives up pieces that have been broadcast. A later requester needs them again.
@@ -85,9 +88,12 @@ impl RelayBuffers {
         None
     }
 
+    fn count_pieces(&self, phone: PhoneSlot) -> usize {
+        self.loads.iter().filter(|load| load.phone == phone).map(|load| load.pieces.len()).sum()
+    }
+
     fn has_space(&self, phone: PhoneSlot, piece_count: usize) -> bool {
-        let loads = self.loads.iter().filter(|load| load.phone == phone);
-        loads.map(|load| load.pieces.len()).sum::<usize>() + piece_count <= RELAY_BUFFER_PIECES
+        self.count_pieces(phone) + piece_count <= RELAY_BUFFER_PIECES
     }
 }
 
