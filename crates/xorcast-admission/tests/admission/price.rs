@@ -36,18 +36,18 @@ fn last_requests_fill_the_backlog_to_the_final_occupancy() {
 }
 
 #[test]
-fn later_requests_that_fill_the_bus_lower_the_target_by_the_unit_reserve() {
-    // The 13 requests of the horizon get 13 s + (1.25 - 0.4 - 1) * 20 s.
+fn later_requests_that_fill_the_bus_lower_the_target_by_a_factor_of_e() {
+    // The 13 requests of the horizon get 13 s + (0.58 + (1.25 - 0.58) / e - 1) * 20 s.
     let capacity = Capacity { rate: 1024.0, ..CAPACITY };
     let price = compute_price(&build_counts(&[1024.0]), &build_constant_forecast(1.0, 60.0), capacity, 1.0);
-    assert_within(price, interpolate_price(1024.0, 10.0 / 13.0), 1e-6);
+    assert_within(price, interpolate_price(1024.0, (4.6 + 13.4 / std::f64::consts::E) / 13.0), 1e-6);
 }
 
 #[test]
 fn overload_lowers_the_target_only_to_the_minimum_occupancy() {
-    // The 130 requests of the horizon get 1.5 * 13 s + (0.58 - 1) * 20 s.
-    let price = compute_price(&build_counts(&[1024.0]), &build_constant_forecast(10.0, 60.0), CAPACITY, 1.5);
-    assert_within(price, interpolate_price(1024.0, 11_100.0 / (130.0 * 1024.0)), 1e-6);
+    // The 260 requests of the horizon get 1.5 * 13 s + (0.58 - 1) * 20 s.
+    let price = compute_price(&build_counts(&[1024.0]), &build_constant_forecast(20.0, 60.0), CAPACITY, 1.5);
+    assert_within(price, interpolate_price(1024.0, 11_100.0 / (260.0 * 1024.0)), 1e-6);
 }
 
 #[test]
