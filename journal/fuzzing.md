@@ -28,3 +28,22 @@ tests and fixed byte vectors. Messages between replicas and the simulated bus's 
 `media` checks that any file gives an error or a playback that validates. Its input is a prefix followed by up to 40 MB of zeros,
 and its corpus began with 8 small files from ffmpeg. Three runs, one after each change of the read order, found no failure:
 1,850,724, 3,680,184 and 1,471,836 inputs, with about 2,300 covered edges.
+
+## Playlists, CSV files, sessions and segments
+
+`fetch_query` had stopped compiling without anybody noticing, and `manifest` would have rejected its own repair of a segmented
+clip. CI now type-checks the targets. Each ran for 180 s on commit f3f3fb9, on an overloaded machine, after 90 s that built its corpus
+(`frame` started empty). None found a failure.
+
+| Target | New in it | Inputs | Covered edges |
+| --- | --- | --- | --- |
+| `csv` | The whole target: quotes, separators, numbers, totals | 197,998 | 1,760 |
+| `hls` | The whole target: a main and a variant playlist into an archive; the archive's index | 468,418 | 3,587 |
+| `media` | Matroska, MPEG-TS and fragmented MP4 files from ffmpeg as the corpus; the order of index edits | 13,838 | 3,661 |
+| `wire` | Heartbeats; sequences of phone messages through a session | 2,236,482 | 7,204 |
+| `manifest` | Segmented clips | 2,861,237 | 2,094 |
+| `fetch_query` | A segmented clip, under grants, acceptances and seeks | 3,109,184 | 3,698 |
+| `frame` | | 9,483,910 | 285 |
+
+`media` ran only 76 inputs a second, so its result is weak. The likely cause is that the parsers scan the up to 40 MB of padding.
+The datagram cipher has no target: it authenticates a datagram before it decodes it, and a unit test changes and truncates each byte.
