@@ -77,3 +77,18 @@ of 6.2 s. Its origin is at its cap of 60 Mbit/s throughout, which is three strea
 last segment decodes. The same preset with one cell and a tenth of the viewers seeking waits 0.36 s. Serving the newest jump first would shorten
 the measured wait and stall every player right after it, so it was not built. A real gain needs the planner to move the last segment forward on the
 bus, which costs that request its XOR partners.
+
+## Real processes with the priced schedule
+
+One reference cell at `--scale 100`, on a shared 32-core machine. For swipes, four phones that had no other request each made 20, in a cell with low
+renditions. Two prefetched, and a second run exchanged their roles.
+
+| Seed | Wait after a seek, p50 and p99 | Start with a prefetch, without | Originals of 80 with a prefetch, without |
+| --- | --- | --- | --- |
+| 9111 | 0.27 s, 0.34 s | 0.05 to 0.06 s, 0.13 to 0.17 s | 49, 49 |
+| 9112 | 0.29 s, 0.40 s; in another run 0.28 s, 1.23 s | 0.06 s, 0.14 to 0.17 s | 49, 51 |
+
+Two further runs of seed 9112 coincided with load averages of 440 and 620, and had late and slowly refused requests. They were repeated.
+
+In `demo --clips`, 24 videos of 2 to 40 MB started in Chromium after 0.13 to 1.37 s, the slowest being HLS with files of 6 s. Those with files of 4 s
+needed at most 0.95 s, and MPEG-TS in ffmpeg 0.8 to 1.5 s, at load averages of 150 to 240.
