@@ -18,9 +18,10 @@ on one replica. Each replica's metrics, threads and socket counters were therefo
 | Each log entry took the state's write lock, and waited for every cell's batch | Run 6: commits took 120 to 280 ms on a follower, and 25 ms on the leader | Entries are applied together, and a cell's guard covers one call |
 | An opt-out waited in the network, in its connection's task, or behind a full mailbox | The guard measured only the threads' timers | `EndLease` is a datagram, and overtakes all other input. Orders pause while lease echoes are late |
 | Phones repeated their placement demands to every replica every 10 s, all halftime | 1,200 messages a second on each replica | Only to the planner, at intervals of up to 40 s |
+| Rounds waited for whole batches of admissions, and that wait did not count as a delay | Run 8: 23 rounds a second instead of 160 | Rounds precede reports, which precede new requests. An input's wait counts from 100 ms. While the connections lag, phones with datagrams still get orders |
 | A shed original was priced first | Loading a clip's holders is most of an admission | Under heavy shedding, the low rendition is tried at once |
 
-The changes were measured in three groups, not one by one, because each run needs 59 machines.
+The changes were measured in four groups, not one by one, because each run needs 59 machines.
 
 ## The pause
 
