@@ -93,6 +93,8 @@ refused it within its part of 1% of the cap. With 14 origins, most phones waited
 | Real | 69.3% | 0.15, 0.04, 0.06, 0.24, 0.08 |
 | Real, starting at origin 0 | not comparable: the machine's load average was 113 | 0.33, 0.07, 0.08, 0.35, 0.15 |
 
+With the usual origins, the same cell on the final code served 69.9% against 70.7% simulated, at a load average above 170.
+
 That alone made the full venue worse (57.4%, run 6). All phones now reached origin 0 and kept their connections for 20 s, so it ran out of
 its 20,000 files, and relays could not fetch. Keeping 12,000 connections alive and closing the others had been meant to prevent that.
 Now a phone closes its connection after 0.5 s, HTTP may use a quarter of the files, and a signature is served before other fills. The
