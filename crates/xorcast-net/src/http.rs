@@ -19,7 +19,8 @@ use crate::{
 };
 
 /// At this many TLS handshakes in progress, further connections wait in the listen backlog.
-const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// More would hold more files, and delay the open connections by the CPU time of all their handshakes.
+const MAX_PENDING_HANDSHAKES: usize = 512;
 
 /// A listener for [`crate::serve_http`] that runs TLS handshakes concurrently.
 pub struct HttpsListener {
