@@ -1,7 +1,13 @@
 //! Bitset operations on word slices. Rows of a [`BitMatrix`] and separate sets share them.
+//!
+//! Every set is a whole number of blocks, so that its loops need no scalar remainder.
+
+/// One cache line, and the widest vector register.
+pub const BLOCK_WORDS: usize = 8;
+type Block = [u64; BLOCK_WORDS];
 
 pub fn count_words(bit_count: usize) -> usize {
-    bit_count.div_ceil(64)
+    bit_count.div_ceil(64).next_multiple_of(BLOCK_WORDS)
 }
 
 #[inline]
@@ -21,47 +27,106 @@ pub fn remove(words: &mut [u64], index: usize) {
 
 #[inline]
 pub fn intersect(target: &mut [u64], other: &[u64]) {
-    target.iter_mut().zip(other).for_each(|(word, other)| *word &= other);
+    update_words(target, other, |word, other| word & other);
 }
 
-#[inline]
+#[inline(always)]
 pub fn unite(target: &mut [u64], other: &[u64]) {
-    target.iter_mut().zip(other).for_each(|(word, other)| *word |= other);
+    update_words(target, other, |word, other| word | other);
 }
 
 #[inline]
 pub fn subtract(target: &mut [u64], other: &[u64]) {
-    target.iter_mut().zip(other).for_each(|(word, other)| *word &= !other);
+    update_words(target, other, |word, other| word & !other);
 }
 
-/// Like [`subtract`] for each of `others`, in one pass. No slice of `others` may be shorter than `target`.
-#[inline]
-pub fn subtract_all<const N: usize>(target: &mut [u64], others: [&[u64]; N]) {
-    let others = others.map(|other| &other[..target.len()]);
-    for (index, word) in target.iter_mut().enumerate() {
-        *word &= !others.iter().fold(0, |union, other| union | other[index]);
+// The functions that `vectorize` calls have plain loops and are always inlined. The compiler leaves iterator adapters
+// outside the function that has the wider instructions, which made the search twice as slow.
+
+#[inline(always)]
+fn update_words(target: &mut [u64], other: &[u64], operation: impl Fn(u64, u64) -> u64 + Copy) {
+    let (target, other) = (target.as_chunks_mut().0, get_blocks(other));
+    for index in 0..target.len().min(other.len()) {
+        target[index] = combine_blocks(target[index], other[index], operation);
     }
+}
+
+#[inline(always)]
+fn get_blocks(words: &[u64]) -> &[Block] {
+    debug_assert!(words.len().is_multiple_of(BLOCK_WORDS), "a bitset of {} words has a partial block", words.len());
+    words.as_chunks().0
+}
+
+#[inline(always)]
+fn combine_blocks(mut left: Block, right: Block, operation: impl Fn(u64, u64) -> u64) -> Block {
+    for index in 0..BLOCK_WORDS {
+        left[index] = operation(left[index], right[index]);
+    }
+    left
+}
+
+/// Returns the length in blocks of the shortest of `sets`.
+#[inline(always)]
+fn count_blocks<const N: usize>(sets: [&[u64]; N]) -> usize {
+    let mut count = usize::MAX;
+    for set in &sets {
+        count = count.min(get_blocks(set).len());
+    }
+    count
+}
+
+/// Returns the block at `index` of the intersection of `sets`.
+#[inline(always)]
+fn get_common_block<const N: usize>(sets: [&[u64]; N], index: usize) -> Block {
+    let mut common = [u64::MAX; _];
+    for set in &sets {
+        common = combine_blocks(common, get_blocks(set)[index], |left, right| left & right);
+    }
+    common
+}
+
+#[inline(always)]
+fn has_common_bit<const N: usize>(sets: [&[u64]; N]) -> bool {
+    let mut union = [0; _];
+    for index in 0..count_blocks(sets) {
+        union = combine_blocks(union, get_common_block(sets, index), |left, right| left | right);
+    }
+    find_nonzero_words(union) != 0
+}
+
+/// Passes each block of the intersection of `sets` and its index to `visit_block`.
+#[inline(always)]
+fn count_common_bits<const N: usize>(sets: [&[u64]; N], mut visit_block: impl FnMut(usize, Block)) -> u32 {
+    let mut sums = [0; _];
+    for index in 0..count_blocks(sets) {
+        let block = get_common_block(sets, index);
+        visit_block(index, block);
+        sums = combine_blocks(sums, block, |sum, word| sum + u64::from(word.count_ones()));
+    }
+    sums.iter().sum::<u64>() as u32
+}
+
+/// Returns one bit for each word of `block` that is not 0.
+#[inline(always)]
+fn find_nonzero_words(block: Block) -> u8 {
+    let mut mask = 0;
+    for (index, word) in block.iter().enumerate() {
+        mask |= u8::from(*word != 0) << index;
+    }
+    mask
+}
+
+/// Removes the lowest bit of `word`, and returns its index.
+#[inline(always)]
+fn pop_bit(word: &mut u64) -> Option<usize> {
+    let bit = (*word != 0).then_some(word.trailing_zeros() as usize)?;
+    *word &= *word - 1;
+    Some(bit)
 }
 
 #[inline]
 pub fn is_empty(words: &[u64]) -> bool {
-    words.iter().fold(0, |union, word| union | word) == 0
-}
-
-#[inline]
-pub fn intersects(left: &[u64], right: &[u64]) -> bool {
-    left.iter().zip(right).fold(0, |union, (left, right)| union | (left & right)) != 0
-}
-
-#[inline]
-pub fn count_common(left: &[u64], right: &[u64]) -> u32 {
-    left.iter().zip(right).map(|(left, right)| (left & right).count_ones()).sum()
-}
-
-/// Like [`count_common`], for the indexes in `mask`.
-#[inline]
-pub fn count_common_within(left: &[u64], right: &[u64], mask: &[u64]) -> u32 {
-    left.iter().zip(right).zip(mask).map(|((left, right), mask)| (left & right & mask).count_ones()).sum()
+    !has_common_bit([words])
 }
 
 /// Replaces the contents of `target` with `source`.
@@ -71,14 +136,67 @@ pub fn assign(target: &mut Vec<u64>, source: &[u64]) {
     target.extend_from_slice(source);
 }
 
-/// Replaces the contents of `target` with the intersection of `sets`, in one pass. None may be shorter than the first.
-#[inline]
-pub fn assign_intersection<const N: usize>(target: &mut Vec<u64>, sets: [&[u64]; N]) {
-    target.resize(sets[0].len(), 0);
-    let target = target.as_mut_slice();
-    let sets = sets.map(|set| &set[..target.len()]);
-    for index in 0..target.len() {
-        target[index] = sets.iter().fold(u64::MAX, |common, set| common & set[index]);
+/// Compiles each function for wider vectors and a population count instruction too, and selects one at run time.
+macro_rules! vectorize {
+    ($($function:item)*) => {$(
+        #[multiversion::multiversion(targets(
+            "x86_64+avx512f+avx512vl+avx512dq+avx512bw+avx512vpopcntdq+bmi1+popcnt",
+            "x86_64+avx2+bmi1+popcnt",
+        ))]
+        $function
+    )*};
+}
+
+vectorize! {
+    pub fn intersects(left: &[u64], right: &[u64]) -> bool {
+        has_common_bit([left, right])
+    }
+
+    pub fn count_common(left: &[u64], right: &[u64]) -> u32 {
+        count_common_bits([left, right], |_, _| ())
+    }
+
+    /// Like [`count_common`], for the indexes in `mask`.
+    pub fn count_common_within(left: &[u64], right: &[u64], mask: &[u64]) -> u32 {
+        count_common_bits([left, right, mask], |_, _| ())
+    }
+
+    /// Replaces the contents of `target` with the intersection of `sets`, and returns its size.
+    pub fn assign_intersection(target: &mut Vec<u64>, sets: &[&[u64]; 4]) -> u32 {
+        target.resize(count_blocks(*sets) * BLOCK_WORDS, 0);
+        let target = target.as_chunks_mut().0;
+        count_common_bits(*sets, |index, block| target[index] = block)
+    }
+
+    /// Returns the lowest index that is in all `sets`.
+    pub fn find_common(sets: &[&[u64]; 3]) -> Option<usize> {
+        for block_index in 0..count_blocks(*sets) {
+            let block = get_common_block(*sets, block_index);
+            if let Some(word_index) = pop_bit(&mut find_nonzero_words(block).into()) {
+                let bit = block[word_index].trailing_zeros() as usize;
+                return Some((block_index * BLOCK_WORDS + word_index) * 64 + bit);
+            }
+        }
+        None
+    }
+
+    /// Replaces the contents of `target` with the union of the rows of `matrix` whose indexes are in `rows`.
+    pub fn assign_row_union(target: &mut Vec<u64>, matrix: &BitMatrix, rows: &[u64]) {
+        target.clear();
+        target.resize(matrix.row_words, 0);
+        // `rows` is sparse, so a branch for each word would be mispredicted often.
+        for (chunk_index, words) in rows.chunks(64).enumerate() {
+            let mut nonzero_words = 0;
+            for (block_index, block) in get_blocks(words).iter().enumerate() {
+                nonzero_words |= u64::from(find_nonzero_words(*block)) << (block_index * BLOCK_WORDS);
+            }
+            while let Some(word_index) = pop_bit(&mut nonzero_words) {
+                let mut word = words[word_index];
+                while let Some(bit) = pop_bit(&mut word) {
+                    unite(target, matrix.get_row((chunk_index * 64 + word_index) * 64 + bit));
+                }
+            }
+        }
     }
 }
 
@@ -103,54 +221,62 @@ pub fn iterate_from(words: &[u64], start: usize) -> impl Iterator<Item = usize> 
 
 #[inline]
 fn iterate_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
-        word &= word - 1;
-        Some(word_index * 64 + bit)
-    })
+    std::iter::from_fn(move || Some(word_index * 64 + pop_bit(&mut word)?))
 }
 
-/// Rows of equal length in one allocation.
+/// Rows of equal length in one allocation. Each starts at a cache line.
 #[derive(Debug, Default)]
 pub struct BitMatrix {
     words: Vec<u64>,
+    /// The index in `words` of the first row.
+    start: usize,
+    row_count: usize,
     row_words: usize,
 }
 
 impl BitMatrix {
     pub fn new(row_count: usize, row_words: usize) -> Self {
-        Self { words: vec![0; row_count * row_words], row_words }
+        let mut words = vec![0; row_count * row_words + BLOCK_WORDS];
+        let start = words.as_ptr().align_offset(size_of::<Block>()) % BLOCK_WORDS;
+        words.truncate(start + row_count * row_words);
+        Self { words, start, row_count, row_words }
     }
 
     #[inline]
-    pub fn row(&self, index: usize) -> &[u64] {
-        &self.words[index * self.row_words..][..self.row_words]
+    pub fn get_row(&self, index: usize) -> &[u64] {
+        &self.words[self.start + index * self.row_words..][..self.row_words]
     }
 
     #[inline]
-    pub fn row_mut(&mut self, index: usize) -> &mut [u64] {
-        &mut self.words[index * self.row_words..][..self.row_words]
+    pub fn get_row_mut(&mut self, index: usize) -> &mut [u64] {
+        &mut self.words[self.start + index * self.row_words..][..self.row_words]
     }
 
     pub fn rows(&self) -> impl Iterator<Item = &[u64]> {
-        self.words.chunks_exact(self.row_words)
+        self.words[self.start..].chunks_exact(self.row_words)
     }
 
     pub fn rows_mut(&mut self) -> impl Iterator<Item = &mut [u64]> {
-        self.words.chunks_exact_mut(self.row_words)
+        self.words[self.start..].chunks_exact_mut(self.row_words)
     }
 
     /// Appends empty rows until there are at least `row_count`.
     pub fn reserve_rows(&mut self, row_count: usize) {
-        self.words.resize(self.words.len().max(row_count * self.row_words), 0);
+        if row_count > self.row_count {
+            self.reallocate_rows(row_count.max(2 * self.row_count), self.row_words);
+        }
     }
 
     /// Lengthens every row to `row_words`.
     pub fn widen_rows(&mut self, row_words: usize) {
         if row_words > self.row_words {
-            let mut wider = Self::new(self.words.len() / self.row_words, row_words);
-            wider.rows_mut().zip(self.rows()).for_each(|(target, source)| unite(target, source));
-            *self = wider;
+            self.reallocate_rows(self.row_count, row_words);
         }
+    }
+
+    fn reallocate_rows(&mut self, row_count: usize, row_words: usize) {
+        let mut larger = Self::new(row_count, row_words);
+        larger.rows_mut().zip(self.rows()).for_each(|(target, source)| unite(target, source));
+        *self = larger;
     }
 }

@@ -89,6 +89,8 @@ pub struct Clip {
     layout: Option<Layout>,
     /// For each piece, the phones that hold it. Empty until [`Self::load_holders`].
     holders: BitMatrix,
+    /// For each phone, its cached and encoded pieces. Empty until [`Self::load_holders`].
+    held_pieces: BitMatrix,
     /// For each request slot, the pieces that the requester can cancel from an XOR.
     side_information: BitMatrix,
     sources: Vec<Source>,
@@ -126,6 +128,7 @@ impl Clip {
             bus_piece_count,
             layout,
             holders: BitMatrix::new(0, phones.get_sharers().len()),
+            held_pieces: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             sources,
             uncached_holders: vec![0; phones.get_sharers().len()],
@@ -165,13 +168,16 @@ impl Clip {
             return;
         }
         self.holders = BitMatrix::new(self.bus_piece_count, self.uncached_holders.len());
+        self.held_pieces.reserve_rows(self.sources.len());
         let placed_count = self.layout.map_or(0, |layout| layout.placed_piece_count);
+        let placed_pieces = bits::create_full(self.bus_piece_count.min(placed_count as usize));
         let mut full_holders = vec![0; self.uncached_holders.len()];
         let mut pieces = Vec::new();
         for slot in 0..self.sources.len() {
             let source = &self.sources[slot];
             if source.count_cached_pieces() >= placed_count && source.encoded_piece_count == 0 {
                 bits::insert(&mut full_holders, slot);
+                bits::unite(self.held_pieces.get_row_mut(slot), &placed_pieces);
             } else {
                 self.insert_source(slot, &mut pieces);
             }
@@ -185,6 +191,7 @@ impl Clip {
     pub fn update_phone(&mut self, view: &dyn PlacementView, phones: &PhoneTable, slot: PhoneSlot) -> bool {
         let word_count = phones.get_sharers().len();
         self.holders.widen_rows(word_count);
+        self.held_pieces.reserve_rows(usize::from(self.is_loaded) * word_count * 64);
         self.uncached_holders.resize(word_count, 0);
         self.sources.resize(word_count * 64, Source::default());
         let source = Source::from_view(view, &phones[slot], self.content);
@@ -210,13 +217,13 @@ impl Clip {
     }
 
     pub fn remove_relayed_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
-        pieces.iter().for_each(|&piece| bits::remove(self.holders.row_mut(piece.into()), slot));
+        pieces.iter().for_each(|&piece| bits::remove(self.holders.get_row_mut(piece.into()), slot));
         self.invalidate_availability();
     }
 
     pub fn insert_fetched_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex], is_sharer: bool) {
         for piece in pieces.iter().map(|&piece| usize::from(piece)).filter(|&piece| piece < self.bus_piece_count) {
-            bits::insert(self.holders.row_mut(piece), slot);
+            bits::insert(self.holders.get_row_mut(piece), slot);
             bits::insert(&mut self.uncached_holders, slot);
             if is_sharer {
                 bits::insert(&mut self.available, piece);
@@ -232,13 +239,18 @@ impl Clip {
         self.reload_count += 1;
         if self.is_loaded {
             self.holders.rows_mut().for_each(|row| bits::remove(row, slot));
+            self.held_pieces.get_row_mut(slot).fill(0);
             self.insert_source(slot, &mut Vec::new());
         }
     }
 
     fn insert_source(&mut self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         self.list_held_pieces(slot, pieces);
-        pieces.iter().for_each(|&piece| bits::insert(self.holders.row_mut(piece.into()), slot));
+        let held = self.held_pieces.get_row_mut(slot);
+        for &piece in pieces.iter() {
+            bits::insert(held, piece.into());
+            bits::insert(self.holders.get_row_mut(piece.into()), slot);
+        }
         if self.sources[slot].encoded_piece_count > 0 {
             bits::insert(&mut self.uncached_holders, slot);
         }
@@ -264,19 +276,30 @@ impl Clip {
     pub fn load_side_information(&mut self, request: RequestSlot, phone: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
         self.list_held_pieces(phone, pieces);
         self.side_information.reserve_rows(request + 1);
-        let row = self.side_information.row_mut(request);
+        let row = self.side_information.get_row_mut(request);
         row.fill(0);
         pieces.iter().for_each(|&piece| bits::insert(row, piece.into()));
     }
 
     #[inline]
     pub fn side_information(&self, request: RequestSlot) -> &[u64] {
-        self.side_information.row(request)
+        self.side_information.get_row(request)
     }
 
     #[inline]
     pub fn get_holders(&self, piece: PieceIndex) -> &[u64] {
-        self.holders.row(piece.into())
+        self.holders.get_row(piece.into())
+    }
+
+    /// Returns the cached and encoded pieces of `phone`. Unlike the holders, they omit what it has fetched under grants.
+    #[inline]
+    pub fn get_held_pieces(&self, phone: PhoneSlot) -> &[u64] {
+        self.held_pieces.get_row(phone)
+    }
+
+    /// Replaces `phones` with the holders of any of `pieces`.
+    pub fn collect_holders(&self, pieces: &[u64], phones: &mut Vec<u64>) {
+        bits::assign_row_union(phones, &self.holders, pieces);
     }
 
     /// Returns the phone's group if the placement confines XORs to groups.

@@ -3,6 +3,7 @@
 //! Caches hardly change during a request, so its groups are enumerated once, when it arrives. A set can be a group
 //! only if its subsets are, which prunes the enumeration. Rounds then draw on the pool, and remove exhausted groups.
 
+use arrayvec::ArrayVec;
 use xorcast_proto::MAX_SEGMENTS;
 
 use crate::cell::Cell;
@@ -11,8 +12,6 @@ use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
 
 pub const MAX_GROUP_SIZE: usize = 6;
-/// Candidates per term when only the existence of a transmission matters.
-const PROBE_CANDIDATE_LIMIT: usize = 24;
 
 pub const SEGMENT_SET_COUNT: usize = 1 << MAX_SEGMENTS;
 /// Requests in higher slots are served without XORs.
@@ -23,13 +22,20 @@ const MAX_MEMBER_SLOT: RequestSlot = u16::MAX as usize / SEGMENT_SET_COUNT - 1;
 pub struct Member(u16);
 
 impl Member {
+    /// Returns `request` with its incomplete segments.
+    fn new(cell: &Cell, request: RequestSlot) -> Self {
+        let segments = cell.requests[request].segments.iter().enumerate();
+        let mask: usize = segments.map(|(index, segment)| usize::from(segment.reported_deficit > 0) << index).sum();
+        Self((Self::get_first_index(request) + mask) as u16)
+    }
+
     #[inline]
-    pub fn request(self) -> RequestSlot {
+    pub fn get_request(self) -> RequestSlot {
         self.to_index() / SEGMENT_SET_COUNT - 1
     }
 
     #[inline]
-    pub fn segments(self) -> u8 {
+    pub fn get_segments(self) -> u8 {
         (self.to_index() % SEGMENT_SET_COUNT) as u8
     }
 
@@ -42,7 +48,7 @@ impl Member {
     #[inline]
     pub fn is_target(index: usize, target_segments: &[u8]) -> bool {
         let member = Self(index as u16);
-        index >= SEGMENT_SET_COUNT && target_segments[member.request()] & member.segments() != 0
+        index >= SEGMENT_SET_COUNT && target_segments[member.get_request()] & member.get_segments() != 0
     }
 
     #[inline]
@@ -61,7 +67,7 @@ impl Group {
     }
 
     pub fn requests(&self) -> impl Iterator<Item = RequestSlot> + Clone {
-        self.members().map(Member::request)
+        self.members().map(Member::get_request)
     }
 
     /// Sums `member_values` over the members, without a branch. Its first element must be 0.
@@ -70,38 +76,50 @@ impl Group {
         self.0.iter().map(|member| member_values[member.to_index()]).sum()
     }
 
-    /// Returns whether `is_selected`, which is indexed like the values, holds for a member. It has no branch either.
+    /// Like [`Self::sum_weights`], for two values at once.
     #[inline]
-    pub fn has_member(&self, is_selected: &[bool]) -> bool {
-        self.0.iter().fold(false, |is_any, member| is_any | is_selected[member.to_index()])
+    pub fn sum_pairs(&self, member_values: &[[f32; 2]]) -> [f32; 2] {
+        let values = self.0.iter().map(|member| member_values[member.to_index()]);
+        values.fold([0.0; 2], |sum, pair| [sum[0] + pair[0], sum[1] + pair[1]])
     }
 
     /// Keeps only `segments` for the members that request `clip`.
     pub fn retain_segments(&mut self, cell: &Cell, clip: ClipSlot, segments: u8) {
-        for member in self.0.iter_mut().filter(|member| member.0 != 0 && cell.requests[member.request()].clip == clip) {
+        for member in
+            self.0.iter_mut().filter(|member| member.0 != 0 && cell.requests[member.get_request()].clip == clip)
+        {
             member.0 &= u16::from(segments) | !(SEGMENT_SET_COUNT as u16 - 1);
         }
     }
 
-    fn with_member(mut self, slot: RequestSlot) -> Self {
-        self.0[self.members().count()] = Member((Member::get_first_index(slot + 1) - 1) as u16);
+    fn with_member(mut self, member: Member) -> Self {
+        self.0[self.members().count()] = member;
         self
     }
 
     fn is_exhausted(&self) -> bool {
-        self.members().any(|member| member.segments() == 0)
+        self.members().any(|member| member.get_segments() == 0)
     }
 }
+
+/// All phones that can send a group's transmissions, if they fit. Otherwise it is empty.
+pub type SenderList = ArrayVec<u16, 14>;
 
 #[derive(Debug, Default)]
 pub struct GroupPool {
     groups: Vec<Group>,
-    has_exhausted_groups: bool,
+    /// Parallels `groups`, which a ranking reads alone.
+    sender_lists: Vec<SenderList>,
+    exhausted_indexes: Vec<usize>,
 }
 
 impl GroupPool {
     pub fn groups(&self) -> &[Group] {
         &self.groups
+    }
+
+    pub fn get_senders(&self, index: usize) -> &SenderList {
+        &self.sender_lists[index]
     }
 
     /// Adds the groups of `slot` with the requests searched before it, small groups first.
@@ -114,12 +132,15 @@ impl GroupPool {
                 && cell.is_on_bus(request)
                 && request.sum_remaining() > 0.0
         };
-        let partners: Vec<_> = cell.queue.iter().rev().copied().filter(is_partner).collect();
+        let partners = cell.queue.iter().rev().copied().filter(is_partner);
+        let mut extensions: Vec<_> = partners.map(|partner| Member::new(cell, partner)).collect();
         // Receivers count a frame of several contents as coded, which is true only if it combines different clips.
         let get_family = |slot: RequestSlot| cell.clips[cell.requests[slot].clip].family;
         // Each entry is a set and the requests that may extend it, as a range of `extensions`.
-        let mut frontier = std::collections::VecDeque::from([(Group::default().with_member(slot), 0..partners.len())]);
-        let mut extensions = partners;
+        let mut frontier = std::collections::VecDeque::from([(
+            Group::default().with_member(Member::new(cell, slot)),
+            0..extensions.len(),
+        )]);
         let mut test_count = 0;
         let max_size = cell.tuning.max_group_size.min(MAX_GROUP_SIZE);
         while let Some((base, range)) = frontier.pop_front().filter(|_| test_count < test_limit) {
@@ -127,11 +148,11 @@ impl GroupPool {
             let start = extensions.len();
             for index in range {
                 let mut group = base.with_member(extensions[index]);
-                if matcher.test_group(cell, &group, PROBE_CANDIDATE_LIMIT) {
-                    extensions.push(extensions[index]);
+                if matcher.load_group(cell, &mut group) && matcher.load_senders(cell, cell.phones.get_sharers()) {
+                    extensions.push(group.members().last().expect("a member has just been added"));
                     if group.requests().any(|member| get_family(member) != get_family(slot)) {
-                        matcher.retain_loaded_segments(cell, &mut group);
                         self.groups.push(group);
+                        self.sender_lists.push(matcher.list_senders());
                     }
                 }
             }
@@ -144,18 +165,27 @@ impl GroupPool {
     }
 
     pub fn remove_request(&mut self, slot: RequestSlot) {
-        self.groups.retain(|group| !group.0.iter().any(|member| member.to_index() / SEGMENT_SET_COUNT == slot + 1));
+        let has_request = |group: &Group| {
+            group.0.iter().fold(false, |is_any, member| is_any | (member.to_index() / SEGMENT_SET_COUNT == slot + 1))
+        };
+        self.exhausted_indexes.extend((0..self.groups.len()).filter(|&index| has_request(&self.groups[index])));
+        self.remove_exhausted();
     }
 
-    /// Keeps only `segments` of `clip` in the group at `index`. Indexes stay valid until [`Self::remove_exhausted`].
-    pub fn retain_segments(&mut self, cell: &Cell, index: usize, clip: ClipSlot, segments: u8) {
-        self.groups[index].retain_segments(cell, clip, segments);
-        self.has_exhausted_groups |= self.groups[index].is_exhausted();
+    /// Replaces the group at `index` with `group`, which has no further segments.
+    /// Indexes stay valid until [`Self::remove_exhausted`].
+    pub fn update_group(&mut self, index: usize, group: Group) {
+        if group.is_exhausted() && !self.groups[index].is_exhausted() {
+            self.exhausted_indexes.push(index);
+        }
+        self.groups[index] = group;
     }
 
     pub fn remove_exhausted(&mut self) {
-        if std::mem::take(&mut self.has_exhausted_groups) {
-            self.groups.retain(|group| !group.is_exhausted());
+        self.exhausted_indexes.sort_unstable();
+        for index in self.exhausted_indexes.drain(..).rev() {
+            self.groups.swap_remove(index);
+            self.sender_lists.swap_remove(index);
         }
     }
 }

@@ -1,26 +1,24 @@
 //! Finds pieces and a sender for a given set of receivers.
 //!
 //! A transmission for a group has one term per clip. Each term is unsent for the group's requesters of that clip and
-//! held by all its other members, and one sharer holds every term.
+//! held by all its other members, and one sharer holds every term. The holders of the scarce terms' candidates limit the
+//! senders, and each remaining sender's pieces are then intersected with the candidates.
 
 use arrayvec::ArrayVec;
 use xorcast_proto::{MAX_TERMS, PerSegment, PieceIndex};
 
 use crate::bits;
 use crate::cell::Cell;
-use crate::clip::ClipSlot;
-use crate::groups::Group;
+use crate::clip::{Clip, ClipSlot};
+use crate::groups::{Group, SenderList};
 use crate::phones::PhoneSlot;
+use crate::request::Request;
 use crate::segments::Part;
 
-/// A sender is the least used of this many candidates.
+/// A new sender is the least used of this many candidates.
 const SENDER_CHOICES: usize = 3;
-/// Pieces among which a plain transmission looks for one that a preferred sender holds.
-const PREFERENCE_SEARCH_LIMIT: usize = 64;
-/// Rows of a holder matrix that are read in one pass, so that their cache misses overlap. No decision depends on it.
-const ROW_BATCH_SIZE: usize = 8;
-/// Bits of a word that are listed without a branch. No decision depends on it.
-const BIT_BATCH_SIZE: usize = 4;
+/// A term is scarce if a phone holds fewer of its candidates than this, on average.
+const SCARCE_CANDIDATE_COUNT: f64 = 0.5;
 
 #[derive(Clone, Debug)]
 pub struct Match {
@@ -31,67 +29,40 @@ pub struct Match {
 #[derive(Clone, Debug)]
 pub struct SegmentFilter {
     pub clip: ClipSlot,
+    /// In descending order of preference.
     pub segments: PerSegment<usize>,
 }
 
+/// The pieces that can be one term.
 #[derive(Debug, Default)]
 struct Candidates {
     clip: ClipSlot,
-    set: Vec<u64>,
-    pieces: Vec<PieceIndex>,
+    pieces: Vec<u64>,
+    piece_count: u32,
+    /// In descending order of preference.
+    segments: PerSegment<usize>,
 }
 
 impl Candidates {
-    /// Appends the pieces of `set` within `mask` until there are `limit`, starting at word `start` and wrapping around.
-    fn append_pieces(&mut self, mask: Option<&[u64]>, start: usize, limit: usize) {
-        let mut count = self.pieces.len();
-        // The last word can exceed `limit` by all its bits.
-        self.pieces.resize(limit + 64, 0);
-        let (buffer, set) = (&mut self.pieces[..], &self.set[..]);
-        let mask = &mask.unwrap_or(set)[..set.len()];
-        for range in [start..set.len(), 0..start] {
-            for word_index in range {
-                let mut word = set[word_index] & mask[word_index];
-                if count >= limit {
-                    break;
-                }
-                while word != 0 {
-                    // Writing past the word's last bit is cheaper than a mispredicted branch for each bit.
-                    for _ in 0..BIT_BATCH_SIZE {
-                        buffer[count] = (word_index * 64 + word.trailing_zeros() as usize) as PieceIndex;
-                        count += usize::from(word != 0);
-                        word &= word.wrapping_sub(1);
-                    }
-                }
-            }
-        }
-        self.pieces.truncate(count.min(limit));
-    }
-
-    /// Removes the `phones` that hold none of `pieces`. `non_holders` is a scratch buffer.
-    fn retain_holders(&self, cell: &Cell, phones: &mut [u64], non_holders: &mut Vec<u64>) {
-        let clip = &cell.clips[self.clip];
-        bits::assign(non_holders, phones);
-        for batch in self.pieces.chunks(ROW_BATCH_SIZE) {
-            if bits::is_empty(non_holders) {
-                return;
-            }
-            // Repeating a row pads the last batch, so that the compiler unrolls the loop over the rows.
-            let rows: [_; ROW_BATCH_SIZE] =
-                std::array::from_fn(|index| clip.get_holders(batch[index.min(batch.len() - 1)]));
-            bits::subtract_all(non_holders, rows);
-        }
-        bits::subtract(phones, non_holders);
+    fn find_piece(&self, clip: &Clip, sender: PhoneSlot) -> Option<usize> {
+        let held = clip.get_held_pieces(sender);
+        self.segments
+            .iter()
+            .find_map(|&segment| bits::find_common(&[&self.pieces, held, clip.segments.get_mask(segment)]))
     }
 }
 
 #[derive(Debug)]
 pub struct Matcher {
-    /// The first `term_count` elements belong to the loaded group, the scarcest term first.
+    /// The first `term_count` elements belong to the loaded group, the scarcest clip first.
     terms: [Candidates; MAX_TERMS],
     term_count: usize,
-    /// Sharers that hold a candidate of every term.
+    /// The clip and the role group to which the placement confines the loaded group's sender.
+    role_group: Option<(ClipSlot, u32)>,
+    /// The sharers that have not been ruled out as senders for the loaded group.
     senders: Vec<u64>,
+    /// The sender of the last match, which is tried first.
+    last_sender: Option<PhoneSlot>,
     phone_set: Vec<u64>,
     piece_set: Vec<u64>,
     random: fastrand::Rng,
@@ -102,71 +73,17 @@ impl Matcher {
         Self {
             terms: Default::default(),
             term_count: 0,
+            role_group: None,
             senders: Vec::new(),
+            last_sender: None,
             phone_set: Vec::new(),
             piece_set: Vec::new(),
             random: fastrand::Rng::with_seed(seed),
         }
     }
 
-    /// Returns whether the first `candidate_limit` candidates of each term of `group` allow a transmission.
-    pub fn test_group(&mut self, cell: &Cell, group: &Group, candidate_limit: usize) -> bool {
-        self.load_candidates(cell, group, &[], candidate_limit)
-    }
-
-    /// Loads up to `candidate_limit` candidates for each term of `group`. Returns whether they allow a transmission,
-    /// even if only from a sender outside `allowed_senders`, to which [`Self::take_match`] is then limited.
-    /// A clip in `filters` gives only pieces of those segments, and the first one's first.
-    pub fn load_group(
-        &mut self,
-        cell: &Cell,
-        group: &Group,
-        filters: &[SegmentFilter],
-        candidate_limit: usize,
-        allowed_senders: &[u64],
-    ) -> bool {
-        if !self.load_candidates(cell, group, filters, candidate_limit) {
-            return false;
-        }
-        self.restrict_senders(allowed_senders);
-        self.terms[self.term_count - 1].retain_holders(cell, &mut self.senders, &mut self.phone_set);
-        true
-    }
-
-    /// Returns whether a sharer holds a candidate of every term. `senders` does not reflect the last term yet, because
-    /// the first candidate that one of them holds decides the result.
-    fn load_candidates(&mut self, cell: &Cell, group: &Group, filters: &[SegmentFilter], limit: usize) -> bool {
-        if !self.collect_sets(cell, group) {
-            return false;
-        }
-        bits::assign(&mut self.senders, cell.phones.get_sharers());
-        if !self.confine_to_role_group(cell, group) {
-            return false;
-        }
-        self.terms[..self.term_count].iter_mut().zip(1..).all(|(term, loaded_count)| {
-            let (clip, start) = (&cell.clips[term.clip], self.random.usize(..term.set.len()));
-            term.pieces.clear();
-            match filters.iter().find(|filter| filter.clip == term.clip) {
-                None => term.append_pieces(None, start, limit),
-                Some(filter) => (filter.segments.iter())
-                    .for_each(|&segment| term.append_pieces(Some(clip.segments.get_mask(segment)), start, limit)),
-            }
-            if loaded_count == self.term_count {
-                return term.pieces.iter().any(|&piece| bits::intersects(clip.get_holders(piece), &self.senders));
-            }
-            term.retain_holders(cell, &mut self.senders, &mut self.phone_set);
-            !bits::is_empty(&self.senders)
-        })
-    }
-
-    /// Removes the segments of which the loaded `group` has no candidate.
-    pub fn retain_loaded_segments(&self, cell: &Cell, group: &mut Group) {
-        for term in &self.terms[..self.term_count] {
-            group.retain_segments(cell, term.clip, cell.clips[term.clip].segments.list_segments_of(&term.set));
-        }
-    }
-
-    fn collect_sets(&mut self, cell: &Cell, group: &Group) -> bool {
+    /// Loads the candidates of `group`, and removes its segments that have none. Returns whether every term has some.
+    pub fn load_group(&mut self, cell: &Cell, group: &mut Group) -> bool {
         let mut clips: ArrayVec<ClipSlot, MAX_TERMS> = ArrayVec::new();
         for clip in group.requests().map(|slot| cell.requests[slot].clip) {
             if !clips.contains(&clip) {
@@ -177,84 +94,125 @@ impl Matcher {
             cell.clips[left].cached_fraction.total_cmp(&cell.clips[right].cached_fraction)
         });
         self.term_count = clips.len();
-        self.terms.iter_mut().zip(clips).all(|(term, clip_slot)| {
+        for (term, clip_slot) in self.terms.iter_mut().zip(clips) {
             let clip = &cell.clips[clip_slot];
-            term.clip = clip_slot;
-            let mut allowed_sets = group.requests().map(|slot| {
-                let request = &cell.requests[slot];
-                if request.clip == clip_slot { &request.unsent } else { clip.side_information(slot) }
-            });
-            let mut take_set = || allowed_sets.next().unwrap_or(&clip.available);
+            let (mut sets, mut segments) = ([&clip.available[..]; 1 + MAX_TERMS], u8::MAX);
+            for (set, member) in sets[1..].iter_mut().zip(group.members()) {
+                let request = &cell.requests[member.get_request()];
+                if request.clip == clip_slot {
+                    segments &= member.get_segments();
+                    *set = &request.unsent;
+                } else {
+                    *set = clip.get_held_pieces(request.phone);
+                }
+            }
             // Most groups have at most three members.
-            bits::assign_intersection(&mut term.set, [&clip.available, take_set(), take_set(), take_set()]);
-            allowed_sets.for_each(|allowed| bits::intersect(&mut term.set, allowed));
-            !bits::is_empty(&term.set)
-        })
-    }
-
-    fn confine_to_role_group(&mut self, cell: &Cell, group: &Group) -> bool {
+            term.clip = clip_slot;
+            term.piece_count = bits::assign_intersection(&mut term.pieces, &[sets[0], sets[1], sets[2], sets[3]]);
+            if group.members().count() > 3 && term.piece_count > 0 {
+                std::mem::swap(&mut term.pieces, &mut self.piece_set);
+                term.piece_count =
+                    bits::assign_intersection(&mut term.pieces, &[&self.piece_set, sets[4], sets[5], sets[6]]);
+            }
+            segments = if term.piece_count == 0 { 0 } else { clip.segments.filter_segments(segments, &term.pieces) };
+            group.retain_segments(cell, clip_slot, segments);
+            if segments == 0 {
+                return false;
+            }
+        }
         let mut phones = group.requests().map(|slot| cell.requests[slot].phone);
         let first_phone = phones.next().expect("a group has members");
-        let mut clips = self.terms[..self.term_count].iter().map(|term| &cell.clips[term.clip]);
-        let Some(clip) = clips.find(|clip| clip.get_role_group(first_phone).is_some()) else { return true };
-        let is_inside = |phone| clip.get_role_group(phone) == clip.get_role_group(first_phone);
-        if !phones.all(is_inside) {
-            return false;
+        let get_role_group = |term: &Candidates| Some((term.clip, cell.clips[term.clip].get_role_group(first_phone)?));
+        self.role_group = self.terms[..self.term_count].iter().find_map(get_role_group);
+        phones.all(|phone| self.is_in_role_group(cell, phone))
+    }
+
+    fn is_in_role_group(&self, cell: &Cell, phone: PhoneSlot) -> bool {
+        self.role_group.is_none_or(|(clip, role_group)| cell.clips[clip].get_role_group(phone) == Some(role_group))
+    }
+
+    /// Limits each term of the loaded group to the segments of its clip's filter.
+    pub fn apply_filters(&mut self, cell: &Cell, filters: &[SegmentFilter]) {
+        for term in &mut self.terms[..self.term_count] {
+            let filter = filters.iter().find(|filter| filter.clip == term.clip).expect("each clip has a filter");
+            term.segments.clone_from(&filter.segments);
+            if let [segment] = term.segments[..] {
+                let mask = cell.clips[term.clip].segments.get_mask(segment);
+                std::mem::swap(&mut term.pieces, &mut self.piece_set);
+                term.piece_count = bits::assign_intersection(&mut term.pieces, &[&self.piece_set, mask, mask, mask]);
+            }
         }
-        let outsiders = bits::iterate(cell.phones.get_sharers()).filter(|&phone| !is_inside(phone));
-        outsiders.for_each(|phone| bits::remove(&mut self.senders, phone));
-        true
     }
 
-    /// Limits the loaded group to `senders`.
-    pub fn restrict_senders(&mut self, senders: &[u64]) {
-        bits::intersect(&mut self.senders, senders);
+    /// Makes `phones` the loaded group's possible senders. Returns false if the scarce terms rule out all of them.
+    pub fn load_senders(&mut self, cell: &Cell, phones: &[u64]) -> bool {
+        bits::assign(&mut self.senders, phones);
+        self.last_sender = None;
+        let mut sender_count = bits::count_common(phones, phones);
+        for term in &self.terms[..self.term_count] {
+            let clip = &cell.clips[term.clip];
+            let is_scarce = f64::from(term.piece_count) * clip.cached_fraction < SCARCE_CANDIDATE_COUNT;
+            // Reading a candidate's holders costs about half as much as testing a sender.
+            if is_scarce && term.piece_count < 2 * sender_count {
+                clip.collect_holders(&term.pieces, &mut self.phone_set);
+                bits::intersect(&mut self.senders, &self.phone_set);
+                sender_count = bits::count_common(&self.senders, &self.senders);
+            }
+        }
+        sender_count > 0
     }
 
-    /// Takes one transmission from the loaded group. Senders in `preferred` come first, which saves orders.
+    /// Returns the loaded group's possible senders, or none if they are too many.
+    pub fn list_senders(&self) -> SenderList {
+        let is_short = bits::count_common(&self.senders, &self.senders) as usize <= SenderList::new().capacity();
+        let senders = is_short.then(|| bits::iterate(&self.senders).map(|phone| phone.try_into().ok()).collect());
+        senders.flatten().unwrap_or_default()
+    }
+
+    /// Makes those of `senders` that are in `phones` the loaded group's possible senders.
+    pub fn load_listed_senders(&mut self, senders: &SenderList, phones: &[u64]) {
+        self.senders.clear();
+        self.senders.resize(phones.len(), 0);
+        self.last_sender = None;
+        senders.iter().for_each(|&phone| bits::insert(&mut self.senders, phone.into()));
+        bits::intersect(&mut self.senders, phones);
+    }
+
+    /// Limits the loaded group's further senders to `phones`.
+    pub fn restrict_senders(&mut self, phones: &[u64]) {
+        bits::intersect(&mut self.senders, phones);
+    }
+
+    /// Takes a further transmission of the loaded group from the sender of the last one.
+    pub fn repeat_match(&mut self, cell: &Cell) -> Option<Match> {
+        let sender = self.last_sender?;
+        let mut terms = ArrayVec::new();
+        for term in &self.terms[..self.term_count] {
+            terms.push((term.clip, term.find_piece(&cell.clips[term.clip], sender)? as PieceIndex));
+        }
+        self.terms.iter_mut().zip(&terms).for_each(|(term, &(_, piece))| bits::remove(&mut term.pieces, piece.into()));
+        Some(Match { sender, terms })
+    }
+
+    /// Takes a transmission of the loaded group from the next possible sender that has one.
     pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
-        let (scarcest, others) = self.terms[..self.term_count].split_first_mut()?;
-        while !scarcest.pieces.is_empty() && !bits::is_empty(&self.senders) {
-            bits::assign(&mut self.phone_set, &self.senders);
-            bits::intersect(&mut self.phone_set, preferred);
-            let has_preferred_holder =
-                |&piece: &PieceIndex| bits::intersects(cell.clips[scarcest.clip].get_holders(piece), &self.phone_set);
-            let piece = scarcest.pieces.remove(scarcest.pieces.iter().position(has_preferred_holder).unwrap_or(0));
-            bits::assign(&mut self.phone_set, cell.clips[scarcest.clip].get_holders(piece));
-            bits::intersect(&mut self.phone_set, &self.senders);
-            while let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) {
-                let find_position = |term: &Candidates| {
-                    let clip = &cell.clips[term.clip];
-                    term.pieces.iter().position(|&piece| bits::contains(clip.get_holders(piece), sender))
-                };
-                let positions: Option<ArrayVec<usize, MAX_TERMS>> = others.iter().map(find_position).collect();
-                if let Some(positions) = positions {
-                    let other_terms = others
-                        .iter_mut()
-                        .zip(positions)
-                        .map(|(term, position)| (term.clip, term.pieces.remove(position)));
-                    return Some(Match {
-                        sender,
-                        terms: std::iter::once((scarcest.clip, piece)).chain(other_terms).collect(),
-                    });
-                }
-                bits::remove(&mut self.phone_set, sender);
-                bits::remove(&mut self.senders, sender);
+        while let Some(sender) = select_sender(cell, &self.senders, preferred, &mut self.random) {
+            bits::remove(&mut self.senders, sender);
+            self.last_sender = self.is_in_role_group(cell, sender).then_some(sender);
+            if let Some(found) = self.repeat_match(cell) {
+                return Some(found);
             }
         }
         None
     }
 
-    /// Returns up to `limit` plain transmissions for `target`, from few senders.
+    /// Returns up to `limit` plain transmissions for `target`, from few senders, and from those in `preferred` first.
     ///
     /// It prefers pieces that the clip's other requesters also lack, then pieces that no XOR partner holds.
     pub fn match_plain(&mut self, cell: &Cell, target: Part, limit: usize, preferred: &[u64]) -> Vec<Match> {
-        let clip_slot = cell.requests[target.request].clip;
-        let clip = &cell.clips[clip_slot];
-        let Candidates { set, pieces, .. } = &mut self.terms[0];
-        bits::assign(set, &clip.available);
-        bits::intersect(set, &cell.requests[target.request].unsent);
-        bits::intersect(set, clip.segments.get_mask(target.segment));
+        let Request { clip: clip_slot, ref unsent, .. } = cell.requests[target.request];
+        let (clip, set) = (&cell.clips[clip_slot], &mut self.terms[0].pieces);
+        bits::assign_intersection(set, &[&clip.available, unsent, unsent, clip.segments.get_mask(target.segment)]);
         if cell.is_multicast() {
             for other in clip.requesters.iter().map(|&slot| &cell.requests[slot]) {
                 if other.estimate_remaining(target.segment) > 0.0 && bits::intersects(set, &other.unsent) {
@@ -264,31 +222,35 @@ impl Matcher {
         }
         if cell.is_coding() {
             bits::assign(&mut self.piece_set, set);
-            for (slot, _) in cell.requests.iter().filter(|(_, other)| other.clip != clip_slot) {
-                bits::subtract(&mut self.piece_set, clip.side_information(slot));
+            for (_, other) in cell.requests.iter().filter(|(_, other)| other.clip != clip_slot) {
+                bits::subtract(&mut self.piece_set, clip.get_held_pieces(other.phone));
             }
             if !bits::is_empty(&self.piece_set) {
                 std::mem::swap(set, &mut self.piece_set);
             }
         }
-        let mut matches = Vec::new();
+        let (mut matches, mut preferred_senders) = (Vec::with_capacity(limit), bits::iterate(preferred));
         while matches.len() < limit {
-            let has_preferred_holder =
-                |&piece: &usize| bits::intersects(clip.get_holders(piece as PieceIndex), preferred);
-            let preferred_piece = bits::iterate(set).take(PREFERENCE_SEARCH_LIMIT).find(has_preferred_holder);
-            let Some(first_piece) = preferred_piece.or_else(|| bits::iterate(set).next()) else { break };
-            bits::assign(&mut self.phone_set, clip.get_holders(first_piece as PieceIndex));
-            bits::intersect(&mut self.phone_set, cell.phones.get_sharers());
-            let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) else {
-                bits::remove(set, first_piece);
-                continue;
-            };
-            clip.list_held_pieces(sender, pieces);
-            for piece in std::iter::once(first_piece as PieceIndex).chain(pieces.iter().copied()) {
-                if matches.len() < limit && bits::contains(set, piece.into()) {
-                    bits::remove(set, piece.into());
-                    matches.push(Match { sender, terms: [(clip_slot, piece)].into_iter().collect() });
+            // Only the holders include the pieces that a phone has fetched under grants.
+            let (sender, mut first_piece) = match preferred_senders.next() {
+                Some(sender) => (sender, None),
+                None => {
+                    let Some(piece) = bits::iterate(set).next() else { break };
+                    bits::assign(&mut self.phone_set, clip.get_holders(piece as PieceIndex));
+                    bits::intersect(&mut self.phone_set, cell.phones.get_sharers());
+                    let Some(sender) = select_sender(cell, &self.phone_set, preferred, &mut self.random) else {
+                        bits::remove(set, piece);
+                        continue;
+                    };
+                    (sender, Some(piece))
                 }
+            };
+            let held = clip.get_held_pieces(sender);
+            while matches.len() < limit
+                && let Some(piece) = first_piece.take().or_else(|| bits::find_common(&[set, held, held]))
+            {
+                bits::remove(set, piece);
+                matches.push(Match { sender, terms: [(clip_slot, piece as PieceIndex)].into_iter().collect() });
             }
         }
         matches
@@ -296,9 +258,8 @@ impl Matcher {
 }
 
 fn select_sender(cell: &Cell, candidates: &[u64], preferred: &[u64], random: &mut fastrand::Rng) -> Option<PhoneSlot> {
-    let start = random.usize(..candidates.len());
-    let is_preference_possible = bits::intersects(candidates, preferred);
-    let choices = bits::iterate_from(candidates, start)
-        .filter(|&slot| !is_preference_possible || bits::contains(preferred, slot));
-    cell.phones.select_least_used(choices.take(SENDER_CHOICES))
+    bits::find_common(&[candidates, preferred, preferred]).or_else(|| {
+        let choices = bits::iterate_from(candidates, random.usize(..candidates.len()));
+        cell.phones.select_least_used(choices.take(SENDER_CHOICES))
+    })
 }

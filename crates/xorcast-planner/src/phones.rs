@@ -17,7 +17,7 @@ const QUARANTINE_REPORT_COUNT: usize = 3;
 /// One receiver's reports count against at most this many senders.
 const MAX_REPORTS_PER_RECEIVER: usize = 128;
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
-const GROWTH_WORDS: usize = 4;
+const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 
 /// Index of a phone in its cell's sets.
 pub type PhoneSlot = usize;

@@ -42,7 +42,7 @@ impl SegmentTable {
         let code_piece_count = count_code_pieces(source_piece_count) as usize;
         let mut masks = BitMatrix::new(counts.len(), bits::count_words(code_piece_count));
         for (piece, &segment) in (0..code_piece_count).zip(pattern.iter().cycle()) {
-            bits::insert(masks.row_mut(segment.into()), piece);
+            bits::insert(masks.get_row_mut(segment.into()), piece);
         }
         Self { pattern, masks }
     }
@@ -54,11 +54,12 @@ impl SegmentTable {
 
     #[inline]
     pub fn get_mask(&self, segment: usize) -> &[u64] {
-        self.masks.row(segment)
+        self.masks.get_row(segment)
     }
 
-    /// Returns one bit for each segment that has a piece in `pieces`.
-    pub fn list_segments_of(&self, pieces: &[u64]) -> u8 {
-        (0..).zip(self.masks.rows()).map(|(segment, mask)| u8::from(bits::intersects(mask, pieces)) << segment).sum()
+    /// Returns those of `segments`, a bit set, that have a piece in `pieces`.
+    pub fn filter_segments(&self, segments: u8, pieces: &[u64]) -> u8 {
+        let has_piece = |segment| segments >> segment & 1 == 1 && bits::intersects(self.get_mask(segment), pieces);
+        (0..MAX_SEGMENTS).map(|segment| u8::from(has_piece(segment)) << segment).sum()
     }
 }
