@@ -106,6 +106,13 @@ fn count_common_bits<const N: usize>(sets: [&[u64]; N], mut visit_block: impl Fn
     sums.iter().sum::<u64>() as u32
 }
 
+#[inline(always)]
+fn store_common_bits<const N: usize>(target: &mut Vec<u64>, sets: [&[u64]; N]) -> u32 {
+    target.resize(count_blocks(sets) * BLOCK_WORDS, 0);
+    let target = target.as_chunks_mut().0;
+    count_common_bits(sets, |index, block| target[index] = block)
+}
+
 /// Returns one bit for each word of `block` that is not 0.
 #[inline(always)]
 fn find_nonzero_words(block: Block) -> u8 {
@@ -163,21 +170,40 @@ vectorize! {
 
     /// Replaces the contents of `target` with the intersection of `sets`, and returns its size.
     pub fn assign_intersection(target: &mut Vec<u64>, sets: &[&[u64]; 4]) -> u32 {
-        target.resize(count_blocks(*sets) * BLOCK_WORDS, 0);
-        let target = target.as_chunks_mut().0;
-        count_common_bits(*sets, |index, block| target[index] = block)
+        store_common_bits(target, *sets)
     }
 
-    /// Returns the lowest index that is in all `sets`.
-    pub fn find_common(sets: &[&[u64]; 3]) -> Option<usize> {
-        for block_index in 0..count_blocks(*sets) {
-            let block = get_common_block(*sets, block_index);
+    /// Like [`assign_intersection`], for two sets.
+    pub fn assign_common(target: &mut Vec<u64>, left: &[u64], right: &[u64]) -> u32 {
+        store_common_bits(target, [left, right])
+    }
+
+    /// Returns the lowest index that is in both sets.
+    pub fn find_common(left: &[u64], right: &[u64]) -> Option<usize> {
+        for block_index in 0..count_blocks([left, right]) {
+            let block = get_common_block([left, right], block_index);
             if let Some(word_index) = pop_bit(&mut find_nonzero_words(block).into()) {
                 let bit = block[word_index].trailing_zeros() as usize;
                 return Some((block_index * BLOCK_WORDS + word_index) * 64 + bit);
             }
         }
         None
+    }
+
+    /// Removes from `target` the `count` lowest of its indexes that are also in `other`.
+    pub fn subtract_lowest(target: &mut [u64], other: &[u64], count: u32) {
+        let mut count = count;
+        for index in 0..target.len().min(other.len()) {
+            let mut common = target[index] & other[index];
+            if common.count_ones() >= count {
+                for _ in 0..count {
+                    target[index] ^= pop_bit(&mut common).map_or(0, |bit| 1 << bit);
+                }
+                return;
+            }
+            target[index] ^= common;
+            count -= common.count_ones();
+        }
     }
 
     /// Replaces the contents of `target` with the union of the rows of `matrix` whose indexes are in `rows`.

@@ -141,13 +141,18 @@ impl GroupPool {
             Group::default().with_member(Member::new(cell, slot)),
             0..extensions.len(),
         )]);
-        let mut test_count = 0;
+        let (mut test_count, mut candidates) = (0, Vec::new());
         let max_size = cell.tuning.max_group_size.min(MAX_GROUP_SIZE);
-        while let Some((base, range)) = frontier.pop_front().filter(|_| test_count < test_limit) {
+        while let Some((mut base, range)) = frontier.pop_front().filter(|_| test_count < test_limit) {
             test_count += range.len();
             let start = extensions.len();
-            for index in range {
-                let mut group = base.with_member(extensions[index]);
+            if !matcher.load_group(cell, &mut base) {
+                continue;
+            }
+            candidates
+                .extend(extensions[range].iter().filter(|member| matcher.can_extend_group(cell, member.get_request())));
+            for member in candidates.drain(..) {
+                let mut group = base.with_member(member);
                 if matcher.load_group(cell, &mut group) && matcher.load_senders(cell, cell.phones.get_sharers()) {
                     extensions.push(group.members().last().expect("a member has just been added"));
                     if group.requests().any(|member| get_family(member) != get_family(slot)) {

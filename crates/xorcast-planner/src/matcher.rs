@@ -12,13 +12,13 @@ use crate::cell::Cell;
 use crate::clip::{Clip, ClipSlot};
 use crate::groups::{Group, SenderList};
 use crate::phones::PhoneSlot;
-use crate::request::Request;
+use crate::request::{Request, RequestSlot};
 use crate::segments::Part;
 
 /// A new sender is the least used of this many candidates.
 const SENDER_CHOICES: usize = 3;
 /// A term is scarce if a phone holds fewer of its candidates than this, on average.
-const SCARCE_CANDIDATE_COUNT: f64 = 0.5;
+const SCARCE_CANDIDATE_COUNT: f64 = 1.5;
 
 #[derive(Clone, Debug)]
 pub struct Match {
@@ -41,14 +41,20 @@ struct Candidates {
     piece_count: u32,
     /// In descending order of preference.
     segments: PerSegment<usize>,
+    /// Those of `pieces` that the selected sender holds.
+    held_pieces: Vec<u64>,
+    held_count: u32,
 }
 
 impl Candidates {
-    fn find_piece(&self, clip: &Clip, sender: PhoneSlot) -> Option<usize> {
-        let held = clip.get_held_pieces(sender);
-        self.segments
-            .iter()
-            .find_map(|&segment| bits::find_common(&[&self.pieces, held, clip.segments.get_mask(segment)]))
+    fn load_sender(&mut self, clip: &Clip, sender: PhoneSlot) -> bool {
+        self.held_count = bits::assign_common(&mut self.held_pieces, &self.pieces, clip.get_held_pieces(sender));
+        self.held_count > 0
+    }
+
+    fn find_held_piece(&self, clip: &Clip) -> Option<usize> {
+        let find_piece = |&segment| bits::find_common(&self.held_pieces, clip.segments.get_mask(segment));
+        self.segments.iter().find_map(find_piece)
     }
 }
 
@@ -98,12 +104,9 @@ impl Matcher {
             let clip = &cell.clips[clip_slot];
             let (mut sets, mut segments) = ([&clip.available[..]; 1 + MAX_TERMS], u8::MAX);
             for (set, member) in sets[1..].iter_mut().zip(group.members()) {
-                let request = &cell.requests[member.get_request()];
-                if request.clip == clip_slot {
+                *set = get_allowed_pieces(cell, clip_slot, member.get_request());
+                if cell.requests[member.get_request()].clip == clip_slot {
                     segments &= member.get_segments();
-                    *set = &request.unsent;
-                } else {
-                    *set = clip.get_held_pieces(request.phone);
                 }
             }
             // Most groups have at most three members.
@@ -127,6 +130,12 @@ impl Matcher {
         phones.all(|phone| self.is_in_role_group(cell, phone))
     }
 
+    /// Returns whether each term of the loaded group keeps a candidate if `request` joins it.
+    pub fn can_extend_group(&self, cell: &Cell, request: RequestSlot) -> bool {
+        let mut terms = self.terms[..self.term_count].iter();
+        terms.all(|term| bits::intersects(&term.pieces, get_allowed_pieces(cell, term.clip, request)))
+    }
+
     fn is_in_role_group(&self, cell: &Cell, phone: PhoneSlot) -> bool {
         self.role_group.is_none_or(|(clip, role_group)| cell.clips[clip].get_role_group(phone) == Some(role_group))
     }
@@ -139,7 +148,7 @@ impl Matcher {
             if let [segment] = term.segments[..] {
                 let mask = cell.clips[term.clip].segments.get_mask(segment);
                 std::mem::swap(&mut term.pieces, &mut self.piece_set);
-                term.piece_count = bits::assign_intersection(&mut term.pieces, &[&self.piece_set, mask, mask, mask]);
+                term.piece_count = bits::assign_common(&mut term.pieces, &self.piece_set, mask);
             }
         }
     }
@@ -185,12 +194,17 @@ impl Matcher {
 
     /// Takes a further transmission of the loaded group from the sender of the last one.
     pub fn repeat_match(&mut self, cell: &Cell) -> Option<Match> {
-        let sender = self.last_sender?;
+        let sender =
+            self.last_sender.filter(|_| self.terms[..self.term_count].iter().all(|term| term.held_count > 0))?;
         let mut terms = ArrayVec::new();
         for term in &self.terms[..self.term_count] {
-            terms.push((term.clip, term.find_piece(&cell.clips[term.clip], sender)? as PieceIndex));
+            terms.push((term.clip, term.find_held_piece(&cell.clips[term.clip])? as PieceIndex));
         }
-        self.terms.iter_mut().zip(&terms).for_each(|(term, &(_, piece))| bits::remove(&mut term.pieces, piece.into()));
+        for (term, &(_, piece)) in self.terms.iter_mut().zip(&terms) {
+            bits::remove(&mut term.pieces, piece.into());
+            bits::remove(&mut term.held_pieces, piece.into());
+            term.held_count -= 1;
+        }
         Some(Match { sender, terms })
     }
 
@@ -198,7 +212,11 @@ impl Matcher {
     pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
         while let Some(sender) = select_sender(cell, &self.senders, preferred, &mut self.random) {
             bits::remove(&mut self.senders, sender);
-            self.last_sender = self.is_in_role_group(cell, sender).then_some(sender);
+            let is_holder = self.is_in_role_group(cell, sender)
+                && self.terms[..self.term_count]
+                    .iter_mut()
+                    .all(|term| term.load_sender(&cell.clips[term.clip], sender));
+            self.last_sender = is_holder.then_some(sender);
             if let Some(found) = self.repeat_match(cell) {
                 return Some(found);
             }
@@ -222,8 +240,8 @@ impl Matcher {
         }
         if cell.is_coding() {
             bits::assign(&mut self.piece_set, set);
-            for (_, other) in cell.requests.iter().filter(|(_, other)| other.clip != clip_slot) {
-                bits::subtract(&mut self.piece_set, clip.get_held_pieces(other.phone));
+            for (slot, _) in cell.requests.iter().filter(|(_, other)| other.clip != clip_slot) {
+                bits::subtract(&mut self.piece_set, clip.side_information(slot));
             }
             if !bits::is_empty(&self.piece_set) {
                 std::mem::swap(set, &mut self.piece_set);
@@ -247,7 +265,7 @@ impl Matcher {
             };
             let held = clip.get_held_pieces(sender);
             while matches.len() < limit
-                && let Some(piece) = first_piece.take().or_else(|| bits::find_common(&[set, held, held]))
+                && let Some(piece) = first_piece.take().or_else(|| bits::find_common(set, held))
             {
                 bits::remove(set, piece);
                 matches.push(Match { sender, terms: [(clip_slot, piece as PieceIndex)].into_iter().collect() });
@@ -257,8 +275,14 @@ impl Matcher {
     }
 }
 
+/// Returns the pieces of `clip` that can be a term of an XOR for `slot`: it needs them, or it can cancel them.
+fn get_allowed_pieces(cell: &Cell, clip: ClipSlot, slot: RequestSlot) -> &[u64] {
+    let request = &cell.requests[slot];
+    if request.clip == clip { &request.unsent } else { cell.clips[clip].side_information(slot) }
+}
+
 fn select_sender(cell: &Cell, candidates: &[u64], preferred: &[u64], random: &mut fastrand::Rng) -> Option<PhoneSlot> {
-    bits::find_common(&[candidates, preferred, preferred]).or_else(|| {
+    bits::find_common(candidates, preferred).or_else(|| {
         let choices = bits::iterate_from(candidates, random.usize(..candidates.len()));
         cell.phones.select_least_used(choices.take(SENDER_CHOICES))
     })

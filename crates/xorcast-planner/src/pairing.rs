@@ -42,6 +42,9 @@ pub fn find_paired_shares(cell: &Cell, survival_probability: f64) -> Vec<(Reques
             let [first_count, second_count] = [(&*first, &*second), (second, first)].map(|(own, other)| {
                 f64::from(bits::count_common(&own.free_pieces, own.clip.side_information(other.slot)))
             });
+            if first_count.min(second_count) == 0.0 {
+                continue;
+            }
             // A sender holds a piece of each. The partner, which holds one of the two, cannot be it.
             let count_holders = |clip: &Clip| (clip.mean_holder_count - 1.0).max(0.0);
             let count_sendable = |own: &Clip, own_count: f64, other: &Clip, other_count: f64| {
@@ -96,12 +99,6 @@ impl Candidate<'_> {
     /// Removes `count` of the free pieces that `partner` holds.
     fn take_pieces(&mut self, partner: RequestSlot, count: f64) {
         self.free_count -= count;
-        let mut count = count as u32;
-        for (free, held) in self.free_pieces.iter_mut().zip(self.clip.side_information(partner)) {
-            while count > 0 && *free & held != 0 {
-                *free ^= 1 << (*free & held).trailing_zeros();
-                count -= 1;
-            }
-        }
+        bits::subtract_lowest(&mut self.free_pieces, self.clip.side_information(partner), count as u32);
     }
 }
