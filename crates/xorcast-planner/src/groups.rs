@@ -10,6 +10,7 @@ use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::matcher::Matcher;
 use crate::request::{RequestSlot, Stage};
+use crate::segments::Part;
 
 pub const MAX_GROUP_SIZE: usize = 6;
 
@@ -37,6 +38,11 @@ impl Member {
     #[inline]
     pub fn get_segments(self) -> u8 {
         (self.to_index() % SEGMENT_SET_COUNT) as u8
+    }
+
+    pub fn iterate_parts(self) -> impl Iterator<Item = Part> {
+        let segments = (0..MAX_SEGMENTS).filter(move |segment| self.get_segments() >> segment & 1 == 1);
+        segments.map(move |segment| Part { request: self.get_request(), segment })
     }
 
     /// Returns the index of a member of `request` without segments.
@@ -102,7 +108,7 @@ impl Group {
     }
 }
 
-/// All phones that can send a group's transmissions, if they fit. Otherwise it is empty.
+/// The sharers that may have been able to send for a group when it was enumerated. It is empty if they do not fit.
 pub type SenderList = ArrayVec<u16, 14>;
 
 #[derive(Debug, Default)]
@@ -120,6 +126,10 @@ impl GroupPool {
 
     pub fn get_senders(&self, index: usize) -> &SenderList {
         &self.sender_lists[index]
+    }
+
+    pub fn clear_senders(&mut self, index: usize) {
+        self.sender_lists[index].clear();
     }
 
     /// Adds the groups of `slot` with the requests searched before it, small groups first.

@@ -67,7 +67,7 @@ pub struct Matcher {
     role_group: Option<(ClipSlot, u32)>,
     /// The sharers that have not been ruled out as senders for the loaded group.
     senders: Vec<u64>,
-    /// The sender of the last match, which is tried first.
+    /// The sender whose pieces the terms have loaded.
     last_sender: Option<PhoneSlot>,
     phone_set: Vec<u64>,
     piece_set: Vec<u64>,
@@ -187,13 +187,16 @@ impl Matcher {
         bits::intersect(&mut self.senders, phones);
     }
 
-    /// Limits the loaded group's further senders to `phones`.
-    pub fn restrict_senders(&mut self, phones: &[u64]) {
-        bits::intersect(&mut self.senders, phones);
+    /// Like [`Self::take_match`], but only from the sender of the last match or from one in `preferred`.
+    pub fn take_preferred_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
+        self.repeat_match(cell).or_else(|| {
+            bits::intersect(&mut self.senders, preferred);
+            self.take_match(cell, preferred)
+        })
     }
 
-    /// Takes a further transmission of the loaded group from the sender of the last one.
-    pub fn repeat_match(&mut self, cell: &Cell) -> Option<Match> {
+    /// Takes a further transmission of the loaded group from `last_sender`.
+    fn repeat_match(&mut self, cell: &Cell) -> Option<Match> {
         let sender =
             self.last_sender.filter(|_| self.terms[..self.term_count].iter().all(|term| term.held_count > 0))?;
         let mut terms = ArrayVec::new();
@@ -208,7 +211,7 @@ impl Matcher {
         Some(Match { sender, terms })
     }
 
-    /// Takes a transmission of the loaded group from the next possible sender that has one.
+    /// Takes a transmission of the loaded group from the next possible sender that has one, `preferred` ones first.
     pub fn take_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
         while let Some(sender) = select_sender(cell, &self.senders, preferred, &mut self.random) {
             bits::remove(&mut self.senders, sender);
