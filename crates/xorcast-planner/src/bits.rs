@@ -306,3 +306,60 @@ impl BitMatrix {
         *self = larger;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// More than 64 words, which is one chunk of [`assign_row_union`].
+    const BIT_COUNT: usize = 5000;
+
+    fn create_set(indexes: impl IntoIterator<Item = usize>) -> Vec<u64> {
+        let mut words = vec![0; count_words(BIT_COUNT)];
+        indexes.into_iter().for_each(|index| insert(&mut words, index));
+        words
+    }
+
+    fn create_multiples(factor: usize) -> Vec<u64> {
+        create_set((factor..BIT_COUNT).step_by(factor))
+    }
+
+    #[test]
+    fn intersections_have_the_common_indexes() {
+        let ([two, three, seven, eleven], mut target) = ([2, 3, 7, 11].map(create_multiples), Vec::new());
+        assert_eq!(assign_intersection(&mut target, &[&two, &three, &seven, &eleven]), 10);
+        assert_eq!(target, create_multiples(462));
+        assert_eq!(assign_common(&mut target, &seven, &eleven), 64);
+        assert_eq!(target, create_multiples(77));
+        assert_eq!(count_common_within(&two, &three, &seven), 119);
+        assert_eq!(find_common(&create_multiples(61), &create_multiples(71)), Some(4331));
+        assert_eq!(find_common(&create_multiples(71), &create_multiples(73)), None);
+        assert!(!intersects(&create_multiples(71), &create_multiples(73)));
+    }
+
+    #[test]
+    fn longer_set_is_compared_within_the_shorter_one() {
+        assert_eq!(count_common(&create_multiples(2), &create_full(100)), 49);
+        assert!(!intersects(&create_full(100), &create_multiples(600)));
+    }
+
+    #[test]
+    fn subtract_lowest_removes_only_count_indexes() {
+        for count in [0, 1, 10, 11, 500, 5000] {
+            let mut target = create_multiples(2);
+            subtract_lowest(&mut target, &create_multiples(3), count as u32);
+            let expected = (2..BIT_COUNT).step_by(2).filter(|index| index % 6 != 0 || index / 6 > count);
+            assert_eq!(target, create_set(expected), "count {count}");
+        }
+    }
+
+    #[test]
+    fn row_union_reads_rows_that_were_set_before_the_matrix_grew() {
+        let (mut matrix, mut target) = (BitMatrix::new(BIT_COUNT, BLOCK_WORDS), Vec::new());
+        (0..BIT_COUNT).for_each(|row| insert(matrix.get_row_mut(row), row / 10));
+        matrix.widen_rows(count_words(BIT_COUNT));
+        matrix.reserve_rows(BIT_COUNT + 1);
+        assign_row_union(&mut target, &matrix, &create_set([0, 63, 64, 4095, 4100, 4999]));
+        assert_eq!(target, create_set([0, 6, 409, 410, 499]));
+    }
+}
