@@ -21,7 +21,7 @@ const ABANDON_TIMEOUT: Duration = Duration::from_secs(6);
 const DEADLINE_MARGIN: f64 = 3.0;
 const IDLE_MARGIN: f64 = 12.0;
 /// Sets of requests that the search tests for one arrival at full effort.
-const MAX_TESTED_SETS: f64 = 6000.0;
+const MAX_TESTED_SETS: f64 = 15_000.0;
 
 impl Planner {
     /// Plans the next round if it is due.
