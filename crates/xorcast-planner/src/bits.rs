@@ -190,6 +190,18 @@ vectorize! {
         None
     }
 
+    /// Returns the highest index that is in both sets.
+    pub fn find_last_common(left: &[u64], right: &[u64]) -> Option<usize> {
+        for block_index in (0..count_blocks([left, right])).rev() {
+            let block = get_common_block([left, right], block_index);
+            if let Some(word_index) = find_nonzero_words(block).checked_ilog2() {
+                let bit = block[word_index as usize].ilog2() as usize;
+                return Some((block_index * BLOCK_WORDS + word_index as usize) * 64 + bit);
+            }
+        }
+        None
+    }
+
     /// Removes from `target` the `count` lowest of its indexes that are also in `other`.
     pub fn subtract_lowest(target: &mut [u64], other: &[u64], count: u32) {
         let mut count = count;

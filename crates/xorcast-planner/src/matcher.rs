@@ -17,6 +17,8 @@ use crate::segments::Part;
 
 /// A new sender is the least used of this many candidates.
 const SENDER_CHOICES: usize = 3;
+const XO: f64 = 0.0;
+const PO: f64 = 0.0;
 /// A term is scarce if a phone holds fewer of its candidates than this, on average.
 const SCARCE_CANDIDATE_COUNT: f64 = 1.5;
 
@@ -53,7 +55,7 @@ impl Candidates {
     }
 
     fn find_held_piece(&self, clip: &Clip) -> Option<usize> {
-        let find_piece = |&segment| bits::find_common(&self.held_pieces, clip.segments.get_mask(segment));
+        let find_piece = |&segment| pick(XO, &self.held_pieces, clip.segments.get_mask(segment));
         self.segments.iter().find_map(find_piece)
     }
 }
@@ -268,7 +270,7 @@ impl Matcher {
             };
             let held = clip.get_held_pieces(sender);
             while matches.len() < limit
-                && let Some(piece) = first_piece.take().or_else(|| bits::find_common(set, held))
+                && let Some(piece) = first_piece.take().or_else(|| pick(PO, set, held))
             {
                 bits::remove(set, piece);
                 matches.push(Match { sender, terms: [(clip_slot, piece as PieceIndex)].into_iter().collect() });
@@ -282,6 +284,15 @@ impl Matcher {
 fn get_allowed_pieces(cell: &Cell, clip: ClipSlot, slot: RequestSlot) -> &[u64] {
     let request = &cell.requests[slot];
     if request.clip == clip { &request.unsent } else { cell.clips[clip].side_information(slot) }
+}
+
+fn pick(mode: f64, a: &[u64], b: &[u64]) -> Option<usize> {
+    if mode == 0.0 { bits::find_common(a, b) } else if mode == 1.0 { bits::find_last_common(a, b) } else {
+        let mut c = Vec::new(); let n = bits::assign_common(&mut c, a, b) as usize;
+        if n == 0 { return None; }
+        let h = c.iter().fold(0u64, |h, w| (h ^ w).wrapping_mul(0x9e3779b97f4a7c15).rotate_left(29)) as usize;
+        bits::iterate(&c).nth(h % n)
+    }
 }
 
 fn select_sender(cell: &Cell, candidates: &[u64], preferred: &[u64], random: &mut fastrand::Rng) -> Option<PhoneSlot> {

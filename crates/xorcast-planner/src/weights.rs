@@ -30,6 +30,8 @@ const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
 const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
 /// The urgency is this power of the pieces left over those that an even pace leaves.
 const URGENCY_EXPONENT: f32 = 0.7;
+/// Limit on the urgency, which would otherwise grow without bound at the deadline.
+const MAX_URGENCY: f32 = 4.0;
 
 /// Returns the expected transmissions per piece for a sole requester of `clip` among `request_count` requests.
 pub fn estimate_price(cell: &Cell, clip: &Clip, request_count: f64) -> f64 {
@@ -136,7 +138,7 @@ impl Weights {
             let value = if pace.unplanned_count <= 0.0 {
                 f32::NEG_INFINITY
             } else if self.is_paced {
-                pace.price * (pace.unplanned_count / pace.even_piece_count).powf(URGENCY_EXPONENT)
+                pace.price * (pace.unplanned_count / pace.even_piece_count).powf(URGENCY_EXPONENT).min(MAX_URGENCY)
             } else {
                 pace.price
             };
