@@ -178,18 +178,6 @@ vectorize! {
         store_common_bits(target, [left, right])
     }
 
-    /// Returns the lowest index that is in both sets.
-    pub fn find_common(left: &[u64], right: &[u64]) -> Option<usize> {
-        for block_index in 0..count_blocks([left, right]) {
-            let block = get_common_block([left, right], block_index);
-            if let Some(word_index) = pop_bit(&mut find_nonzero_words(block).into()) {
-                let bit = block[word_index].trailing_zeros() as usize;
-                return Some((block_index * BLOCK_WORDS + word_index) * 64 + bit);
-            }
-        }
-        None
-    }
-
     /// Returns the highest index that is in both sets.
     pub fn find_last_common(left: &[u64], right: &[u64]) -> Option<usize> {
         for block_index in (0..count_blocks([left, right])).rev() {
@@ -344,8 +332,8 @@ mod tests {
         assert_eq!(assign_common(&mut target, &seven, &eleven), 64);
         assert_eq!(target, create_multiples(77));
         assert_eq!(count_common_within(&two, &three, &seven), 119);
-        assert_eq!(find_common(&create_multiples(61), &create_multiples(71)), Some(4331));
-        assert_eq!(find_common(&create_multiples(71), &create_multiples(73)), None);
+        assert_eq!(find_last_common(&seven, &eleven), Some(4928));
+        assert_eq!(find_last_common(&create_multiples(71), &create_multiples(73)), None);
         assert!(!intersects(&create_multiples(71), &create_multiples(73)));
     }
 

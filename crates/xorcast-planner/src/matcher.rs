@@ -5,7 +5,7 @@
 //! senders, and each remaining sender's pieces are then intersected with the candidates.
 
 use arrayvec::ArrayVec;
-use xorcast_proto::{MAX_TERMS, PerSegment, PieceIndex};
+use xorcast_proto::{MAX_TERMS, PieceIndex};
 
 use crate::bits;
 use crate::cell::Cell;
@@ -17,8 +17,6 @@ use crate::segments::Part;
 
 /// A new sender is the least used of this many candidates.
 const SENDER_CHOICES: usize = 3;
-const XO: f64 = 0.0;
-const PO: f64 = 0.0;
 /// A term is scarce if a phone holds fewer of its candidates than this, on average.
 const SCARCE_CANDIDATE_COUNT: f64 = 1.5;
 
@@ -28,21 +26,12 @@ pub struct Match {
     pub terms: ArrayVec<(ClipSlot, PieceIndex), MAX_TERMS>,
 }
 
-#[derive(Clone, Debug)]
-pub struct SegmentFilter {
-    pub clip: ClipSlot,
-    /// In descending order of preference.
-    pub segments: PerSegment<usize>,
-}
-
 /// The pieces that can be one term.
 #[derive(Debug, Default)]
 struct Candidates {
     clip: ClipSlot,
     pieces: Vec<u64>,
     piece_count: u32,
-    /// In descending order of preference.
-    segments: PerSegment<usize>,
     /// Those of `pieces` that the selected sender holds.
     held_pieces: Vec<u64>,
     held_count: u32,
@@ -52,11 +41,6 @@ impl Candidates {
     fn load_sender(&mut self, clip: &Clip, sender: PhoneSlot) -> bool {
         self.held_count = bits::assign_common(&mut self.held_pieces, &self.pieces, clip.get_held_pieces(sender));
         self.held_count > 0
-    }
-
-    fn find_held_piece(&self, clip: &Clip) -> Option<usize> {
-        let find_piece = |&segment| pick(XO, &self.held_pieces, clip.segments.get_mask(segment));
-        self.segments.iter().find_map(find_piece)
     }
 }
 
@@ -142,17 +126,18 @@ impl Matcher {
         self.role_group.is_none_or(|(clip, role_group)| cell.clips[clip].get_role_group(phone) == Some(role_group))
     }
 
-    /// Limits each term of the loaded group to the segments of its clip's filter.
-    pub fn apply_filters(&mut self, cell: &Cell, filters: &[SegmentFilter]) {
+    /// Limits each term of the loaded group to the segment that `parts` has for its clip.
+    pub fn select_segments(&mut self, cell: &Cell, parts: &[Part]) {
         for term in &mut self.terms[..self.term_count] {
-            let filter = filters.iter().find(|filter| filter.clip == term.clip).expect("each clip has a filter");
-            term.segments.clone_from(&filter.segments);
-            if let [segment] = term.segments[..] {
-                let mask = cell.clips[term.clip].segments.get_mask(segment);
-                std::mem::swap(&mut term.pieces, &mut self.piece_set);
-                term.piece_count = bits::assign_common(&mut term.pieces, &self.piece_set, mask);
-            }
+            let part = parts.iter().find(|part| cell.requests[part.request].clip == term.clip);
+            let mask = cell.clips[term.clip].segments.get_mask(part.expect("each clip has a part").segment);
+            std::mem::swap(&mut term.pieces, &mut self.piece_set);
+            term.piece_count = bits::assign_common(&mut term.pieces, &self.piece_set, mask);
         }
+    }
+
+    pub fn count_candidates(&self, clip: ClipSlot) -> u32 {
+        self.terms[..self.term_count].iter().find(|term| term.clip == clip).map_or(0, |term| term.piece_count)
     }
 
     /// Makes `phones` the loaded group's possible senders. Returns false if the scarce terms rule out all of them.
@@ -191,23 +176,22 @@ impl Matcher {
 
     /// Like [`Self::take_match`], but only from the sender of the last match or from one in `preferred`.
     pub fn take_preferred_match(&mut self, cell: &Cell, preferred: &[u64]) -> Option<Match> {
-        self.repeat_match(cell).or_else(|| {
+        self.repeat_match().or_else(|| {
             bits::intersect(&mut self.senders, preferred);
             self.take_match(cell, preferred)
         })
     }
 
     /// Takes a further transmission of the loaded group from `last_sender`.
-    fn repeat_match(&mut self, cell: &Cell) -> Option<Match> {
+    fn repeat_match(&mut self) -> Option<Match> {
         let sender =
             self.last_sender.filter(|_| self.terms[..self.term_count].iter().all(|term| term.held_count > 0))?;
         let mut terms = ArrayVec::new();
         for term in &self.terms[..self.term_count] {
-            terms.push((term.clip, term.find_held_piece(&cell.clips[term.clip])? as PieceIndex));
+            terms.push((term.clip, bits::find_last_common(&term.held_pieces, &term.pieces)? as PieceIndex));
         }
         for (term, &(_, piece)) in self.terms.iter_mut().zip(&terms) {
             bits::remove(&mut term.pieces, piece.into());
-            bits::remove(&mut term.held_pieces, piece.into());
             term.held_count -= 1;
         }
         Some(Match { sender, terms })
@@ -222,7 +206,7 @@ impl Matcher {
                     .iter_mut()
                     .all(|term| term.load_sender(&cell.clips[term.clip], sender));
             self.last_sender = is_holder.then_some(sender);
-            if let Some(found) = self.repeat_match(cell) {
+            if let Some(found) = self.repeat_match() {
                 return Some(found);
             }
         }
@@ -270,7 +254,7 @@ impl Matcher {
             };
             let held = clip.get_held_pieces(sender);
             while matches.len() < limit
-                && let Some(piece) = first_piece.take().or_else(|| pick(PO, set, held))
+                && let Some(piece) = first_piece.take().or_else(|| bits::find_last_common(set, held))
             {
                 bits::remove(set, piece);
                 matches.push(Match { sender, terms: [(clip_slot, piece as PieceIndex)].into_iter().collect() });
@@ -286,17 +270,8 @@ fn get_allowed_pieces(cell: &Cell, clip: ClipSlot, slot: RequestSlot) -> &[u64] 
     if request.clip == clip { &request.unsent } else { cell.clips[clip].side_information(slot) }
 }
 
-fn pick(mode: f64, a: &[u64], b: &[u64]) -> Option<usize> {
-    if mode == 0.0 { bits::find_common(a, b) } else if mode == 1.0 { bits::find_last_common(a, b) } else {
-        let mut c = Vec::new(); let n = bits::assign_common(&mut c, a, b) as usize;
-        if n == 0 { return None; }
-        let h = c.iter().fold(0u64, |h, w| (h ^ w).wrapping_mul(0x9e3779b97f4a7c15).rotate_left(29)) as usize;
-        bits::iterate(&c).nth(h % n)
-    }
-}
-
 fn select_sender(cell: &Cell, candidates: &[u64], preferred: &[u64], random: &mut fastrand::Rng) -> Option<PhoneSlot> {
-    bits::find_common(candidates, preferred).or_else(|| {
+    bits::find_last_common(candidates, preferred).or_else(|| {
         let choices = bits::iterate_from(candidates, random.usize(..candidates.len()));
         cell.phones.select_least_used(choices.take(SENDER_CHOICES))
     })
