@@ -40,8 +40,12 @@ impl Member {
         (self.to_index() % SEGMENT_SET_COUNT) as u8
     }
 
+    pub fn has_segment(self, segment: usize) -> bool {
+        self.get_segments() >> segment & 1 == 1
+    }
+
     pub fn iterate_parts(self) -> impl Iterator<Item = Part> {
-        let segments = (0..MAX_SEGMENTS).filter(move |segment| self.get_segments() >> segment & 1 == 1);
+        let segments = (0..MAX_SEGMENTS).filter(move |&segment| self.has_segment(segment));
         segments.map(move |segment| Part { request: self.get_request(), segment })
     }
 
@@ -194,6 +198,27 @@ impl GroupPool {
             self.exhausted_indexes.push(index);
         }
         self.groups[index] = group;
+    }
+
+    /// Removes the combination of segments in `parts` from the group at `index`. Its other combinations remain, and
+    /// need one group for each clip with a further incomplete segment.
+    pub fn exclude_parts(&mut self, cell: &Cell, index: usize, parts: &[Part]) {
+        let (mut rest, mut remainders) = (self.groups[index], ArrayVec::<_, MAX_GROUP_SIZE>::new());
+        for member in rest.0.iter_mut().take(parts.len()) {
+            member.0 &= Member::new(cell, member.get_request()).0;
+        }
+        for part in parts {
+            let (clip, mut remainder) = (cell.requests[part.request].clip, rest);
+            remainder.retain_segments(cell, clip, !(1 << part.segment));
+            rest.retain_segments(cell, clip, 1 << part.segment);
+            remainders.push(remainder);
+        }
+        remainders.sort_by_key(Group::is_exhausted);
+        self.update_group(index, remainders[0]);
+        for &remainder in remainders[1..].iter().filter(|remainder| !remainder.is_exhausted()) {
+            self.groups.push(remainder);
+            self.sender_lists.push(self.sender_lists[index].clone());
+        }
     }
 
     pub fn remove_exhausted(&mut self) {

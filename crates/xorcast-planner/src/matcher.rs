@@ -136,10 +136,6 @@ impl Matcher {
         }
     }
 
-    pub fn count_candidates(&self, clip: ClipSlot) -> u32 {
-        self.terms[..self.term_count].iter().find(|term| term.clip == clip).map_or(0, |term| term.piece_count)
-    }
-
     /// Makes `phones` the loaded group's possible senders. Returns false if the scarce terms rule out all of them.
     pub fn load_senders(&mut self, cell: &Cell, phones: &[u64]) -> bool {
         bits::assign(&mut self.senders, phones);
@@ -183,6 +179,8 @@ impl Matcher {
     }
 
     /// Takes a further transmission of the loaded group from `last_sender`.
+    ///
+    /// The highest indexes go first, which keeps the source pieces for later: only those are in completed copies.
     fn repeat_match(&mut self) -> Option<Match> {
         let sender =
             self.last_sender.filter(|_| self.terms[..self.term_count].iter().all(|term| term.held_count > 0))?;

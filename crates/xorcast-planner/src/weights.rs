@@ -4,6 +4,7 @@
 //! partner that is hard to serve otherwise is preferred. The urgency paces each segment over its whole window, in which
 //! it meets the most partners. A lightly loaded cell needs no partners, and serves in order of due time instead.
 
+use arrayvec::ArrayVec;
 use xorcast_admission::Demand;
 use xorcast_admission::time_budget::FAULT_GAP_S;
 use xorcast_proto::MAX_SEGMENTS;
@@ -11,7 +12,7 @@ use xorcast_proto::timing::PROGRESS_INTERVAL;
 
 use crate::cell::Cell;
 use crate::clip::Clip;
-use crate::groups::{Member, SEGMENT_SET_COUNT};
+use crate::groups::{Group, MAX_GROUP_SIZE, Member, SEGMENT_SET_COUNT};
 use crate::request::RequestSlot;
 use crate::segments::Part;
 
@@ -28,9 +29,8 @@ const MULTICAST_GAIN: f64 = 0.7;
 const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
 /// Such a segment has less time to meet partners, so its price is higher by this factor.
 const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
-/// The urgency is this power of the pieces left over those that an even pace leaves.
-const URGENCY_EXPONENT: f32 = 0.7;
-/// Limit on the urgency, which would otherwise grow without bound at the deadline.
+/// The urgency is the square root of the pieces left over those that an even pace leaves. Without this limit it would
+/// grow without bound at the due time.
 const MAX_URGENCY: f32 = 4.0;
 
 /// Returns the expected transmissions per piece for a sole requester of `clip` among `request_count` requests.
@@ -118,6 +118,39 @@ impl Weights {
         self.values[part.to_index()]
     }
 
+    /// Returns the target of an XOR for `group`, which is its most valuable eligible part, and each member's part.
+    /// The requesters of a clip get one segment: the target's, or the most valuable one that they all need.
+    pub fn select_parts(
+        &self,
+        cell: &Cell,
+        group: &Group,
+        is_eligible: impl Fn(&Part) -> bool,
+    ) -> Option<(Part, ArrayVec<Part, MAX_GROUP_SIZE>)> {
+        let members: ArrayVec<_, MAX_GROUP_SIZE> =
+            group.members().map(|member| (member, cell.requests[member.get_request()].clip)).collect();
+        let (mut parts, mut target) = (ArrayVec::<_, MAX_GROUP_SIZE>::new(), (0.0, None));
+        for &(member, clip) in &members {
+            let mut best = (0.0, None);
+            for part in member.iterate_parts() {
+                let requesters = members.iter().filter(|(_, other_clip)| *other_clip == clip);
+                let value =
+                    requesters.map(|(other, _)| self.get_value(Part { request: other.get_request(), ..part })).sum();
+                if value > best.0 {
+                    best = (value, Some(part));
+                }
+                if value > target.0 && is_eligible(&part) {
+                    target = (value, Some((part, clip)));
+                }
+            }
+            parts.push(best.1?);
+        }
+        let (target, target_clip) = target.1?;
+        for (part, _) in parts.iter_mut().zip(&members).filter(|(_, (_, clip))| *clip == target_clip) {
+            part.segment = target.segment;
+        }
+        Some((target, parts))
+    }
+
     /// Returns the transmissions that `part` can still use.
     pub fn count_usable(&self, part: Part) -> usize {
         let pace = &self.paces[part.to_index()];
@@ -138,7 +171,7 @@ impl Weights {
             let value = if pace.unplanned_count <= 0.0 {
                 f32::NEG_INFINITY
             } else if self.is_paced {
-                pace.price * (pace.unplanned_count / pace.even_piece_count).powf(URGENCY_EXPONENT).min(MAX_URGENCY)
+                pace.price * (pace.unplanned_count / pace.even_piece_count).sqrt().min(MAX_URGENCY)
             } else {
                 pace.price
             };
