@@ -31,7 +31,7 @@ const MIN_PLAYBACK_LEAD_S: f64 = 1.0;
 const PLAYBACK_PRICE_FACTOR: f64 = 1.5;
 /// The urgency is the square root of the pieces left over those that an even pace leaves. Without this limit it would
 /// grow without bound at the due time.
-const MAX_URGENCY: f32 = 4.0;
+const MAX_URGENCY: f32 = 2.0;
 
 /// Returns the expected transmissions per piece for a sole requester of `clip` among `request_count` requests.
 pub fn estimate_price(cell: &Cell, clip: &Clip, request_count: f64) -> f64 {
