@@ -108,7 +108,7 @@ impl Group {
     }
 
     fn is_exhausted(&self) -> bool {
-        self.members().any(|member| member.get_segments() == 0)
+        self.0.iter().fold(false, |is_any, member| is_any | (member.0 != 0) & (member.get_segments() == 0))
     }
 }
 
@@ -120,6 +120,8 @@ pub struct GroupPool {
     groups: Vec<Group>,
     /// Parallels `groups`, which a ranking reads alone.
     sender_lists: Vec<SenderList>,
+    /// The fewest sharers that the cell has had when one of `sender_lists` was made.
+    min_sharer_count: usize,
     exhausted_indexes: Vec<usize>,
 }
 
@@ -132,13 +134,20 @@ impl GroupPool {
         &self.sender_lists[index]
     }
 
-    pub fn clear_senders(&mut self, index: usize) {
-        self.sender_lists[index].clear();
+    /// Forgets the listed senders if the sharers have grown by a quarter, as they do after a takeover.
+    pub fn expire_sender_lists(&mut self, cell: &Cell) {
+        let sharer_count = cell.phones.count_sharers();
+        if sharer_count > self.min_sharer_count + self.min_sharer_count / 4 {
+            self.sender_lists.iter_mut().for_each(SenderList::clear);
+            self.min_sharer_count = sharer_count;
+        }
     }
 
     /// Adds the groups of `slot` with the requests searched before it, small groups first.
     /// Tests at most about `test_limit` sets, and returns how many it tested.
     pub fn add_request(&mut self, cell: &Cell, matcher: &mut Matcher, slot: RequestSlot, test_limit: usize) -> usize {
+        self.remove_complete_segments(cell);
+        self.min_sharer_count = self.min_sharer_count.min(cell.phones.count_sharers());
         let is_partner = |&other: &RequestSlot| {
             let request = &cell.requests[other];
             other.max(slot) <= MAX_MEMBER_SLOT
@@ -183,6 +192,19 @@ impl GroupPool {
         test_count
     }
 
+    /// Removes the groups that have only complete segments of some member, which shortens each ranking.
+    fn remove_complete_segments(&mut self, cell: &Cell) {
+        let mut masks = vec![u16::MAX; cell.requests.capacity().min(MAX_MEMBER_SLOT + 1) + 1];
+        for &slot in cell.queue.iter().filter(|&&slot| slot <= MAX_MEMBER_SLOT) {
+            masks[slot + 1] = Member::new(cell, slot).0;
+        }
+        for (index, group) in self.groups.iter_mut().enumerate() {
+            group.0.iter_mut().for_each(|member| member.0 &= masks[member.to_index() / SEGMENT_SET_COUNT]);
+            self.exhausted_indexes.extend(group.is_exhausted().then_some(index));
+        }
+        self.remove_exhausted();
+    }
+
     pub fn remove_request(&mut self, slot: RequestSlot) {
         let has_request = |group: &Group| {
             group.0.iter().fold(false, |is_any, member| is_any | (member.to_index() / SEGMENT_SET_COUNT == slot + 1))
@@ -201,12 +223,9 @@ impl GroupPool {
     }
 
     /// Removes the combination of segments in `parts` from the group at `index`. Its other combinations remain, and
-    /// need one group for each clip with a further incomplete segment.
+    /// need one group for each clip with a further segment.
     pub fn exclude_parts(&mut self, cell: &Cell, index: usize, parts: &[Part]) {
         let (mut rest, mut remainders) = (self.groups[index], ArrayVec::<_, MAX_GROUP_SIZE>::new());
-        for member in rest.0.iter_mut().take(parts.len()) {
-            member.0 &= Member::new(cell, member.get_request()).0;
-        }
         for part in parts {
             let (clip, mut remainder) = (cell.requests[part.request].clip, rest);
             remainder.retain_segments(cell, clip, !(1 << part.segment));
