@@ -39,3 +39,22 @@ xorcast workload generate --preset mixed --cells 2 --output second
 ## What remains
 
 No function has more than about a tenth of the samples. The hottest instructions of the search load holder rows and side information, so 6 µs probably needs fewer group loads, which changes decisions.
+
+## Matching by sender
+
+The changes above left the decisions alone. This second attempt did not. Per cell, the search tested 830,000 sets and loaded 445,000
+groups for 300,000 transmissions, and each load listed up to 96 candidates per term and united their holders.
+
+| Change | Reason or result |
+| --- | --- |
+| Each clip also has a row of pieces for each phone. Only scarce terms unite holders; each remaining sender's row is intersected with the candidates | No candidate limits, and one pass finds all that a sender can send. It doubles a clip's index, to 0.9 MB in the reference cell |
+| Sets are whole blocks of 512 bits, rows start at cache lines, and the kernels are also compiled for AVX2 and AVX-512 | Wrong guess: that iterator adapters would be inlined into them. They were not, and the planner took 20 µs or more instead of 11 |
+| A group with at most 14 possible senders stores them | Loads of triples for a round's current senders fell from 390,000 to 140,000 |
+| A set's loaded candidates filter its extensions | 15,000 sets per arrival cost about 3% more time than 6,000 |
+| Groups enter the heap in bands of value, and an obligation ends when its targets are complete | Heap pops for obligations fell from 960,000 to 520,000 |
+| Rejected: the phones' rows as the requesters' side information | 11% slower than the compact rows, probably from TLB misses |
+
+| Against aaa09c1, three alternating runs | Before, µs | After, µs |
+| --- | --- | --- |
+| The first three rows and the bands, on a slow machine | 16.3 (16.2 to 16.4) | 11.8 (11.5 to 11.8) |
+| All rows, with the larger search and exact segments of [xor-search.md](xor-search.md) | 11.0 (10.6 to 11.2) | 8.4 (8.4 to 9.8) |
