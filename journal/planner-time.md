@@ -1,6 +1,6 @@
 # Planner time per transmission
 
-The goal is 6 µs. It is **not met**: the planner takes 10.4 µs, down from 11.7 µs. Every change here leaves all decisions as they were.
+The goal is 6 µs. It is **not met**: the last section has the current figure. The changes before it leave all decisions as they were.
 
 ## Measurements
 

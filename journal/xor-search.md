@@ -83,6 +83,13 @@ It also made the rounds follow the urgency more strictly. A saturated `demo` cel
 70.9%, while its median startup fell from 3.5 to 1.2 s. Urgency limits of 2.5, 1.8 and 1.4 gave 70.7, 71.6 and 72.2%, and 1.2, 1.4 and 1.6 s.
 Wrong guess: that the limit could go, because the reference cell does not need it. That cost this cell another 2% of its efficiency.
 
+All rows together, simulated on 20 cells with `--set tolerated_stall_s=0`, on seeds that were not used for tuning:
+
+| Preset and seed | Served | Startup p99 | Transmissions per order |
+| --- | --- | --- | --- |
+| `reference` 9111 | 88.65 to 89.17% | 0.38 to 0.39 s | 2.70 to 2.55 |
+| `unforecast` 9112 | 79.25 to 79.76% | 0.50 s | 4.05 to 3.82 |
+
 | Rejected | Result |
 | --- | --- |
 | A price from what the phone and each partner hold of each other's clip ([patch](xor-exchange-price.patch)) | It fits the offline prices better (error 0.128 against 0.152). +0.2 points with mixed sizes, within twice the noise, and nothing in the reference |
@@ -91,6 +98,7 @@ Wrong guess: that the limit could go, because the reference cell does not need i
 | `MULTICAST_GAIN` 0 instead of 0.7 | Efficiency +0.2% in the reference, -1.2% with mixed sizes |
 | `PLAYBACK_PRICE_FACTOR` 1 | -0.3% |
 | A front-loaded or back-loaded pace; steeper prices | -0.3%; -0.2%; -0.8% |
+| Factor 0.93 for a further sender | 2.89 transmissions per order instead of 2.72, at the same efficiency. Not confirmed in the simulator |
 | Plain multicast at 0.75 instead of 0.9; batches of 8 instead of 16 | No change |
 | A larger discount only for groups with many senders | 3.5 transmissions per order instead of 3.0 for -0.3%, like a larger discount for all |
 | A turnaround that counts twice, and an exponent for plain multicast's discount | With 60 µs, 1% less efficient than without both. They were removed |
