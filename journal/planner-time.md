@@ -58,3 +58,7 @@ groups for 300,000 transmissions, and each load listed up to 96 candidates per t
 | --- | --- | --- |
 | The first three rows and the bands, on a slow machine | 16.3 (16.2 to 16.4) | 11.8 (11.5 to 11.8) |
 | All rows, with the larger search and exact segments of [xor-search.md](xor-search.md) | 11.0 (10.6 to 11.2) | 8.4 (8.4 to 9.8) |
+| The same with the final weights, and with sender lists that are not searched again | 11.4 (11.1 to 15.0) | **9.2** (9.0 to 9.3) |
+
+The goal is not met. About two fifths of the time are in the bitset kernels, and a sixth is the ranking. The larger search and the exact
+segments spent a part of what the matcher saved, for 0.5 points of served share.
