@@ -60,5 +60,6 @@ groups for 300,000 transmissions, and each load listed up to 96 candidates per t
 | All rows, with the larger search and exact segments of [xor-search.md](xor-search.md) | 11.0 (10.6 to 11.2) | 8.4 (8.4 to 9.8) |
 | The same with the final weights, and with sender lists that are not searched again | 11.4 (11.1 to 15.0) | **9.2** (9.0 to 9.3) |
 
+d2ece98 takes 4.7 µs (4.6 to 5.0) where this takes 8.3 (8.3 to 8.9). It has no playback times, and its orders are a third shorter.
 The goal is not met. About two fifths of the time are in the bitset kernels, and a sixth is the ranking. The larger search and the exact
 segments spent a part of what the matcher saved, for 0.5 points of served share.

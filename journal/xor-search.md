@@ -83,12 +83,16 @@ It also made the rounds follow the urgency more strictly. A saturated `demo` cel
 70.9%, while its median startup fell from 3.5 to 1.2 s. Urgency limits of 2.5, 1.8 and 1.4 gave 70.7, 71.6 and 72.2%, and 1.2, 1.4 and 1.6 s.
 Wrong guess: that the limit could go, because the reference cell does not need it. That cost this cell another 2% of its efficiency.
 
-All rows together, simulated on 20 cells with `--set tolerated_stall_s=0`, on seeds that were not used for tuning:
+All rows together, simulated on 20 cells unless noted, with `--set tolerated_stall_s=0`, on seeds that were not used for tuning:
 
 | Preset and seed | Served | Startup p99 | Transmissions per order |
 | --- | --- | --- | --- |
 | `reference` 9111 | 88.65 to 89.17% | 0.38 to 0.39 s | 2.70 to 2.55 |
 | `unforecast` 9112 | 79.25 to 79.76% | 0.50 s | 4.05 to 3.82 |
+| `--demand 3` 9113, 4 cells | 49.09 to 51.58% | 1.26 to 0.37 s | 3.27 to 2.78 |
+| `random`, reference 9114, 3 cells | 85.07 to 85.96% | 0.45 to 0.43 s | 2.90 to 2.71 |
+| `grouped`, the same | 75.20 to 75.38% | 0.44 to 0.39 s | 3.89 to 4.74 |
+| `multicast`, the same | 70.58% | 0.44 to 0.36 s | 4.10 to 6.62 |
 
 | Rejected | Result |
 | --- | --- |
