@@ -41,6 +41,23 @@ which is fewer than a fit should have; only the confirmation runs had 40. Differ
 
 `RESERVE_EXPONENT` was searched only together with others.
 
+### Later changes
+
+| Change, in 10 or 20 cells | Reference | `unforecast` | Other |
+| --- | --- | --- | --- |
+| Free airtime below 0.44, not 0.29. Chosen | +0.25 | -0.05 | Small `random` venues +0.5 |
+| Free airtime below 0.58 | +0.25 | -0.4 | `churn` +0.5 |
+| Cost divided by the size to the power 0.25 | +0.05 | -0.25 | `uneven` -0.3, and +0.5 by bytes |
+| Spare grants expire sooner, and so go first, in cells that refuse more. Chosen | +0.1 | +0.25 | Worst cell +0 to +2.1 |
+| Such cells get a larger window instead | +0.15 | -0.05 | Worst cell +0.3 to +2.0 |
+| The target falls exponentially with the later load, and 14 other constants are merged or dropped. Chosen | 0.0 | -0.15 | `--demand 3` -0.5 in 4 cells |
+| `AIRTIME_EXPONENT` 0.75 | +0.2 | -0.2 | |
+| `FINAL_OCCUPANCY` 1.15; `MIN_OCCUPANCY` 0.65 | -0.15; 0.0 | -0.1; -0.3 | |
+
+An offline choice among the same requests, at the same total cost, bounds what a better price could win in `unforecast` (20 cells). It
+is 1.1 points within a cell and 15 s, and 2.5 across all cells, between which only the origin can move capacity. Across the whole burst
+it is 3.9, but playback times keep a bus from borrowing more than a few seconds.
+
 ## Result
 
 On two full-venue seeds that were used for tuning, `unforecast` serves 79.3%. Release 0.2.0 serves 75.0%, and 77.5% with its late-request
@@ -50,7 +67,4 @@ The reference venue gains nothing: with even arrivals and equal sizes, the backl
 ## Costs
 
 - With mixed sizes the price prefers small clips. `uneven` serves more requests and 1.8 points fewer bytes.
-- A venue of one or two small cells has few arrivals to measure. Over 24 seeds each, `random` fell from 87.5% to 86.6% and
-  `random-unplaced` from 74.4% to 73.7%, and `random-crowds` rose from 60.4% to 61.9%. Free airtime below 0.5 gives 88.2% and 75.7%
-  for the first two. It was rejected for its cost in `unforecast`, and is the first thing to try as a function of the measured count.
-- The count of named numeric constants in admission and the planner rose from 110 to 118. The goal was clearly fewer.
+- A venue of one or two small cells has few arrivals to measure, and serves about half a point less than with the backlog alone.

@@ -48,16 +48,44 @@ The stored workloads are in `crates/xorcast-sim/tests/workloads/stress`.
 | `crowd-overflow` | The origin sends an overflow to each requester of a crowd separately | The allowed overflow falls with the requesters per clip |
 | `overloaded-origin-*` | The bus drifted by a few percent. The origin, which was busy with pieces that no sharer holds, took the overflow too, while the bus kept its time reserve | With an overloaded origin, the bus first uses the time of two takeovers |
 | `stuck-delivery-ratio` | After a stall, the cell's delivery ratio fell to 0.02. The bus was then not used, so no samples came, and the estimate was its own prior for 15 s | Below the ratio at which the bus is used, the prior is the long-term ratio |
+| `two-stalls-*` | The phone and the radio each stalled, and shared one reserve | A venue without an outage reserve keeps a second one, on the bus only. Rounds regain what any stall has used |
+| `result-after-partition-*` | An order's result arrived 20 s late, when a partition healed, and became the control delay. No round settled, so lost pieces counted as in flight until the deadline | Results of expired rounds are ignored |
+| `false-outage-*` | A stalled radio, a bus with a long turnaround and a cell of one phone each counted as the tolerated outage, which released the reserve for the real one | Only a loss that outlasts a stall counts, measured against the bus's own healthy rate, in a cell that should have sharers |
+| `admission-before-resumptions-*` | A partitioned replica's announcement arrived when the partition healed. It admitted a request before the cell's other requests had resumed | Activation tests again if a request has resumed since the admission |
+| `relays-at-takeover-*` | Each takeover lost the pieces that phones had fetched and not yet broadcast, about 2 s of a saturated origin. One phone also held all of them, and opted out | Sharers report them to the new planner. Each grant goes to the relay that buffers the fewest pieces |
+| `origin-restores-reserve-*` | A small origin restored the bus's reserve for a radio stall, and starved an uncached clip | Only an origin with slack does that |
+
+The seeds of the last six rows are in the directories' names. Eight had been filed as "two stalls" or as untraced, from their events
+alone. A trace of the late request in each round showed four other causes within minutes.
+
+### The second stall reserve
+
+| Option | Result |
+| --- | --- |
+| 1.5 s more for every request's delivery | A crowd for one partly cached clip fell from over 90% served to 51% |
+| The same, but the origin may use that time | 77% |
+| Also the bus may use it after another fault, and the price leaves it out | Over 90%. A saturated bus without an origin still loses 1 to 2 points. Chosen |
+| A second reserve in every venue | Not needed: where the origin is booked for an outage, it makes up for a stalled radio |
+
+Two methods found rare failures cheaply. One was a check with a deadline of 19.1 or 19.2 s. The other was each stored workload with a
+dozen other values of `--set seed`. The second showed that `relays-at-takeover-700141` still failed with 3 of 12 seeds after its first
+fix, because "least used" chose the same relay until it had transmitted. **It still fails with 1 of 40** (seed 22, by 0.4 s).
 
 Wrong guess for `overloaded-origin-*`: that rounds gave away the airtime of pieces that relays had yet to fetch. Keeping it free
 ([schedule-unfetched.patch](schedule-unfetched.patch) has the obligation's part) fixed none of them, and made two slightly worse.
 
 ## The `random` scheme
 
-With this planner it serves 79.8%, and startup p99 is 3.2 s. In three cells on the same files, release 0.2.0 serves 85.2% and this
-planner 80.0%. So the comparison now flatters `coded`. Wrong guess: the fixed priority exponent of the allocation. Searching it again
-changed nothing. The cause is the pace step for a sharer loss: without it, the three cells serve 84.1% and p99 is 0.46 s.
-`random` has no erasure code, so a loss exposes a part of nearly every request. The step stays, because it prevents late requests.
+The first pace step for a sharer loss applied always. `random` has no erasure code, so a loss exposes a part of nearly every request,
+and in three cells it fell from 85.2% to 79.7%, with a startup p99 of 4.5 s. Wrong guess: the fixed priority exponent of the
+allocation. The step now applies only while the origin could not make up for the loss. That gives 84.3% and 0.46 s, and changes `coded`
+by less than 0.1 points in 20 cells.
+
+## Startup
+
+In `unforecast`, p99 was 0.64 s. Most of the slow starts were tail clips whose only holder of a few pieces had opted out. The planner's
+copy of the supply may lag by 2 s, so the schedule left those pieces to a bus that could not send them. A round that finds no sender now
+refreshes the supply: 0.47 to 0.50 s in 20 cells.
 
 ## Remaining failures
 
