@@ -119,10 +119,13 @@ impl CellSchedule {
         // slack restores the reserve for a stall of the radio.
         let gap_count = if origin_load == OriginLoad::Overloaded { 2.0 } else { 0.5 };
         let rescue_conditions = clock.get_conditions(gap_count * FAULT_GAP_S);
-        let rescued: Vec<_> = match origin_load {
-            OriginLoad::Slack => demands.clone(),
-            _ => demands.iter().map(Demand::without_radio_reserve).collect(),
+        let relax_demand = |demand: &Demand| match origin_load {
+            OriginLoad::Slack => *demand,
+            OriginLoad::Booked => demand.without_radio_reserve(),
+            // It could not make up for an early request whose airtime goes to later ones with more receivers.
+            OriginLoad::Overloaded => Demand { receiver_count: 1.0, ..demand.without_radio_reserve() },
         };
+        let rescued: Vec<_> = demands.iter().map(relax_demand).collect();
         let works = compute_schedule(&envelope, rescue_conditions, Scenario::Nominal, &rescued);
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
