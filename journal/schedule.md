@@ -69,7 +69,13 @@ alone. A trace of the late request in each round showed four other causes within
 
 Two methods found rare failures cheaply. One was a check with a deadline of 19.1 or 19.2 s. The other was each stored workload with a
 dozen other values of `--set seed`. The second showed that `relays-at-takeover-700141` still failed with 3 of 12 seeds after its first
-fix, because "least used" chose the same relay until it had transmitted. **It still fails with 1 of 40** (seed 22, by 0.4 s).
+fix, because "least used" chose the same relay until it had transmitted. Two more causes followed from it, in
+venues whose bus and small origin are both saturated:
+
+| Cause | Fix | Late, by `--set seed` |
+| --- | --- | --- |
+| The overflow fell on an early relayed request, because later ones had more receivers. The origin then sent it to each requester, and stopped fetching the shared pieces | Plain deadline order while the origin is overloaded | `relays-at-takeover-700141`: 3 of 80 before, 1 of 100 after |
+| Relays' pieces waited behind earlier deadlines, and a sharer loss in the last seconds took them. The pace step had only playback priority | If the origin could not send such a clip within 1 s, admission books its even pace before all earlier deadlines, and rounds send that first | `overloaded-origin-1` and `origin-restores-reserve-1000834`: 7 of 160 before, 0 after |
 
 Wrong guess for `overloaded-origin-*`: that rounds gave away the airtime of pieces that relays had yet to fetch. Keeping it free
 ([schedule-unfetched.patch](schedule-unfetched.patch) has the obligation's part) fixed none of them, and made two slightly worse.

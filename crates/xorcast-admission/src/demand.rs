@@ -40,6 +40,9 @@ pub struct Demand {
     pub is_reachable: bool,
     /// Whether one phone fetches the shortfall and broadcasts it. A sole requester fetches it without airtime.
     pub is_shortfall_relayed: bool,
+    /// Whether the bus must carry the pieces evenly, even before earlier deadlines. Their few holders could leave, and
+    /// the origin could not send them again at the end.
+    pub is_paced: bool,
     /// Whether the sharers' unsent pieces may not cover the losses.
     pub is_supply_short: bool,
     /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.

@@ -1,5 +1,6 @@
 //! The fault envelope: its scenarios, and the venue's rates and tolerances.
 
+use xorcast_proto::timing::FINAL_FETCH_MARGIN;
 use xorcast_proto::{VenueParameters, to_bytes_per_second};
 
 use crate::time_budget::get_usable_time_s;
@@ -72,6 +73,11 @@ impl Envelope {
             surviving_share,
             sufficient_sharer_count: (sufficient_share * f64::from(parameters.phones_per_cell)).max(1.0),
         }
+    }
+
+    /// Returns whether the origin could not send `piece_count` pieces within the phone's final fetch margin.
+    pub fn exceeds_final_fetch(&self, piece_count: f64) -> bool {
+        piece_count * self.piece_bytes > self.get_cap() * FINAL_FETCH_MARGIN.as_secs_f64()
     }
 
     /// Returns whether the origin's reserve can stand in for a cell's radio.

@@ -69,6 +69,7 @@ impl Cell {
                     replacement_count: 0.0,
                     is_reachable: false,
                     is_shortfall_relayed: false,
+                    is_paced: false,
                     is_supply_short: false,
                     airtime_price,
                     receiver_count: estimate_receiver_count(self, clip, airtime_price),
@@ -128,6 +129,10 @@ impl Cell {
             fetches_per_piece,
             is_reachable: true,
             is_shortfall_relayed: requester_count > 1,
+            is_paced: requester_count > 1
+                && clip.cached_supply < 1.0
+                && shortfall_after_loss > 0.0
+                && self.envelope.exceeds_final_fetch(clip.source_piece_count.into()),
             ..direct
         }
     }

@@ -14,7 +14,7 @@
 //!    booked one over the headroom. The origin serves them in deadline order, and preempts every other grant for them
 //!    ([`crate::grants`]).
 //! 4. **After a fault**, the measurements change, and 2 and 3 execute the schedule that 1 has tested for that scenario.
-//!    Until then pacing keeps requests about as far along as the booking assumes, cells rebook twice a second, and
+//!    Until then pacing keeps requests about as far along as the booking assumes ([`Demand::is_paced`]), cells rebook twice a second, and
 //!    admission stops while a scenario is over its limit. This step is statistical: the headroom absorbs the drift,
 //!    and after it the bus's time for takeovers does ([`OriginLoad::Overloaded`]).
 //! 5. **The phone** fetches what it still lacks after its delivery deadline, or has no planner for, by itself. The
@@ -25,7 +25,7 @@ use std::time::Duration;
 use xorcast_admission::time_budget::{FAULT_GAP_S, get_usable_time_s};
 use xorcast_admission::{Conditions, Demand, Envelope, FlowMaxima, Scenario, Work, compute_schedule};
 
-use crate::bus_clock::BusClock;
+use crate::bus_clock::{BusClock, ROUND_DURATION};
 use crate::cell::Cell;
 use crate::obligation::{Obligation, find_bus_obligation};
 use crate::request::RequestSlot;
@@ -106,6 +106,8 @@ pub struct CellSchedule {
     pub unserved_requests: Vec<RequestSlot>,
     /// The bus's part of `demands`, in the order of the deadlines and of the due times.
     bus_demands: [Vec<Demand>; 2],
+    /// The next second's parts of the paced demands that lag. Admission has left them airtime before every deadline.
+    overdue_steps: Vec<Demand>,
     envelope: Envelope,
     /// For each of `bus_demands`.
     conditions: [Conditions; 2],
@@ -142,17 +144,33 @@ impl CellSchedule {
             .iter()
             .filter(|_| origin_load != OriginLoad::Slack)
             .filter_map(|demand| find_pace_step(cell, demand));
-        let by_due_time = sort_by_due_time(&by_deadline.iter().copied().chain(steps).collect::<Vec<_>>());
+        let (overdue_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.is_paced && step.due_in_s == 0.0);
+        let by_due_time = sort_by_due_time(&[by_deadline.as_slice(), &steps].concat());
         if backlog_share > PACING_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
             origin_work.extend(list_costly_work(cell, &demands));
         }
         let conditions = [if origin_load == OriginLoad::Slack { rescue_conditions } else { conditions }, conditions];
         let bus_demands = [by_deadline, by_due_time];
-        Self { demands, backlog_share, origin_work, unserved_requests: Vec::new(), bus_demands, envelope, conditions }
+        Self {
+            demands,
+            backlog_share,
+            origin_work,
+            unserved_requests: Vec::new(),
+            bus_demands,
+            overdue_steps,
+            envelope,
+            conditions,
+        }
     }
 
     /// Returns the most pressing obligation, after limiting each segment to the transmissions that it can still use.
     pub fn find_obligation(&mut self, count_usable: impl Fn(Part) -> usize) -> Option<Obligation> {
+        if !self.overdue_steps.is_empty() {
+            let (steps, mut flows) = (std::mem::take(&mut self.overdue_steps), FlowMaxima::default());
+            let rate: f64 = steps.iter().map(|step| flows.raise_flow(step.flow, step.count_transmissions())).sum();
+            let transmission_count = (MAX_PACE_LAG * rate * ROUND_DURATION.as_secs_f64()).ceil() as usize;
+            return Some(Obligation { transmission_count, targets: steps.into_iter().map(|step| (step, 0)).collect() });
+        }
         for demand in self.bus_demands.iter_mut().flatten() {
             let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
             demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
@@ -182,7 +200,8 @@ impl CellSchedule {
 
 /// Returns `demands` with their due times as their deadlines.
 pub fn sort_by_due_time(demands: &[Demand]) -> Vec<Demand> {
-    let mut demands: Vec<_> = demands.iter().map(|demand| Demand { time_left_s: demand.due_in_s, ..*demand }).collect();
+    let mut demands: Vec<_> =
+        demands.iter().map(|demand| Demand { time_left_s: demand.due_in_s, is_paced: false, ..*demand }).collect();
     demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
     demands
 }
