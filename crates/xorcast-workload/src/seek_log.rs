@@ -46,7 +46,11 @@ impl SeekLog {
     pub fn list_records(&self, request_index: usize, request: &RequestRecord) -> impl Iterator<Item = SeekRecord> {
         let is_accepted = request.decided_at_s.is_some() && request.outcome != crate::Outcome::Refused;
         self.0.iter().copied().filter(move |_| is_accepted).map(move |mut seek| {
-            request.finished_at_s.into_iter().for_each(|time_s| seek.extend_buffer(time_s, f64::INFINITY));
+            if let Some(time_s) = request.finished_at_s {
+                seek.extend_buffer(time_s, f64::INFINITY);
+                // The next seek can be later than the end of the request.
+                seek.playable_at_s = seek.playable_at_s.min(time_s.max(seek.time_s));
+            }
             SeekRecord { request_index, time_s: seek.time_s, playable_at_s: seek.playable_at_s }
         })
     }
