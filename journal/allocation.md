@@ -154,3 +154,90 @@ Three copies gain nothing measurable, and cannot be rebuilt after the tolerated 
 The price refuses large clips first, so their pieces are worth less. The size exponent went from 0.8 to 1.25; 1.4 is equal within the
 noise. For `coded`, the priority exponent is fixed at 0.74 instead of searched: 0.88 lost 0.25 points in the reference venue and in `unforecast`.
 Coding 15% more or fewer clips, or storing 20% more tail copies, changed less than 0.3 points. These runs had 8 or 10 cells.
+
+## Replacing the model
+
+The sections above describe the model that this one replaced: 19 fitted constants, a search over seven numbers, and one of those
+fixed by hand. allocation-trials.jsonl has its trials; the example that measured them went with it.
+
+Figures are from `xorcast simulate --set tolerated_stall_s=0` with one planner build, on seeds from 9100, with 7 cells unless noted.
+Each is one run against the old allocation on the same files. Differences below 0.3 points are noise, and below 0.7 in `mixed`.
+
+### Where the refusals and the bytes went
+
+| Reference, by rank | Requests | Served | Points refused | Useful bytes from cache; origin; XOR; plain |
+| --- | --- | --- | --- | --- |
+| 1 to 10 | 25.5% | 100% | 0.0 | 26; 0; 70; 4 |
+| 11 to 120 | 37.8% | 99.9% | 0.0 | 5; 0; 92; 3 |
+| 121 to 250 | 16.1% | 97% | 0.4 | 2; 8; 79; 10 |
+| 251 to 600, the tail | 20.6% | 41% | 12.2 | 0; 47; 0; 52 |
+
+Of the transmissions, 21% are plain, 56% have two terms, and 22% three. In `unforecast` 42% are plain, and clips above 220 MB are 20% of
+the requests and 10.3 of the 17 refused points. A quota that is 20% larger serves 2.5 points more in the reference venue, so a point
+needs the effect of 8% more storage. Airtime was not measured by segment.
+
+### Changes to the old allocation, each alone
+
+[allocation-structures.patch](allocation-structures.patch) has the switches, and applies to commit dd7ad9a.
+
+| Change | Reference | `unforecast` |
+| --- | --- | --- |
+| The first three segments at 0.6 times the density of the others; at twice | -0.1; -0.3 | |
+| A fifth of each clip's pieces at 2.5 times the density | -0.6 | |
+| Half of the phones prefer popular clips, and half the others | -0.8 | |
+| A phone draws from 2 of 5 slices of each middle clip; 2 of 8; 3 of 12; 1 of 2 | -0.3; -0.7; -0.3; -3.6 | |
+| `n / k` rises with the fraction; falls with it; is 1.3 | -0.3; -0.1; -0.4 | -0.2 for 1.3 |
+| 1.1 tail copies; 2.6 or 3.5; the last 150 clips not stored | -0.3; -0.4; -0.1 | -0.3; -0.2 |
+| 320 coded clips instead of 250; 250 instead of 346 | -0.2 | -0.5 |
+| A flatter exponent (0.6 to 0.64), as against forecast error; a concave or convex one | -0.2; -0.1; 0.0 | -0.2 |
+| Size exponent 1.6 | | -0.5 |
+| Fill order to the power 1; 10 | | -0.2; 0.0 |
+| Highlights at 0.4 times their weight | | -0.3 |
+
+Nothing gained. Wrong guess: that slices help. By arithmetic they give three middle clips 4 to 16 times as many senders, but most
+three-term XORs include a popular clip, and those became fewer. At 1,600 Mbit/s, the goals of 89% and 82.4% are not in the allocation.
+
+### The new model
+
+The first design rejected a price per clip, because a clip's storage also benefits its partners. That effect is real, and two constants
+stand for it. Each clip now gets its own fraction, so the tiers' boundaries follow from the sizes too.
+
+| Step | Result |
+| --- | --- |
+| Solve the prices exactly, then allocate, 8 times | It oscillated: the origin's price was 0 or large. Small multiplicative steps converge in 10 rounds |
+| A gain of `(1 + 4h) ^ 0.33`, with 3 senders | 450 thin clips. Reference -2.1, `uneven` -2.0, `unforecast` -1.3 |
+| No preference for small clips | `unforecast` -2.3. With the exponent, -0.1. For `multicast` it is worth 1.3 points in `unforecast` |
+| Demand factor, slope, senders and exponent fitted to the old allocation's fractions, without simulating | Within 0.4 points at once |
+| A shorter window for short clips, instead of that exponent | -0.2 and -0.4 points |
+| Full credit for multicast; 0.4 to 0.6 of it; the credit divided by the XOR gain | `realistic` -1.0; equal; equal, but `unforecast` -1.8 |
+| No limit on the partners | It predicted that coding wins at 100 Mbit/s |
+| A linear limit (14 partners at 400 Mbit/s); the power 1.5 (7 to 8) | At 400 Mbit/s: reference +7.0 and `unforecast` +0.4; +5.7 and +2.5 |
+| A limit that ignores the burst's length | A stored workload with a burst of 3 s served 12% instead of 24% |
+| A fixed number of sufficient senders | Cells of 200 phones lost 5 points at twice the demand, and `grouped` 0.5 |
+| A lower limit on the price of airtime, to prepare an idle venue for a surge | +1 point in such a surge, but a cell of 30 phones dropped its tail and served 36% |
+| Coded clips from 5 copies on | A low rendition with 6 copies did not survive the tolerated sharer loss |
+
+The old optimizer had two faults on a slow radio. It chose whole clips in the reference venue at 400 Mbit/s, where coding now gains 5 points
+or more. In `unforecast` it chose coding, and then whole clips at the first top-up, which evicted much of the cache. A top-up now keeps the choice.
+
+### Result
+
+| Served share against the old allocation, in points (bytes) | Cells | |
+| --- | --- | --- |
+| Reference | 20 | 88.1%, -0.1 (-0.1) |
+| `unforecast` | 20 | 81.1%, +0.3 (+1.2) |
+| 3 times the demand | 20 | 49.2%, +0.6 (+0.6) |
+| `uneven` | 7 | +0.9 (+2.4) |
+| `mixed`, two seeds and two nearby settings | 7 and 8 | -1.0 to +0.8 (-2.3 to +1.4) |
+| `realistic`, two seeds | 5 and 7 | -0.5 to +0.4 |
+| Reference with low renditions | 5 | -0.4 |
+| Reference at 400 Mbit/s; at 800 | 5 | +4.9 to +5.7; -0.3 to -0.8 |
+| `unforecast` at 400 Mbit/s | 7 | +2.3 to +3.3, and 0.0 to 1.0 above `multicast` |
+| `origin`; `unicast`; `multicast`; `grouped`; `random` | 5 to 10 | +0.9; +0.1; +0.3; +0.5; +1.3 |
+
+The rows with fewer than 20 cells had earlier values of the multicast credit and the partner limit. All rows charged 0.7 times the exposure
+to a sharer loss. With that, a cell of 30 phones that holds only two copies of its catalog served 4.7 points less (60 seeds). The exposure now
+counts to the power 1.2. With 1.25 or 1.5 that cell served 0.3 less, and with 2 it served 8.5 less; with 1.5, a burst of distinct clips had 7
+acceptances instead of at least 11. The table was not measured again.
+
+The crate had 42 named numeric constants and 19 fitted fields, in 1,879 lines. It now has 41 constants and no such fields.

@@ -71,3 +71,22 @@ fill grant's signature, which is now done once per grant.
   passes. A stalled pass now repeats its pieces.
 - Phones that refuse to store evicted pieces for highlights that they never received. Eviction now waits until the space is
   needed. Its gain was not measured alone.
+
+## With the priced schedule
+
+`unforecast`, one cell, seed 9111, `--warm-up-s 1800 --first-half-s 1800`, `tolerated_stall_s=0`. Bytes are converted to full scale.
+
+| | `simulate` | `run` |
+| --- | --- | --- |
+| `coded` at scale 50: served; coded share | 83.2%; 70.4% | 83.7%; 70.9% |
+| `multicast` at scale 100: served | 76.3% | 75.5% |
+| Origin egress before time 0, `coded` | 16.5 GB | 16.7 GB |
+| Copies for the highlights of 59, 105 and 274 MB, with signatures | 1.68; 1.61; 1.58 | 1.69; 1.62; 1.60 |
+| A sharer sends: mean; maximum | 127 MB; 202 MB | |
+| A storing phone receives: mean; maximum | 393 MB; 1.74 GB | |
+
+The simulated highlights took 8 to 21 s. The host's load average was up to 700 on 32 cores during the real ones: one publication came 14 s
+late, and origin traffic for the 274 MB highlight lasted 42 s. Two highlights that are published 4 s apart took 25 and 35 s in the simulator.
+
+With low renditions (seed 9113, scale 100, load averages of 130 to 240), one real cell served 31.7% against 31.5% simulated at 400 Mbit/s, but
+70.9% against 80.0% in the reference venue. At three times the demand it had 523 late requests. These runs need a quiet host.

@@ -122,13 +122,6 @@ pub struct AllocationUpdate {
     pub(crate) is_top_up: bool,
 }
 
-impl AllocationUpdate {
-    /// Overrides the optimizer, to simulate another allocation.
-    pub fn replace_allocation(&mut self, allocation: Allocation) {
-        self.allocation = allocation;
-    }
-}
-
 /// The default, revision 0, stands for the file with which every node starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredConfig {

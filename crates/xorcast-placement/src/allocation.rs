@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Layout, Rendition, VenueParameters};
 
 use crate::low_rendition::allocate_low_renditions;
+use crate::optimizer::Optimizer;
 use crate::revision::{DownloadLedger, Revision};
-use crate::{AllocationPolicy, RankedCatalog, optimize_policy};
 
 /// [`ClipAllocation::millipiece_count`] of one piece.
 pub const MILLIPIECES_PER_PIECE: u32 = 1000;
@@ -79,9 +79,9 @@ pub fn allocate_storage(
     clips: &[ClipForecast],
     previous: Option<&Allocation>,
 ) -> Allocation {
-    let (policy, optimum) = find_optimum(parameters, clips);
+    let optimum = find_optimum(parameters, clips, |optimizer| optimizer.find_best_allocation());
     match previous {
-        Some(previous) => Revision::new(parameters, policy, optimum, previous).revise_between_matches(),
+        Some(previous) => Revision::new(parameters, optimum, previous).revise_between_matches(),
         None => optimum,
     }
 }
@@ -92,16 +92,24 @@ pub fn allocate_storage(
 /// placed piece once, so a new layout has at most [`MAX_TOP_UP_EXPANSION`](crate::MAX_TOP_UP_EXPANSION) times `k`.
 /// The `origin` scheme has no radio, and downloads for at most [`TOP_UP_DURATION_S`](crate::TOP_UP_DURATION_S).
 pub fn allocate_top_up(parameters: &VenueParameters, clips: &[ClipForecast], previous: &Allocation) -> Allocation {
-    let (policy, optimum) = find_optimum(parameters, clips);
-    Revision::new(parameters, policy, optimum, previous).revise_during_match()
+    // A change between coded and whole clips would evict most of a cache, which a top-up cannot refill.
+    let optimum = find_optimum(parameters, clips, |optimizer| match previous.clips.len() {
+        0 => optimizer.find_best_allocation(),
+        _ => optimizer.find_similar_allocation(previous),
+    });
+    Revision::new(parameters, optimum, previous).revise_during_match()
 }
 
-fn find_optimum(parameters: &VenueParameters, clips: &[ClipForecast]) -> (AllocationPolicy, Allocation) {
-    let (low_renditions, low_bytes) = allocate_low_renditions(parameters, clips);
+fn find_optimum(
+    parameters: &VenueParameters,
+    clips: &[ClipForecast],
+    find_allocation: impl Fn(Optimizer) -> Allocation,
+) -> Allocation {
+    let (originals, low_renditions): (Vec<_>, Vec<_>) =
+        clips.iter().partition(|clip| clip.rendition == Rendition::Original);
+    let (low_renditions, low_bytes) = allocate_low_renditions(parameters, &low_renditions);
     let typical_quota_bytes = parameters.typical_quota_bytes.saturating_sub(low_bytes);
-    let (remaining, catalog) =
-        (VenueParameters { typical_quota_bytes, ..parameters.clone() }, RankedCatalog::new(clips));
-    let policy = optimize_policy(&remaining, &catalog);
-    let Allocation { prefers_whole_clips, clips, .. } = policy.build_allocation(&remaining, &catalog);
-    (policy, Allocation::new(parameters, prefers_whole_clips, [clips, low_renditions].concat()))
+    let Allocation { prefers_whole_clips, clips, .. } =
+        find_allocation(Optimizer::new(&VenueParameters { typical_quota_bytes, ..parameters.clone() }, &originals));
+    Allocation::new(parameters, prefers_whole_clips, [clips, low_renditions].concat())
 }

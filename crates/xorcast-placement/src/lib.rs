@@ -9,10 +9,6 @@
 
 mod allocation;
 mod assignment;
-mod calibration;
-mod capacity_limit;
-mod catalog;
-mod coding_gain;
 mod complete;
 mod coverage;
 mod low_rendition;
@@ -20,17 +16,12 @@ mod model;
 mod optimizer;
 mod permutation;
 mod piece_list;
-mod policy;
 mod revision;
+mod storage;
 
 pub use allocation::*;
 pub use assignment::*;
-pub use calibration::Calibration;
-pub use catalog::RankedCatalog;
 pub use complete::*;
 pub use coverage::*;
-pub use model::*;
-pub use optimizer::optimize_policy;
 pub use piece_list::list_pieces;
-pub use policy::AllocationPolicy;
 pub use revision::{MAX_TOP_UP_EXPANSION, TOP_UP_DURATION_S};

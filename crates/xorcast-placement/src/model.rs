@@ -1,231 +1,195 @@
-//! A fluid model of one cell's burst, which ranks allocation policies in microseconds.
+//! What a request costs in one cell's burst, and how likely admission is to accept it.
 //!
-//! Requests for each class of clips arrive as a continuous flow. Origin shortfalls block some of them. The rest share
-//! the airtime, cheap ones first, at a cost that falls with the number of other accepted requests. The constants are
-//! fitted to the simulator (journal/allocation.md). The model's figures select a policy, and are never reported.
+//! A request uses three resources: airtime, the origin for the pieces that no sharer holds, and the origin after the
+//! tolerated sharer loss. Each has the price at which the accepted requests fit it. The constants are fitted to the
+//! simulator (journal/allocation.md). The model's figures select an allocation, and are never reported.
 
 use xorcast_admission::Envelope;
 use xorcast_admission::time_budget::get_usable_time_s;
-use xorcast_proto::timing::FINAL_FETCH_MARGIN;
-use xorcast_proto::{Scheme, VenueParameters, to_bytes_per_second};
+use xorcast_proto::{Scheme, SubsetFamily, VenueParameters, to_bytes_per_second};
 
-use crate::Calibration;
-use crate::capacity_limit::{CapacityLimit, Load};
-use crate::catalog::{ClipClass, RankedCatalog};
-use crate::coding_gain::CodingGainModel;
 use crate::coverage::estimate_missing_share;
-use crate::policy::{AllocationPolicy, ClassStorage, get_surviving_share, uses_xor};
+use crate::storage::{ClipStorage, get_surviving_share};
 
-/// Share of the origin's cap that carries symbols.
-const ORIGIN_PAYLOAD_SHARE: f64 = 0.95;
-
-/// Acceptance and coding gain depend on each other. They converge in this many steps.
-const FIXED_POINT_STEP_COUNT: usize = 4;
+/// Share of the bus's goodput and the origin's cap that carries useful pieces during a burst.
+const AIRTIME_EFFICIENCY: f64 = 0.88;
+/// A transmission has `sqrt(1 + XOR_GAIN_SLOPE * h)` receivers if the partners cache `h` copies of the clip.
+const XOR_GAIN_SLOPE: f64 = 1.6;
+/// In a group of `g` phones, a piece on fewer than this factor times `sqrt(g)` senders has proportionally fewer XORs.
+const SUFFICIENT_SENDER_FACTOR: f64 = 0.158;
+/// A bus that carries `x` clips in one window has at most this factor times `x ^ 1.5` partners open in a long burst.
+/// Playback takes more of a slow bus. Admission counts on few XORs, so their airtime serves only later arrivals.
+const PARTNER_LIMIT_FACTOR: f64 = 0.86;
+/// Share of a clip's other concurrent requesters that a transmission also serves. Few XORs reach two of them.
+const MULTICAST_EFFICIENCY: f64 = 0.6;
 /// Few phones can send an XOR, so the sender changes this often per XOR.
 const TURNAROUNDS_PER_XOR: f64 = 0.4;
+/// The share of a clip that a sharer loss would leave to the origin counts to this power, because a small one ends early.
+const EXPOSURE_EXPONENT: f64 = 1.2;
+/// The price at which half of a resource is used, because arrivals are uneven. It keeps every price positive.
+const HALF_LOAD_PRICE: f64 = 0.05;
 
-/// What happens in a burst, which can differ from the forecast.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct BurstConditions {
-    /// Requests as a multiple of the forecast.
-    pub demand_factor: f64,
-    /// Share of roles that do not transmit.
-    pub refusal_share: f64,
-    /// Popularity is proportional to this power of the forecast. Error exaggerates the differences in a forecast, so
-    /// the exponent of an inexact one is below 1.
-    pub popularity_exponent: f64,
+/// One value each for airtime, the origin, and the origin after the tolerated sharer loss.
+type PerResource = [f64; 3];
+
+/// The forecast for one clip in one cell.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClipDemand {
+    pub request_count: f64,
+    pub piece_count: f64,
 }
 
-/// The requests for one class of clips.
-struct Flow {
-    request_count: f64,
-    /// Pieces that a requester lacks.
-    deficit: f64,
-    shortfall: f64,
-    shortfall_after_loss: f64,
-    /// Share of the delivery during which `shortfall_after_loss` falls to 0.
-    exposed_share: f64,
-    /// Share of the requests that find no offered copy.
-    unoffered_share: f64,
+/// The effect of all other requests on one request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CellLoad {
+    /// For a clip of the mean requested size.
+    prices: PerResource,
+    /// Concurrent requests for coded clips.
+    partner_count: f64,
 }
 
-/// One cell of a venue. Rates are in pieces per second.
-#[derive(Clone, Debug)]
-pub struct CellModel<'a> {
+impl CellLoad {
+    /// Returns the accepted share of the requests of mean size that need plain transmissions, and no origin.
+    pub(crate) fn estimate_plain_acceptance(self) -> f64 {
+        estimate_acceptance(self.prices[0])
+    }
+}
+
+/// What a request needs for each of its clip's source pieces.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PieceCost {
+    amounts: PerResource,
+    /// Receivers per transmission, without the clip's other requesters.
+    xor_gain: f64,
+}
+
+/// One cell of a venue.
+pub(crate) struct CellModel<'a> {
     parameters: &'a VenueParameters,
-    catalog: &'a RankedCatalog,
-    calibration: Calibration,
-    window_s: f64,
-    bus_rate: f64,
-    origin_rate: f64,
-    /// Share of the origin that is not reserved for outages.
-    pool_share: f64,
+    request_count: f64,
+    /// The mean size of a requested clip.
+    mean_piece_count: f64,
+    /// What one burst can use, in clips of that size.
+    capacities: PerResource,
+    /// Share of the burst's requests that are open at one time.
+    concurrent_share: f64,
+    max_partner_count: f64,
+    /// The airtime of an XOR over that of a plain transmission.
+    xor_airtime: f64,
 }
 
 impl<'a> CellModel<'a> {
-    pub fn new(parameters: &'a VenueParameters, catalog: &'a RankedCatalog, calibration: Calibration) -> Self {
+    pub(crate) fn new(parameters: &'a VenueParameters, demands: &[ClipDemand]) -> Self {
         let is_peering = parameters.scheme != Scheme::Origin;
-        let time_left_s = (parameters.deadline_s - FINAL_FETCH_MARGIN.as_secs_f64()).max(3.0);
-        let window_s = get_usable_time_s(time_left_s);
         let envelope = Envelope::new(parameters, is_peering);
         let goodput_mbit_s = if is_peering { parameters.bus_mbit_s * (1.0 - parameters.bus_loss) } else { 0.0 };
+        let bus_rate = to_bytes_per_second(goodput_mbit_s) / parameters.geometry.piece_bytes() as f64;
+        let origin_rate = envelope.origin_share_rate;
+        let rates = [
+            AIRTIME_EFFICIENCY * (bus_rate + origin_rate),
+            origin_rate * envelope.estimate_unreserved_share(),
+            origin_rate,
+        ];
+        let window_s = get_usable_time_s(parameters.deadline_s).max(1.0);
+        let duration_s = parameters.forecast_burst_s + window_s;
+        let concurrent_share = window_s / duration_s;
+        let request_count: f64 = demands.iter().map(|demand| demand.request_count).sum();
+        let mean_piece_count =
+            demands.iter().map(|demand| demand.request_count * demand.piece_count).sum::<f64>() / request_count;
         Self {
             parameters,
-            catalog,
-            calibration,
-            window_s,
-            bus_rate: calibration.bus_efficiency * to_bytes_per_second(goodput_mbit_s)
-                / parameters.geometry.piece_bytes() as f64,
-            origin_rate: ORIGIN_PAYLOAD_SHARE * envelope.origin_share_rate,
-            pool_share: envelope.estimate_unreserved_share(),
-        }
-    }
-
-    /// Returns the served share of `policy` under each of `conditions`.
-    pub fn estimate_served_shares<const N: usize>(
-        &self,
-        policy: &AllocationPolicy,
-        conditions: [BurstConditions; N],
-    ) -> [f64; N] {
-        let classes = self.catalog.list_classes(policy.get_rank_limits());
-        let storage = policy.divide_storage(self.parameters, &classes);
-        conditions.map(|conditions| self.estimate_served_share(&classes, &storage, conditions))
-    }
-
-    fn estimate_served_share(
-        &self,
-        classes: &[ClipClass],
-        storage: &[ClassStorage],
-        conditions: BurstConditions,
-    ) -> f64 {
-        let (parameters, calibration) = (self.parameters, &self.calibration);
-        let phone_count = f64::from(parameters.phones_per_cell);
-        let request_count = (phone_count * parameters.forecast_request_share * conditions.demand_factor).max(1.0);
-        let get_weight = |class: &ClipClass| {
-            let clip_count = class.ranks.len() as f64;
-            clip_count * (class.request_share / clip_count).powf(conditions.popularity_exponent)
-        };
-        let count_per_weight = request_count / classes.iter().map(get_weight).sum::<f64>();
-        let build_flow = |(class, storage)| {
-            self.build_flow(class, storage, count_per_weight * get_weight(class), conditions.refusal_share)
-        };
-        let flows: Vec<_> = classes.iter().zip(storage).map(build_flow).collect();
-
-        // Two requests of a burst overlap if they are less than one window apart.
-        let window_share = (self.window_s / parameters.forecast_burst_s).min(1.0);
-        let concurrent_share = window_share * (1.0 - window_share / 2.0);
-        let multicast_efficiency =
-            if parameters.scheme == Scheme::Unicast { 0.0 } else { calibration.multicast_efficiency };
-        let coding = uses_xor(parameters.scheme).then(|| {
-            CodingGainModel::new(
-                classes,
-                storage,
-                phone_count,
-                calibration.sender_efficiency * (1.0 - conditions.refusal_share),
-            )
-        });
-        let xor_airtime = 1.0 + TURNAROUNDS_PER_XOR * parameters.bus_turnaround_us * 1e-6 * self.bus_rate;
-        let mut accepted_counts: Vec<_> = flows.iter().map(|flow| flow.request_count).collect();
-        let mut acceptances = [(); 3].map(|()| vec![1.0; flows.len()]);
-        for _ in 0..FIXED_POINT_STEP_COUNT {
-            let concurrent_counts: Vec<_> = accepted_counts.iter().map(|count| count * concurrent_share).collect();
-            let coding_gains = coding.as_ref().map(|coding| coding.estimate_gains(&concurrent_counts, calibration));
-            let estimate_airtime = |index: usize| {
-                let multicast_gain =
-                    multicast_efficiency * concurrent_counts[index] / classes[index].ranks.len() as f64;
-                let order = calibration.gain_norm_order;
-                let add_coding_gain = |gains: &Vec<f64>| {
-                    let coding_gain = ((1.0 + gains[index]) / xor_airtime - 1.0).max(0.0);
-                    (multicast_gain.powf(order) + coding_gain.powf(order)).powf(order.recip())
-                };
-                flows[index].deficit / (1.0 + coding_gains.as_ref().map_or(multicast_gain, add_coding_gain))
-            };
-            accepted_counts =
-                self.admit_flows(&mut acceptances, &flows, &(0..flows.len()).map(estimate_airtime).collect::<Vec<_>>());
-        }
-        accepted_counts.iter().sum::<f64>() / request_count
-    }
-
-    fn build_flow(&self, class: &ClipClass, storage: &ClassStorage, request_count: f64, refusal_share: f64) -> Flow {
-        let parameters = self.parameters;
-        let deficit = class.source_piece_count * (1.0 - storage.fraction);
-        let estimate_supply = |refusal_share| {
-            let (stored_share, phone_count) = (storage.fraction / storage.expansion, parameters.phones_per_cell.into());
-            let missing_share = estimate_missing_share(storage.family, stored_share, phone_count, refusal_share);
-            class.source_piece_count * storage.expansion * (1.0 - missing_share)
-        };
-        let surviving_share = get_surviving_share(parameters);
-        let (supply, supply_after_loss) =
-            (estimate_supply(refusal_share), estimate_supply(refusal_share.max(1.0 - surviving_share)));
-        let [shortfall, shortfall_after_loss] =
-            [supply, supply_after_loss].map(|supply| (class.source_piece_count - supply).clamp(0.0, deficit));
-        let lost_share = 1.0 - supply_after_loss / supply.max(1e-9);
-        Flow {
             request_count,
-            deficit,
-            shortfall,
-            shortfall_after_loss,
-            unoffered_share: 1.0 / (1.0 + self.calibration.offer_efficiency * request_count / class.ranks.len() as f64),
-            exposed_share: (shortfall_after_loss / (lost_share * deficit).max(1e-9)).min(1.0),
+            mean_piece_count,
+            capacities: rates.map(|rate| rate * duration_s / mean_piece_count),
+            concurrent_share,
+            max_partner_count: PARTNER_LIMIT_FACTOR
+                * (bus_rate * window_s / mean_piece_count).powf(1.5)
+                * (1.0 - concurrent_share).powi(2),
+            xor_airtime: 1.0 + TURNAROUNDS_PER_XOR * parameters.bus_turnaround_us * 1e-6 * bus_rate,
         }
     }
 
-    /// Updates each limit's `acceptances` for what the other limits accept. Returns the accepted requests of each flow.
-    fn admit_flows(&self, acceptances: &mut [Vec<f64>; 3], flows: &[Flow], airtimes: &[f64]) -> Vec<f64> {
-        let calibration = &self.calibration;
-        let duration_s = self.parameters.forecast_burst_s + calibration.drain_share * self.window_s;
-        let build_limit = |backlog_rate: f64, work_rate: f64, sharpness| CapacityLimit {
-            max_backlog: backlog_rate * self.window_s,
-            max_work: work_rate * duration_s,
-            sharpness,
-        };
-        let airtime_rate = self.bus_rate + calibration.origin_efficiency * self.origin_rate;
-        let limits = [
-            build_limit(self.bus_rate.max(self.origin_rate), airtime_rate, calibration.bus_sharpness),
-            build_limit(
-                self.origin_rate,
-                calibration.shortfall_factor * self.pool_share * self.origin_rate,
-                calibration.origin_sharpness,
-            ),
-            build_limit(
-                self.origin_rate,
-                calibration.sharer_loss_factor * self.origin_rate,
-                calibration.origin_sharpness,
-            ),
-        ];
-        let miss_count: f64 = flows.iter().filter(|flow| flow.deficit > 0.0).map(|flow| flow.request_count).sum();
-        let total_airtime: f64 = flows.iter().zip(airtimes).map(|(flow, airtime)| flow.request_count * airtime).sum();
-        let mean_airtime = (total_airtime / miss_count).max(1e-9);
-        // A lightly loaded bus delivers in a small part of the window.
-        let delay_share = (total_airtime / limits[0].max_work.max(1e-9)).powi(2).tanh();
-        for (limit_index, limit) in limits.into_iter().enumerate() {
-            let build_load = |(index, flow): (usize, &Flow)| {
-                let (reserved_amount, work, relative_odds) = match limit_index {
-                    0 => {
-                        let price_odds = (airtimes[index] / mean_airtime).powf(calibration.pricing_exponent);
-                        (
-                            flow.deficit,
-                            airtimes[index],
-                            price_odds + calibration.base_refusal_odds * flow.deficit / mean_airtime,
-                        )
-                    }
-                    1 => (flow.shortfall, flow.shortfall * flow.unoffered_share, flow.shortfall * flow.unoffered_share),
-                    _ => (
-                        flow.shortfall_after_loss,
-                        (flow.shortfall_after_loss - flow.shortfall) * flow.exposed_share * delay_share
-                            + calibration.shortfall_exposure * flow.shortfall,
-                        flow.shortfall_after_loss,
-                    ),
-                };
-                let other_acceptance =
-                    acceptances[(limit_index + 1) % 3][index] * acceptances[(limit_index + 2) % 3][index];
-                Load { request_count: flow.request_count * other_acceptance, reserved_amount, work, relative_odds }
-            };
-            acceptances[limit_index] = limit.estimate_acceptance(flows.iter().enumerate().map(build_load));
-        }
-        let count_accepted = |(index, flow): (usize, &Flow)| {
-            acceptances.iter().fold(flow.request_count, |count, shares| count * shares[index])
-        };
-        flows.iter().enumerate().map(count_accepted).collect()
+    /// Returns a start for [`Self::update_load`].
+    pub(crate) fn build_initial_load(&self) -> CellLoad {
+        CellLoad { prices: [1.0; 3], partner_count: self.request_count * self.concurrent_share }
     }
+
+    pub(crate) fn estimate_piece_cost(&self, storage: ClipStorage, load: CellLoad) -> PieceCost {
+        let ClipStorage { fraction, expansion, family, is_coded } = storage;
+        let (phone_count, deficit) = (f64::from(self.parameters.phones_per_cell.max(1)), 1.0 - fraction);
+        if self.parameters.scheme == Scheme::Origin {
+            return PieceCost { amounts: [deficit, 0.0, 0.0], xor_gain: 1.0 };
+        }
+        let estimate_shortfall = |sharing_share: f64| {
+            let missing_share = estimate_missing_share(family, fraction / expansion, phone_count, 1.0 - sharing_share);
+            (1.0 - expansion * (1.0 - missing_share)).clamp(0.0, deficit)
+        };
+        let sharing_share = 1.0 - self.parameters.forecast_refusal_share;
+        let [shortfall, exposure] = [sharing_share, get_surviving_share(self.parameters)].map(estimate_shortfall);
+
+        let group_size =
+            if let SubsetFamily::Grouped { group_size } = family { group_size.into() } else { phone_count };
+        let sender_count = (fraction / expansion * group_size - 1.0).max(0.0) * sharing_share;
+        // A group has fewer partners, but they share more senders.
+        let partner_count = if is_coded { load.partner_count * (group_size / phone_count).sqrt() } else { 0.0 };
+        let cached_copy_count =
+            partner_count * fraction * (sender_count / (SUFFICIENT_SENDER_FACTOR * group_size.sqrt())).min(1.0);
+        let xor_gain = (1.0 + XOR_GAIN_SLOPE * cached_copy_count).sqrt() / self.xor_airtime;
+        PieceCost { amounts: [deficit, shortfall, exposure.powf(EXPOSURE_EXPONENT)], xor_gain: xor_gain.max(1.0) }
+    }
+
+    /// Returns what one request uses of each resource, in clips of the mean size.
+    fn estimate_usage(&self, demand: ClipDemand, cost: PieceCost) -> PerResource {
+        let is_multicast = !matches!(self.parameters.scheme, Scheme::Origin | Scheme::Unicast);
+        let efficiency = if is_multicast { MULTICAST_EFFICIENCY } else { 0.0 };
+        let overlap_count = efficiency * demand.request_count * self.concurrent_share;
+        let receiver_counts = [cost.xor_gain, 1.0, 1.0].map(|count| count + overlap_count);
+        let relative_size = demand.piece_count / self.mean_piece_count;
+        std::array::from_fn(|resource| relative_size * cost.amounts[resource] / receiver_counts[resource])
+    }
+
+    /// Returns the clip's accepted requests, less those that their resources could have served instead.
+    pub(crate) fn estimate_surplus(&self, demand: ClipDemand, cost: PieceCost, load: CellLoad) -> f64 {
+        let price = sum_prices(self.estimate_usage(demand, cost), load.prices);
+        demand.request_count * (1.0 - price / get_smooth_maximum(price))
+    }
+
+    /// Moves `load` towards the one that results if each clip has its element of `costs`, and returns the accepted share
+    /// of the requests. Each price is multiplied by its resource's utilization to the power `step_size`.
+    pub(crate) fn update_load(
+        &self,
+        demands: &[ClipDemand],
+        costs: &[PieceCost],
+        load: &mut CellLoad,
+        step_size: f64,
+    ) -> f64 {
+        let (mut used_amounts, mut accepted_count, mut coded_count) = ([0.0; 3], 0.0, 0.0);
+        for (&demand, &cost) in demands.iter().zip(costs) {
+            let usage = self.estimate_usage(demand, cost);
+            let count = demand.request_count * estimate_acceptance(sum_prices(usage, load.prices));
+            used_amounts.iter_mut().zip(usage).for_each(|(used_amount, amount)| *used_amount += count * amount);
+            accepted_count += count;
+            coded_count += count * f64::from(cost.xor_gain > 1.0);
+        }
+        for ((price, used_amount), capacity) in load.prices.iter_mut().zip(used_amounts).zip(self.capacities) {
+            let usable_amount = capacity * *price / (*price + HALF_LOAD_PRICE);
+            *price *= (used_amount / usable_amount.max(f64::MIN_POSITIVE)).clamp(0.5, 2.0).powf(step_size);
+        }
+        load.partner_count = (coded_count * self.concurrent_share).min(self.max_partner_count);
+        accepted_count / self.request_count
+    }
+}
+
+fn sum_prices(usage: PerResource, prices: PerResource) -> f64 {
+    usage.iter().zip(prices).map(|(amount, price)| amount * price).sum()
+}
+
+/// Returns the 4-norm of 1 and `price`. A request above a price of 1 is refused, but real prices vary over a burst.
+fn get_smooth_maximum(price: f64) -> f64 {
+    (1.0 + price.powi(4)).sqrt().sqrt()
+}
+
+/// Returns the accepted share of the requests with `price`, which is the rate at which their surplus falls with it.
+fn estimate_acceptance(price: f64) -> f64 {
+    get_smooth_maximum(price).powi(-5)
 }

@@ -1,197 +1,222 @@
-//! Searches for the allocation policy that serves the most requests in the model.
+//! Divides the quota among the clips.
+//!
+//! At given prices, a clip's surplus depends only on its own storage, so the increases with the most surplus per piece
+//! get the quota. The result changes the prices, and rounds with a falling step size let the two converge.
 
-use xorcast_proto::{Scheme, VenueParameters};
+use xorcast_proto::{Scheme, SubsetFamily, VenueParameters};
 
-use crate::policy::{MAX_CODE_EXPANSION, get_surviving_share, uses_xor};
-use crate::{AllocationPolicy, BurstConditions, Calibration, CellModel, RankedCatalog};
+use crate::model::{CellLoad, CellModel, ClipDemand};
+use crate::storage::{ClipStorage, count_quota_pieces, count_spread_copies, select_coded_family};
+use crate::{Allocation, ClipForecast};
 
-/// A burst that the objective includes.
-struct ObjectiveTerm {
-    weight: f64,
-    /// Sharers as a share of the forecast. Absent phones and partial fills reduce them as refusals do.
-    sharer_factor: f64,
-    demand_factor: f64,
-    popularity_exponent: f64,
-}
-
-/// A burst near the forecast; one with more refusals and an inexact forecast; a surge, which also ranks the policies
-/// that serve the whole forecast; and a quiet burst, which keeps the tail servable.
-const OBJECTIVE_TERMS: [ObjectiveTerm; 4] = [
-    ObjectiveTerm { weight: 0.5, sharer_factor: 0.85, demand_factor: 1.0, popularity_exponent: 1.0 },
-    ObjectiveTerm { weight: 0.2, sharer_factor: 0.6, demand_factor: 1.0, popularity_exponent: 0.7 },
-    ObjectiveTerm { weight: 0.1, sharer_factor: 1.0, demand_factor: 2.0, popularity_exponent: 1.0 },
-    ObjectiveTerm { weight: 0.2, sharer_factor: 0.85, demand_factor: 0.25, popularity_exponent: 1.0 },
-];
-
-/// Coded clips must remove this share of the refusals of the best policy without them, to allow for model error.
-const CODING_MARGIN: f64 = 0.07;
-/// The forecast sharers of a cell hold at least this many times `k` pieces of every clip, unless that costs more than
-/// `MAX_COVERAGE_COST` of the served share. A quiet cell then needs no origin.
+/// The allocation expects this multiple of the forecast requests, because real bursts have a peak.
+const DEMAND_FACTOR: f64 = 1.25;
+/// A clip's surplus is divided by this power of its size. A small clip has less time to meet partners, and its
+/// requesters have fewer pieces to exchange.
+const SIZE_EXPONENT: f64 = 0.45;
+/// Coded clips must remove this share of the refusals of the best allocation without them, to allow for model error.
+const CODING_MARGIN: f64 = 0.015;
+/// If whole clips make this share of the requests cache hits, the margin applies to all misses instead of the refusals.
+/// A hit also survives a crowd that fills the bus.
+const SUFFICIENT_HIT_SHARE: f64 = 0.75;
+/// The forecast sharers of a cell hold this many times `k` pieces of every clip, so that a quiet cell needs no origin.
+/// That may cost `MAX_COVERAGE_COST` of the served share, times the accepted share of the requests that it would help.
 const COVERAGE_FACTOR: f64 = 1.2;
-const MAX_COVERAGE_COST: f64 = 0.006;
-/// Measured in the simulator. For [`Scheme::Coded`], the model prefers a flatter allocation, which serves fewer
-/// (journal/allocation.md). The other schemes search their exponent.
-const CODED_PRIORITY_EXPONENT: f64 = 0.74;
-const MIN_CODE_EXPANSION: f64 = 1.2;
+const MAX_COVERAGE_COST: f64 = 0.06;
+/// Lower limit on a weight as a share of the highest. A clip with a forecast of 0 can still be requested.
+const MIN_RELATIVE_WEIGHT: f64 = 1e-9;
+/// The ratio between consecutive fractions that a clip can get.
+const LEVEL_RATIO: f64 = 1.1;
+const ROUND_COUNT: u32 = 24;
 
-/// The search multiplies each coordinate by these factors in turn.
-const STEP_FACTORS: [f64; 3] = [1.6, 1.25, 1.08];
-const MAX_SWEEPS_PER_STEP: usize = 8;
-
-/// Returns the best policy that the search finds for `parameters.scheme`.
-pub fn optimize_policy(parameters: &VenueParameters, catalog: &RankedCatalog) -> AllocationPolicy {
-    let clip_count = catalog.clips.len();
-    let covering_copy_count = COVERAGE_FACTOR / (1.0 - parameters.forecast_refusal_share).max(0.1);
-    let whole_only = AllocationPolicy {
-        whole_rank_limit: 0,
-        coded_rank_limit: 0,
-        tail_start_rank: 0,
-        priority_exponent: if parameters.scheme == Scheme::Coded { CODED_PRIORITY_EXPONENT } else { 0.65 },
-        code_expansion: MIN_CODE_EXPANSION,
-        tail_copies_per_cell: covering_copy_count,
-        copies_per_cell: 2.0 * covering_copy_count,
-    };
-    if parameters.scheme == Scheme::Origin || clip_count == 0 {
-        return whole_only;
-    }
-    // The alternative to coded clips is exactly the policy of `multicast`.
-    let scheme = if matches!(parameters.scheme, Scheme::Grouped | Scheme::Coded) {
-        Scheme::Multicast
-    } else {
-        parameters.scheme
-    };
-    let uncoded_parameters = VenueParameters { scheme, ..parameters.clone() };
-    let (uncoded_score, uncoded) = PolicySearch::new(&uncoded_parameters, catalog).find_best_policy(
-        [clip_count, clip_count / 3, clip_count / 20]
-            .map(|tail_start_rank| AllocationPolicy { tail_start_rank, ..whole_only }),
-    );
-    if !uses_xor(parameters.scheme) {
-        return uncoded;
-    }
-    let (coded_score, coded) = PolicySearch::new(parameters, catalog).find_best_policy(
-        [2, 10].map(|divisor| AllocationPolicy { coded_rank_limit: clip_count.div_ceil(divisor), ..uncoded }),
-    );
-    if coded_score > uncoded_score + CODING_MARGIN * (1.0 - uncoded_score) { coded } else { uncoded }
+struct Solution {
+    coded_family: Option<SubsetFamily>,
+    /// Parallel to the clips.
+    storage: Vec<ClipStorage>,
+    load: CellLoad,
+    served_share: f64,
 }
 
-struct PolicySearch<'a> {
+/// An increase of one clip's fraction.
+struct Step {
+    clip_index: usize,
+    start_fraction: f64,
+    end_fraction: f64,
+    priority: f64,
+}
+
+pub(crate) struct Optimizer<'a> {
+    parameters: &'a VenueParameters,
+    clips: &'a [ClipForecast],
+    /// Parallel to `clips`.
+    demands: Vec<ClipDemand>,
     model: CellModel<'a>,
-    conditions: [BurstConditions; OBJECTIVE_TERMS.len()],
-    clip_count: usize,
-    /// More copies than a sharer loss needs would code the spread tier too, which is a poor local optimum.
-    max_copy_count: f64,
-    is_exponent_fixed: bool,
+    quota_piece_count: f64,
+    catalog_piece_count: f64,
+    coded_family: Option<SubsetFamily>,
 }
 
-impl<'a> PolicySearch<'a> {
-    fn new(parameters: &'a VenueParameters, catalog: &'a RankedCatalog) -> Self {
-        let conditions = OBJECTIVE_TERMS.map(|term| BurstConditions {
-            demand_factor: term.demand_factor,
-            refusal_share: 1.0 - term.sharer_factor * (1.0 - parameters.forecast_refusal_share),
-            popularity_exponent: term.popularity_exponent,
-        });
-        // Without an erasure code, a cell needs every piece instead of any `k`.
-        let surviving_copy_count = if parameters.scheme == Scheme::Random { 4.0 } else { 1.2 };
-        let max_copy_count = (surviving_copy_count / get_surviving_share(parameters)).max(MAX_CODE_EXPANSION);
+impl<'a> Optimizer<'a> {
+    pub(crate) fn new(parameters: &'a VenueParameters, clips: &'a [ClipForecast]) -> Self {
+        let demands = list_demands(parameters, clips);
+        let quota_piece_count = count_quota_pieces(parameters, clips.len()) as f64;
+        let catalog_piece_count = demands.iter().map(|demand| demand.piece_count).sum();
         Self {
-            model: CellModel::new(parameters, catalog, Calibration::FITTED),
-            conditions,
-            clip_count: catalog.clips.len(),
-            max_copy_count,
-            is_exponent_fixed: parameters.scheme == Scheme::Coded,
+            parameters,
+            clips,
+            model: CellModel::new(parameters, &demands),
+            demands,
+            quota_piece_count,
+            catalog_piece_count,
+            coded_family: select_coded_family(parameters, quota_piece_count / catalog_piece_count),
         }
     }
 
-    fn score_policy(&self, policy: &AllocationPolicy) -> f64 {
-        let served_shares = self.model.estimate_served_shares(policy, self.conditions);
-        served_shares.iter().zip(OBJECTIVE_TERMS).map(|(share, term)| share * term.weight).sum()
+    /// Returns the allocation that serves the most requests in the model. Without coded clips, it is that of `multicast`.
+    pub(crate) fn find_best_allocation(&self) -> Allocation {
+        let uncoded = self.find_covering_solution(None);
+        let hit_share = self.estimate_hit_share(&uncoded);
+        let certain_share = if hit_share < SUFFICIENT_HIT_SHARE { uncoded.served_share } else { hit_share };
+        let min_coded_share = uncoded.served_share + CODING_MARGIN * (1.0 - certain_share);
+        let coded = self.coded_family.map(|family| self.find_covering_solution(Some(family)));
+        self.build_allocation(coded.filter(|coded| coded.served_share > min_coded_share).unwrap_or(uncoded))
     }
 
-    fn find_best_policy<const N: usize>(&self, starts: [AllocationPolicy; N]) -> (f64, AllocationPolicy) {
-        let results = starts.into_iter().map(|start| self.find_local_optimum(start));
-        results.reduce(|best, result| if result.0 > best.0 { result } else { best }).expect("`starts` is not empty")
+    /// Like [`Self::find_best_allocation`], but the result has coded clips if and only if `previous` has.
+    pub(crate) fn find_similar_allocation(&self, previous: &Allocation) -> Allocation {
+        self.build_allocation(self.find_covering_solution(self.coded_family.filter(|_| !previous.prefers_whole_clips)))
     }
 
-    /// Coordinate ascent with shrinking multiplicative steps. It keeps the tail copies of `start` if they cost little.
-    fn find_local_optimum(&self, start: AllocationPolicy) -> (f64, AllocationPolicy) {
-        let (mut best, mut best_score) = (start, self.score_policy(&start));
-        let coordinates = if best.coded_rank_limit == 0 { &Coordinate::ALL[..3] } else { &Coordinate::ALL[..] };
-        for step_factor in STEP_FACTORS {
-            for _ in 0..MAX_SWEEPS_PER_STEP {
-                let initial_score = best_score;
-                for coordinate in coordinates {
-                    for factor in [step_factor, step_factor.recip()] {
-                        let candidate = coordinate.scale_policy(best, factor, self.clip_count);
-                        let is_skipped = candidate == best
-                            || (self.is_exponent_fixed && candidate.priority_exponent != best.priority_exponent)
-                            || candidate.copies_per_cell > self.max_copy_count.max(best.copies_per_cell);
-                        let score = if is_skipped { best_score } else { self.score_policy(&candidate) };
-                        if score > best_score + 1e-6 {
-                            (best, best_score) = (candidate, score);
-                            break;
-                        }
-                    }
-                }
-                if best_score == initial_score {
-                    break;
-                }
+    /// Returns the best allocation in which every clip has at least `min_copy_count` copies, as far as they fit.
+    pub(crate) fn find_allocation_above(&self, min_copy_count: f64) -> Allocation {
+        self.build_allocation(self.find_solution(self.coded_family, min_copy_count))
+    }
+
+    fn estimate_hit_share(&self, solution: &Solution) -> f64 {
+        let request_counts = self.demands.iter().map(|demand| demand.request_count);
+        let hits = request_counts.clone().zip(&solution.storage).filter(|(_, storage)| storage.fraction >= 1.0);
+        hits.map(|(count, _)| count).sum::<f64>() / request_counts.sum::<f64>()
+    }
+
+    fn find_covering_solution(&self, coded_family: Option<SubsetFamily>) -> Solution {
+        let best = self.find_solution(coded_family, 0.0);
+        let copy_count = COVERAGE_FACTOR / (1.0 - self.parameters.forecast_refusal_share).max(0.1);
+        let cell_piece_count = self.quota_piece_count * f64::from(self.parameters.phones_per_cell);
+        if self.parameters.scheme == Scheme::Origin || copy_count * self.catalog_piece_count > cell_piece_count {
+            return best;
+        }
+        let covering = self.find_solution(coded_family, copy_count);
+        let max_cost = MAX_COVERAGE_COST * covering.load.estimate_plain_acceptance();
+        if best.served_share - covering.served_share < max_cost { covering } else { best }
+    }
+
+    fn find_solution(&self, coded_family: Option<SubsetFamily>, min_copy_count: f64) -> Solution {
+        let build_storage = |fraction| ClipStorage::new(self.parameters, coded_family, fraction);
+        let levels: Vec<_> = self.list_fractions(min_copy_count).into_iter().map(build_storage).collect();
+        let load = self.model.build_initial_load();
+        let mut solution = Solution { coded_family, storage: Vec::new(), load, served_share: 0.0 };
+        for round in 0..ROUND_COUNT {
+            let Solution { storage, load, served_share, .. } = &mut solution;
+            *storage = self.divide_quota(&levels, *load).into_iter().map(build_storage).collect();
+            let costs: Vec<_> = storage.iter().map(|&clip| self.model.estimate_piece_cost(clip, *load)).collect();
+            let step_size = 1.0 - f64::from(round) / f64::from(ROUND_COUNT);
+            *served_share = self.model.update_load(&self.demands, &costs, load, step_size);
+        }
+        solution
+    }
+
+    /// Returns the fraction at which a spread clip survives the tolerated sharer loss.
+    fn get_spread_fraction(&self) -> f64 {
+        count_spread_copies(self.parameters) / f64::from(self.parameters.phones_per_cell.max(1))
+    }
+
+    /// Returns the fractions that a clip can get, in ascending order and ending with 1.
+    fn list_fractions(&self, min_copy_count: f64) -> Vec<f64> {
+        let copy_fraction = 1.0 / f64::from(self.parameters.phones_per_cell.max(1));
+        let min_fraction =
+            (min_copy_count * copy_fraction).min(self.quota_piece_count / self.catalog_piece_count).min(1.0);
+        let first_power = (copy_fraction / self.get_spread_fraction()).log(LEVEL_RATIO) as i32;
+        let fractions = (first_power..).map(|power| self.get_spread_fraction() * LEVEL_RATIO.powi(power));
+        let partial_fractions = fractions.take_while(|&fraction| fraction < 1.0);
+        let larger_fractions = partial_fractions.chain([1.0]).filter(|&fraction| fraction > min_fraction);
+        std::iter::once(min_fraction).chain(larger_fractions).collect()
+    }
+
+    /// Returns each clip's fraction. At most one is not among `levels`.
+    fn divide_quota(&self, levels: &[ClipStorage], load: CellLoad) -> Vec<f64> {
+        let costs: Vec<_> = levels.iter().map(|&level| self.model.estimate_piece_cost(level, load)).collect();
+        let mut steps = Vec::new();
+        for (clip_index, &demand) in self.demands.iter().enumerate() {
+            let surpluses = costs.iter().map(|&cost| self.model.estimate_surplus(demand, cost, load));
+            let hull = build_concave_hull(levels.iter().map(|level| level.fraction).zip(surpluses));
+            let divisor = weigh_size(demand);
+            steps.extend(hull.windows(2).map(|points| Step {
+                clip_index,
+                start_fraction: points[0].0,
+                end_fraction: points[1].0,
+                priority: get_slope(points[0], points[1]) / divisor,
+            }));
+        }
+        steps.sort_by(|left, right| right.priority.total_cmp(&left.priority));
+        let mut fractions = vec![levels[0].fraction; self.demands.len()];
+        let mut free_count = self.quota_piece_count - levels[0].fraction * self.catalog_piece_count;
+        for Step { clip_index, start_fraction, end_fraction, .. } in steps {
+            if free_count < 1.0 {
+                break;
             }
+            let piece_count = self.demands[clip_index].piece_count;
+            fractions[clip_index] = end_fraction.min(start_fraction + free_count / piece_count);
+            free_count -= (fractions[clip_index] - start_fraction) * piece_count;
         }
-        let covering = AllocationPolicy {
-            copies_per_cell: best.copies_per_cell.max(start.tail_copies_per_cell),
-            tail_copies_per_cell: best.tail_copies_per_cell.max(start.tail_copies_per_cell),
-            ..best
+        fractions
+    }
+
+    /// Orders the clips by the surplus per piece of storing them whole instead of spread.
+    fn build_allocation(&self, Solution { coded_family, storage, load, .. }: Solution) -> Allocation {
+        let spread = ClipStorage::new(self.parameters, None, self.get_spread_fraction().min(0.5));
+        let spread_cost = self.model.estimate_piece_cost(spread, load);
+        let build_row = |((clip, &demand), storage): ((_, &ClipDemand), ClipStorage)| {
+            let gain = demand.request_count - self.model.estimate_surplus(demand, spread_cost, load);
+            (gain / weigh_size(demand), storage.build_allocation(clip))
         };
-        let [[best_share], [covering_share]] =
-            [best, covering].map(|policy| self.model.estimate_served_shares(&policy, [self.conditions[0]]));
-        (best_score, if covering_share > best_share - MAX_COVERAGE_COST { covering } else { best })
+        let mut rows: Vec<_> = self.clips.iter().zip(&self.demands).zip(storage).map(build_row).collect();
+        rows.sort_by(|(left_priority, _), (right_priority, _)| right_priority.total_cmp(left_priority));
+        Allocation::new(self.parameters, coded_family.is_none(), rows.into_iter().map(|(_, clip)| clip).collect())
     }
 }
 
-/// A field of [`AllocationPolicy`].
-#[derive(Clone, Copy)]
-enum Coordinate {
-    CopiesPerCell,
-    TailCopiesPerCell,
-    TailStartRank,
-    CodedRankLimit,
-    WholeRankLimit,
-    PriorityExponent,
-    CodeExpansion,
+fn list_demands(parameters: &VenueParameters, clips: &[ClipForecast]) -> Vec<ClipDemand> {
+    let read_weight = |clip: &ClipForecast| if clip.forecast_weight.is_finite() { clip.forecast_weight } else { 0.0 };
+    let max_weight = clips.iter().map(read_weight).fold(f64::MIN_POSITIVE, f64::max);
+    let get_weight = |clip| (read_weight(clip) / max_weight).max(MIN_RELATIVE_WEIGHT);
+    let forecast_count = (f64::from(parameters.phones_per_cell) * parameters.forecast_request_share).max(1.0);
+    let count_per_weight = DEMAND_FACTOR * forecast_count / clips.iter().map(get_weight).sum::<f64>();
+    let build_demand = |clip| ClipDemand {
+        request_count: count_per_weight * get_weight(clip),
+        piece_count: clip.source_piece_count.max(1).into(),
+    };
+    clips.iter().map(build_demand).collect()
 }
 
-impl Coordinate {
-    /// Only the first three affect a policy without coded clips.
-    const ALL: [Self; 7] = [
-        Self::CopiesPerCell,
-        Self::TailCopiesPerCell,
-        Self::TailStartRank,
-        Self::CodedRankLimit,
-        Self::WholeRankLimit,
-        Self::PriorityExponent,
-        Self::CodeExpansion,
-    ];
+/// Returns what storing the whole clip counts against its surplus.
+fn weigh_size(demand: ClipDemand) -> f64 {
+    demand.piece_count.powf(1.0 + SIZE_EXPONENT)
+}
 
-    fn scale_policy(self, mut policy: AllocationPolicy, factor: f64, clip_count: usize) -> AllocationPolicy {
-        let scale_rank = |rank: &mut usize| {
-            let scaled = (*rank as f64 * factor) as usize;
-            *rank = if factor > 1.0 { (scaled + 1).min(clip_count) } else { scaled };
-        };
-        match self {
-            Self::CopiesPerCell => policy.copies_per_cell = (policy.copies_per_cell * factor).max(1.0),
-            Self::TailCopiesPerCell => {
-                policy.tail_copies_per_cell = (policy.tail_copies_per_cell * factor).min(policy.copies_per_cell)
-            }
-            Self::TailStartRank => scale_rank(&mut policy.tail_start_rank),
-            Self::CodedRankLimit => scale_rank(&mut policy.coded_rank_limit),
-            Self::WholeRankLimit => scale_rank(&mut policy.whole_rank_limit),
-            Self::PriorityExponent => policy.priority_exponent = (policy.priority_exponent * factor).min(2.0),
-            Self::CodeExpansion => {
-                policy.code_expansion =
-                    (policy.code_expansion * factor.sqrt()).clamp(MIN_CODE_EXPANSION, MAX_CODE_EXPANSION);
-            }
+fn get_slope(start: (f64, f64), end: (f64, f64)) -> f64 {
+    (end.1 - start.1) / (end.0 - start.0)
+}
+
+/// Returns the upper hull of `points`, whose first coordinates ascend. Its slopes fall strictly.
+fn build_concave_hull(points: impl Iterator<Item = (f64, f64)>) -> Vec<(f64, f64)> {
+    let mut hull = Vec::new();
+    for point in points {
+        while let [.., first, second] = hull[..]
+            && get_slope(first, second) <= get_slope(second, point)
+        {
+            hull.pop();
         }
-        policy.tail_start_rank = policy.tail_start_rank.max(policy.coded_rank_limit);
-        policy
+        hull.push(point);
     }
+    hull
 }

@@ -8,8 +8,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Layout, Scheme, SubsetFamily, VenueParameters, to_bytes_per_second};
 
-use crate::policy::{SURVIVING_COPY_COUNT, count_placed_pieces, count_spread_copies, get_surviving_share};
-use crate::{Allocation, AllocationPolicy, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_BYTES, estimate_available_pieces};
+use crate::storage::{
+    CODE_EXPANSION, MIN_CODED_COPY_FACTOR, SURVIVING_COPY_COUNT, count_placed_pieces, count_spread_copies,
+    get_surviving_share,
+};
+use crate::{Allocation, MILLIPIECES_PER_PIECE, PIECE_OVERHEAD_BYTES, estimate_available_pieces};
 
 /// Limit on `n / k` of a clip that is placed over the radio. It leaves room below two copies per cell for signatures
 /// and for the pieces of relays that fail.
@@ -25,8 +28,6 @@ const DOWNLOAD_SHARE_PER_REPLACED_SHARE: f64 = 1.85;
 const BASE_REPLACED_SHARE: f64 = 0.1;
 /// From this replaced share on, downloads have no limit.
 const UNLIMITED_REPLACED_SHARE: f64 = 0.5;
-/// A new clip with fewer copies per cell than this multiple of a spread clip's is itself spread.
-const MIN_CODED_COPY_FACTOR: f64 = 2.0;
 
 /// Totals over the revisions since the last match went live.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +62,6 @@ fn find_rebuild_amount(parameters: &VenueParameters, layout: &Layout) -> u64 {
 
 pub(crate) struct Revision<'a> {
     parameters: &'a VenueParameters,
-    policy: AllocationPolicy,
     /// The optimum, with the previous layouts and ledger.
     allocation: Allocation,
     /// Parallel to `allocation.clips`.
@@ -70,12 +70,7 @@ pub(crate) struct Revision<'a> {
 }
 
 impl<'a> Revision<'a> {
-    pub(crate) fn new(
-        parameters: &'a VenueParameters,
-        policy: AllocationPolicy,
-        optimum: Allocation,
-        previous: &Allocation,
-    ) -> Self {
+    pub(crate) fn new(parameters: &'a VenueParameters, optimum: Allocation, previous: &Allocation) -> Self {
         let previous_ranks: FxHashMap<_, usize> =
             previous.clips.iter().map(|clip| clip.layout.content).zip(0..).collect();
         let mut allocation = Allocation { ledger: previous.ledger, ..optimum };
@@ -94,7 +89,7 @@ impl<'a> Revision<'a> {
                 spread: spread as u64,
             });
         }
-        Self { parameters, policy, allocation, amounts, previous_ranks }
+        Self { parameters, allocation, amounts, previous_ranks }
     }
 
     pub(crate) fn revise_between_matches(mut self) -> Allocation {
@@ -198,8 +193,7 @@ impl<'a> Revision<'a> {
             // The optimal layout of a new clip can have too little redundancy for the amount that it has received.
             if amounts.is_new && amounts.current < amounts.optimal && clip.layout.family != SubsetFamily::Random {
                 let is_coded = amounts.current as f64 >= MIN_CODED_COPY_FACTOR * amounts.spread as f64;
-                let expansion =
-                    if is_coded { self.policy.code_expansion } else { count_spread_copies(self.parameters) };
+                let expansion = if is_coded { CODE_EXPANSION } else { count_spread_copies(self.parameters) };
                 clip.layout.placed_piece_count = count_placed_pieces(clip.layout.source_piece_count, expansion);
             }
         }

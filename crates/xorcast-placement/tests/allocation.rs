@@ -111,26 +111,25 @@ fn catalog_that_fits_the_quota_is_stored_as_source_pieces() {
 }
 
 #[test]
-fn half_filled_phones_store_the_clips_with_the_largest_fractions_first() {
+fn partly_filled_phones_store_the_clips_with_the_largest_fractions_first() {
     let (parameters, _, allocation) = build_reference(Scheme::Coded);
-    let mut piece_counts = BTreeMap::<_, [f64; 2]>::new();
+    // For each clip, the pieces in each quarter of the entries.
+    let mut piece_counts = BTreeMap::<_, [f64; 4]>::new();
     for role in 0..1000 {
         let entries = allocation.build_assignment(Role(role), parameters.typical_quota_bytes);
         for (index, entry) in entries.iter().enumerate() {
-            piece_counts.entry(entry.layout.content).or_default()[2 * index / entries.len()] +=
+            piece_counts.entry(entry.layout.content).or_default()[4 * index / entries.len()] +=
                 f64::from(entry.piece_count);
         }
     }
-    for clip in allocation.clips.iter().filter(|clip| !clip.is_whole()) {
-        let [first_half, second_half] = piece_counts[&clip.layout.content];
-        let expected_count = 1000.0 * clip.get_mean_piece_count();
-        assert!(((first_half + second_half) / expected_count - 1.0).abs() < 0.01, "{clip:?}");
-        let early_share = first_half / expected_count;
-        match allocation.clips.iter().position(|other| other == clip).unwrap() {
-            ..100 => assert!(early_share > 0.99, "{clip:?}"),
+    for (rank, clip) in allocation.clips.iter().enumerate().filter(|(_, clip)| !clip.is_whole()) {
+        let shares = piece_counts[&clip.layout.content].map(|count| count / (1000.0 * clip.get_mean_piece_count()));
+        assert!((shares.iter().sum::<f64>() - 1.0).abs() < 0.01, "{clip:?}");
+        match rank {
+            ..100 => assert!(shares[0] + shares[1] > 0.99, "{clip:?}"),
             // The tail clips are equal, so none is missing from all partial fills.
-            500.. => assert!((0.05..0.5).contains(&early_share), "{early_share} of {clip:?}"),
-            _ => assert!(early_share > 0.04, "{early_share} of {clip:?}"),
+            500.. => assert!((0.4..0.6).contains(&shares[3]), "{shares:?} of {clip:?}"),
+            _ => assert!(shares[3] < 0.6, "{shares:?} of {clip:?}"),
         }
     }
 }
@@ -222,6 +221,19 @@ fn top_up_places_a_highlight_with_few_distinct_pieces_at_the_cost_of_few_clips()
         let changed_count = before.clips.iter().filter(|clip| !after.clips.contains(clip)).count();
         assert!(changed_count <= 10, "{scheme}, rank {rank}: {changed_count} clips");
     }
+}
+
+#[test]
+fn quarter_rate_radio_codes_the_popular_clips_and_a_top_up_keeps_them() {
+    let (parameters, mut clips, _) = build_reference(Scheme::Coded);
+    let build_parameters =
+        |divisor| VenueParameters { bus_mbit_s: parameters.bus_mbit_s / divisor, ..parameters.clone() };
+    let before = allocate_storage(&build_parameters(4.0), &clips, None);
+    assert!(!before.prefers_whole_clips);
+    clips.push(build_clip(700, 3));
+    // At this rate, a first allocation has only whole clips.
+    let after = allocate_top_up(&build_parameters(16.0), &clips, &before);
+    assert!(!after.prefers_whole_clips);
 }
 
 #[test]

@@ -11,9 +11,6 @@ pub struct SimulationOptions {
     pub is_tracing_frames: bool,
     /// Logs every message that these phones send or receive, except frames.
     pub traced_phones: Vec<PhoneId>,
-    /// Replaces the optimizer's result for the placement before the match. Its content IDs must count the clips
-    /// that are published by then from 0, in the workload's order. Its clip hashes are ignored.
-    pub allocation: Option<xorcast_placement::Allocation>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -127,15 +127,7 @@ impl<'a> Venue<'a> {
 
     fn place_clips(&mut self) -> Result<(), SimulationError> {
         let (context, phones) = (self.context, &self.context.workload.phones);
-        let mut command = self.coordinator.view.state.compute_allocation(&context.parameters);
-        if let (Command::SetAllocation(update), Some(allocation)) = (&mut command, &context.options.allocation) {
-            let mut allocation = allocation.clone();
-            for clip in &mut allocation.clips {
-                let version = context.library.get_version(clip.layout.content);
-                clip.encoding_hash = xorcast_coding::hash_encoding(&version.manifest.payload);
-            }
-            update.replace_allocation(allocation);
-        }
+        let command = self.coordinator.view.state.compute_allocation(&context.parameters);
         self.apply_command(&command)?;
         for phone in phones {
             self.apply_command(&Command::Enrol {

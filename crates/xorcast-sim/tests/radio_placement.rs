@@ -40,6 +40,8 @@ fn build_highlight_workload() -> Workload {
 fn build_unfinished_workload(warm_up_s: f64) -> Workload {
     let mut workload = build_workload();
     workload.scenario.warm_up_s = warm_up_s;
+    // A busy forecast makes the clips coded, so that sharers hold most of the missing pieces.
+    (workload.scenario.forecast_burst_s, workload.scenario.forecast_request_share) = (90.0, 3.0);
     workload.phones.iter_mut().take(40).for_each(|phone| phone.fill_fraction = 0.2);
     workload
 }

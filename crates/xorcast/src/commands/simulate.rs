@@ -19,7 +19,6 @@ pub fn run(Arguments { replay, traced_phones }: Arguments) -> anyhow::Result<()>
         scheme: replay.scheme,
         is_tracing_frames: replay.trace_frames,
         traced_phones: traced_phones.into_iter().map(|ParsedPhoneId(id)| id).collect(),
-        allocation: None,
     };
     let workload = replay.load_workload()?;
     if let Some(&id) = options.traced_phones.iter().find(|&&id| workload.phones.iter().all(|phone| phone.id != id)) {
