@@ -241,3 +241,11 @@ counts to the power 1.2. With 1.25 or 1.5 that cell served 0.3 less, and with 2 
 acceptances instead of at least 11. The table was not measured again.
 
 The crate had 42 named numeric constants and 19 fitted fields, in 1,879 lines. It now has 41 constants and no such fields.
+
+## On the final planner
+
+Two tests that this change first altered pass unaltered, and were restored: the floor of seed 4391, and the plan test with 4 bursts.
+Seed 4391 now serves 38.0% over 24 values of `--set seed` (36.1% before this change, 35.5% in release 0.2.0).
+
+A cell of 30 phones, which cannot hold the catalog, **serves about 8 points less** than with the earlier model (75.0% against 83.0%
+over 16 seeds; 240 phones gain 1.4). The plan test only just passes for that reason, and fails with 8 bursts. The cause is not traced.

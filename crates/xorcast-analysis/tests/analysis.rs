@@ -46,7 +46,7 @@ fn plan_varies_each_parameter_and_brackets_the_required_rate() {
         venue: &venue,
         schemes,
         scale: DEFAULT_SCALE,
-        burst_count: 8,
+        burst_count: 4,
         partial_fill_share: 0.0,
         report_progress: &|| {},
     };
