@@ -77,3 +77,25 @@ These causes were removed together:
 - Shedding began only when most rounds were late, with 18 s of accepted work still to do.
 - Heartbeats waited for the state's lock, behind a commit that waited for a planner without CPU.
 - Three phones' reports replaced a planner that was only slow.
+
+## CPU time, second round
+
+| Change | Effect |
+| --- | --- |
+| Cache verified tokens and parsed configurations in the API's thread | From 17% to 13% of the replicas' time |
+| Ask the replicas for the cap lease only while an origin's vote is missing; commit reports every 500 ms | Not measured separately |
+| Timers on a common 50 ms grid; no polls on a standby; datagrams straight to the cell; a task for a phone's datagrams | Not measured separately |
+
+Alternating runs against 0.2.0, on a busy machine:
+
+| At halftime | 0.2.0 | Now | Ratio of the medians |
+| --- | --- | --- | --- |
+| Replicas, ms/s | 349, 358, 335 | 231, 239, 245 | 69% |
+| Phones, ms/s | 860, 840, 801 | 617, 638, 675 | 76% |
+| Upload p99, kB at scale 200 | 88.5, 88.6, 89.8 | 89.1, 88.5, 89.1 | 101% |
+| Served, of 207 requests | 183, 184, 184 | 180, 180, 180, with the stall reserve | |
+
+These precede the search by senders.
+
+The goals were 50% and 67%. Two thirds of a phone's samples are user code with cold caches, spread over the runtime and many functions,
+so its time follows its wakeups. Orders cause half of those. The remaining lever is longer orders, which cost served share.

@@ -13,6 +13,22 @@ docs/performance.md has the setup. These are all runs of this design. Release 0.
 | 6 | 4 | 57.4% | 94.6% | 6.6 s | 0 | promise 4 fails: 1 order, before the stalled phone had confirmed its opt-out |
 | 7 | 2 | 9.2% | 22.3% | 5.1 s | 280 | promises 2 (1,886 late) and 4 (7 orders) fail |
 | 8 | 2 | ended at 65 s | | | 0 on the two replicas examined | not run |
+| 9 | 2; the other two offline | 35.7% | 99.5% | 2.8 s | 0 | promise 4 fails: 1 order |
+| 10 | 4 | 68.7% | 100% | 1.49 s | none in four replicas' logs | none late; promise 4 passes on four replicas' records |
+| 11 | 4 | 65.7% | 100% | 2.75 s | 0 | promise 4 fails: 1 order |
+| 12 | 4 | 68.0% | 100% | 2.16 s | 0 | pass |
+
+Runs 9 to 12 have all changes of [overloaded-replica.md](overloaded-replica.md), and 10 to 12 also the limit of 512 handshakes. Their
+simulator serves 71.3% without a fault. They precede the search by senders and the allocation by prices. In run 10 the power loss came at about 75 s by mistake, and that replica's records were lost.
+
+In runs 9 and 11 the order came 0.37 and 0.32 s after the workload's opt-out, which the phone confirmed only after 0.36 and 0.52 s: its
+host's 1,000 processes waited for a core. The check was not loosened.
+
+**The gap is not closed, and startup is slower than in runs 1 to 3.** Origin 0 is the limit. It is 85% busy with the phones' signature
+handshakes, and still ran out of files for a time in each run, because the relays' fetch connections are not limited. The highlights were
+placed to 54 to 100% of the simulator's level, and the last one hardly at all. Phones whose fetches fail there move on to the standby origins,
+which is the likely cause of the slow starts; that was not isolated. Next: verify several clips with one request or at a standby, close a
+relay's connection after its grant, and return to the origin that served last.
 
 Runs 5 to 8 were diagnoses, with a fixed replica losing power, which was not always the leader. Runs 5 to 7 used a build without link-time
 optimization. Their machines of 2 cores lost another fifth to their host, so they were smaller than those of run 4.
