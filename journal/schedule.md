@@ -100,13 +100,8 @@ refreshes the supply: 0.47 to 0.50 s in 20 cells.
 | 600000 | Before `overloaded-origin-*` was fixed | about 19,000 | 8 |
 | 700000 | Before `stuck-delivery-ratio` was fixed | 20,160 | 8 |
 | 800000 | After both | 19,992 | 8 |
+| 1000000 | After the six rows from `two-stalls-*`, but the last | about 18,700 | 1 |
+| 2000000 | After all, with the present search and allocation | 20,160 | 2 |
 
-| Preset and seeds | What the first late request met |
-| --- | --- |
-| `random-pauses` 600593, 600818, 601388, 700146, 700666, 701251, 701858, 801223, 801259, 801287, 802986; `random` 700884; `random-crowds` 601165, 702414; `random-unplaced` 801496 | A stall of its phone, and a stall or a fault of its radio. The reserve covers 1.5 s in total, and the check excuses neither. In 601388 the estimated bus rate also took 2 s to recover |
-| `random-combinations` 800827, 801213 | A slow or failed radio, a partition and a stall. 18 requests each, by up to 10 s. Not traced |
-| `random-unplaced` 600972, `random-pauses` 700141, `random-mixed` 7720081 | A clip that the phone has not cached, a full origin, partitions and a stall |
-| `random-crowds` 801836 | An unplaced clip, requested just before a long partition heals. 3.7 s late. Not traced |
-
-With `tolerated_stall_s = 3`, 11 of 13 of these seeds pass, partly because other requests are admitted. A second reserve would cost
-about one more point in every venue. Separate reserves for the phone and the radio are the next thing to build.
+The two are `random-crowds` 2000721 (3 requests, by up to 1.85 s) and `random-mixed` 2002614 (1 request, by 0.02 s). Neither is traced
+or stored yet. Every earlier failure is a stored workload, which the tests run with its own seed only.

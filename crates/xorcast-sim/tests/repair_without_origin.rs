@@ -25,11 +25,6 @@ fn every_accepted_request_completes_on_time() {
         };
         let mut workload = generate_workload(&options).unwrap();
         workload.scenario.origin_mbit_s = origin_mbit_s;
-        // The reserves for stalls cost a saturated bus about 4 points, and would hide a slow repair.
-        for (tolerated_stall_s, min_served_share) in [(workload.scenario.tolerated_stall_s, 0.67), (0.0, 0.7)] {
-            workload.scenario.tolerated_stall_s = tolerated_stall_s;
-            let workload = workload.clone().apply_scale(scale).unwrap();
-            assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, min_served_share, seed);
-        }
+        assert_promises_and_share(&workload.apply_scale(scale).unwrap(), Scheme::Coded, SEED_COUNT, 0.7, seed);
     });
 }
