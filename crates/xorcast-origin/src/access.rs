@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderMap;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
 use xorcast_api::{ApiClient, OriginPolicy, Phase};
 use xorcast_net::{Claims, ClusterConfig, TokenCache, TokenError, get_timestamp, replace_file};
 
-use crate::{lock_mutex, run_blocking};
+use crate::lock_mutex;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica's answer counts toward the majority for this long after the request.
@@ -27,6 +28,7 @@ pub struct AccessControl {
     /// The lock orders the writes of the file.
     revocations_path: Mutex<PathBuf>,
     verified_tokens: TokenCache,
+    revocation_signal: Notify,
 }
 
 #[derive(Default)]
@@ -52,7 +54,13 @@ impl AccessControl {
         let text = std::fs::read_to_string(&path).unwrap_or_default();
         let revoked_token_ids = text.lines().filter_map(|line| line.parse().ok()).collect();
         let policy = Mutex::new(PolicyState { revoked_token_ids, ..PolicyState::default() });
-        Self { config, policy, revocations_path: Mutex::new(path), verified_tokens: TokenCache::default() }
+        Self {
+            config,
+            policy,
+            revocations_path: Mutex::new(path),
+            verified_tokens: TokenCache::default(),
+            revocation_signal: Notify::new(),
+        }
     }
 
     pub fn list_revoked_token_ids(&self) -> Vec<u64> {
@@ -84,6 +92,17 @@ impl AccessControl {
         Ok(claims)
     }
 
+    /// Returns once the token of `claims` is revoked, so that the caller can end a transfer in progress.
+    pub async fn wait_for_revocation(&self, claims: Claims) -> TokenError {
+        loop {
+            let next_revocation = self.revocation_signal.notified();
+            if lock_mutex(&self.policy).revoked_token_ids.contains(&claims.id) {
+                return TokenError::Revoked;
+            }
+            next_revocation.await;
+        }
+    }
+
     /// Checks the bearer token, except for its scope.
     pub fn authenticate_request(&self, headers: &HeaderMap) -> Result<Claims, TokenError> {
         self.check_claims(self.verified_tokens.authenticate_request(headers, &self.config)?)
@@ -96,8 +115,10 @@ impl AccessControl {
             match api.get_origin_policy().await {
                 Ok(policy) => {
                     if self.record_answer(replica_index, requested_at, policy) {
+                        self.revocation_signal.notify_waiters();
+                        // A stalled disk must not stop the polling, which brings the next revocation.
                         let access = self.clone();
-                        run_blocking(move || access.save_revocations()).await;
+                        tokio::task::spawn_blocking(move || access.save_revocations());
                     }
                 }
                 Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),

@@ -1,49 +1,93 @@
 //! Deletes a clip that has been absent from the catalog for the whole retention time.
 //!
-//! That time covers requests that were accepted for a replaced version, and uploads that await their commit. It starts
-//! again when the process does.
+//! That time covers requests that were accepted for a replaced version, and uploads that await their commit. Only reads
+//! of the catalog count as evidence: the time runs from one read's request to another's, never on the local clock alone.
+//! It starts again when the process does, and after an interval without reads, in which the clip can have been listed.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use xorcast_api::OriginClip;
 use xorcast_coding::format_hash;
 use xorcast_proto::Hash;
 
 use crate::library::Library;
 use crate::lock_mutex;
 use crate::store_error::StoreError;
+use crate::surveyor::Catalog;
+
+/// A longer interval between two catalogs restarts every retention time.
+const MAX_CATALOG_GAP: Duration = Duration::from_secs(600);
 
 pub struct GarbageCollector {
     retention: Duration,
-    unreferenced_since: Mutex<FxHashMap<Hash, Instant>>,
+    absences: Mutex<Absences>,
+}
+
+#[derive(Default)]
+struct Absences {
+    unreferenced_since: FxHashMap<Hash, Instant>,
+    last_requested_at: Option<Instant>,
+}
+
+impl Absences {
+    /// Returns the clips of `stored` that every catalog of the last `retention` has omitted.
+    fn record_catalog(&mut self, catalog: &Catalog, stored: &FxHashSet<Hash>, retention: Duration) -> Vec<Hash> {
+        let &Catalog { ref clips, requested_at } = catalog;
+        let has_gap =
+            self.last_requested_at.replace(requested_at).is_some_and(|last| requested_at - last > MAX_CATALOG_GAP);
+        let referenced = FxHashSet::from_iter(clips.iter().map(|clip| clip.encoding_hash));
+        // An empty catalog can be that of a cluster that awaits a restore from its backup.
+        let unreferenced = if clips.is_empty() { FxHashSet::default() } else { stored - &referenced };
+        // A catalog says nothing about a later upload.
+        self.unreferenced_since.retain(|hash, since| *since > requested_at || !has_gap && unreferenced.contains(hash));
+        let is_expired = |hash: &Hash| {
+            let since = *self.unreferenced_since.entry(*hash).or_insert(requested_at);
+            requested_at.checked_duration_since(since).is_some_and(|absence| absence >= retention)
+        };
+        unreferenced.into_iter().filter(is_expired).collect()
+    }
 }
 
 impl GarbageCollector {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, unreferenced_since: Mutex::default() }
+        Self { retention, absences: Mutex::default() }
     }
 
     /// Restarts the clip's retention time. Call before writing the clip.
     pub fn record_upload(&self, encoding_hash: &Hash) {
-        lock_mutex(&self.unreferenced_since).remove(encoding_hash);
+        lock_mutex(&self.absences).unreferenced_since.insert(*encoding_hash, Instant::now());
     }
 
     /// Returns the number of clips that were stored before.
-    pub fn remove_expired_clips(&self, library: &Library, catalog: &[OriginClip]) -> Result<usize, StoreError> {
+    pub fn remove_expired_clips(&self, library: &Library, catalog: &Catalog) -> Result<usize, StoreError> {
         let stored = FxHashSet::from_iter(library.store.list_clips()?);
-        let referenced = FxHashSet::from_iter(catalog.iter().map(|clip| clip.encoding_hash));
-        // An empty catalog can be that of a cluster that awaits a restore from its backup.
-        let unreferenced = if catalog.is_empty() { FxHashSet::default() } else { &stored - &referenced };
-        let mut unreferenced_since = lock_mutex(&self.unreferenced_since);
-        unreferenced_since.retain(|encoding_hash, _| unreferenced.contains(encoding_hash));
-        for encoding_hash in &unreferenced {
-            if unreferenced_since.entry(*encoding_hash).or_insert_with(Instant::now).elapsed() >= self.retention {
-                library.remove_clip(encoding_hash)?;
-                tracing::info!(encoding_hash = format_hash(encoding_hash), "deleted a clip that is not in the catalog");
-            }
+        // An upload of an expired clip waits for this lock, so its file is not deleted.
+        let mut absences = lock_mutex(&self.absences);
+        for encoding_hash in &absences.record_catalog(catalog, &stored, self.retention) {
+            library.remove_clip(encoding_hash)?;
+            tracing::info!(encoding_hash = format_hash(encoding_hash), "deleted a clip that is not in the catalog");
         }
         Ok(stored.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_api::OriginClip;
+    use xorcast_proto::ContentId;
+
+    use super::*;
+
+    #[test]
+    fn interval_without_a_catalog_restarts_the_retention_time() {
+        let (start, stored, mut absences) = (Instant::now(), FxHashSet::from_iter([[1; 32]]), Absences::default());
+        let (clip_id, content) = ("other".to_owned(), ContentId(0));
+        let clips = [OriginClip { clip_id, content, encoding_hash: [2; 32], size_bytes: 1, forecast_weight: 1.0 }];
+        let is_expired = |&minute: &u64| {
+            let catalog = Catalog { clips: clips.clone().into(), requested_at: start + Duration::from_mins(minute) };
+            !absences.record_catalog(&catalog, &stored, Duration::from_hours(2)).is_empty()
+        };
+        assert_eq!((0..100).chain(200..400).find(is_expired), Some(320));
     }
 }

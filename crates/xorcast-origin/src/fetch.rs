@@ -65,5 +65,6 @@ async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: TcpStr
     tokio::select! {
         result = read_requests => result,
         result = write_responses => result,
+        error = context.access.wait_for_revocation(claims) => Err(ConnectError::Rejected(error.into())),
     }
 }

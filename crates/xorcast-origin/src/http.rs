@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{Phase, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, get_timestamp};
@@ -30,6 +33,7 @@ pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
     Router::new()
         .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
+        .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(LEASE_PATH, post(answer_lease_request))
         .route(NODE_REPORT_PATH, get(get_node_report))
@@ -39,6 +43,25 @@ pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
         .route("/metrics", get(get_metrics))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .with_state(context)
+}
+
+/// Ends an upload, a download or a fill when its token is revoked. A response body is then shorter than its length.
+async fn abort_at_revocation(
+    State(context): State<Arc<Context>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let (claims, is_download) = (context.access.authenticate_request(request.headers())?, request.method().is_safe());
+    let mut revocation = Box::pin(async move { context.access.wait_for_revocation(claims).await });
+    let response = tokio::select! {
+        biased;
+        error = &mut revocation => return Err(error.into()),
+        response = next.run(request) => response,
+    };
+    Ok(match is_download && response.status().is_success() {
+        true => response.map(|body| Body::from_stream(body.into_data_stream().take_until(revocation))),
+        false => response,
+    })
 }
 
 async fn answer_lease_request(

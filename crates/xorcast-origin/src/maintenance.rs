@@ -33,7 +33,8 @@ pub async fn repair_store(context: Arc<Context>) {
     let (mut surveys, mut failure_count) = (context.surveyor.survey.subscribe(), 0);
     loop {
         let survey = wait_for_survey(&mut surveys, RETRY_INTERVAL).await;
-        let (task_context, catalog) = (context.clone(), survey.catalog.clone());
+        let (task_context, catalog) = (context.clone(), context.surveyor.catalog.borrow().clone());
+        let catalog = catalog.expect("a survey follows a catalog");
         match run_blocking(move || task_context.collector.remove_expired_clips(&task_context.library, &catalog)).await {
             Ok(stored_count) => _ = context.metrics.stored_clips.set(stored_count as i64),
             Err(error) => tracing::error!(%error, "cannot delete the clips that are not in the catalog"),

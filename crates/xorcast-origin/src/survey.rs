@@ -1,7 +1,7 @@
 //! Compares the store with the catalog, and tells the replicas what is missing.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 use xorcast_api::{ApiClient, ORIGIN_REPORT_INTERVAL, OriginClip, OriginReport};
@@ -9,9 +9,10 @@ use xorcast_api::{ApiClient, ORIGIN_REPORT_INTERVAL, OriginClip, OriginReport};
 use crate::context::Context;
 use crate::library::Library;
 use crate::run_blocking;
-use crate::surveyor::Survey;
+use crate::surveyor::{Catalog, Survey, Surveyor};
 
-const CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
+/// An origin that has no catalog this long after its start competes for the cap lease without one.
+const FIRST_CATALOG_TIMEOUT: Duration = Duration::from_secs(4);
 /// The catalog is also read whenever a replica announces a publication.
 const CATALOG_INTERVAL: Duration = Duration::from_secs(5);
 const CATALOG_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -20,21 +21,31 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SURVEY_INTERVAL: Duration = Duration::from_millis(50);
 
 pub async fn follow_catalog(context: Arc<Context>, api: ApiClient) {
-    let (Context { surveyor, library, .. }, mut is_failing) = (&*context, false);
+    tokio::join!(read_catalogs(&context, api), limit_catalog_wait(&context.surveyor));
+}
+
+async fn limit_catalog_wait(surveyor: &Surveyor) {
+    if timeout(FIRST_CATALOG_TIMEOUT, surveyor.catalog.subscribe().wait_for(Option::is_some)).await.is_err() {
+        surveyor.is_caught_up.send_replace(true);
+    }
+}
+
+/// A read has no timeout of its own: `api` leaves a replica that is unresponsive or has no majority.
+async fn read_catalogs(Context { surveyor, library, .. }: &Context, api: ApiClient) {
+    let mut is_failing = false;
     loop {
-        let result = timeout(CATALOG_TIMEOUT, api.list_origin_clips()).await;
-        match result.map_or_else(|elapsed| Err(elapsed.to_string()), |result| result.map_err(|error| error.to_string()))
-        {
+        let requested_at = Instant::now();
+        match api.list_origin_clips().await {
             Ok(mut clips) => {
                 is_failing = false;
                 clips.sort_by(|a, b| b.forecast_weight.total_cmp(&a.forecast_weight).then(b.content.cmp(&a.content)));
-                surveyor.catalog.send_replace(Some(clips.into()));
+                surveyor.catalog.send_replace(Some(Catalog { clips: clips.into(), requested_at }));
                 library.inventory.change_signal.notify_one();
                 _ = timeout(CATALOG_INTERVAL, surveyor.publication_signal.notified()).await;
             }
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!(error, "cannot read the catalog");
+                    tracing::warn!(%error, "cannot read the catalog");
                 }
                 surveyor.is_caught_up.send_replace(true);
                 sleep(CATALOG_RETRY_INTERVAL).await;
@@ -49,7 +60,7 @@ pub async fn survey_store(context: Arc<Context>) {
         _ = timeout(SURVEY_INTERVAL, library.inventory.change_signal.notified()).await;
         let Some(catalog) = surveyor.catalog.borrow().clone() else { continue };
         let (library, previous) = (library.clone(), surveyor.get_survey());
-        let mut survey = run_blocking(move || inspect_files(&library, catalog)).await;
+        let mut survey = run_blocking(move || inspect_files(&library, catalog.clips)).await;
         survey.is_start_complete |= previous.as_ref().is_some_and(|previous| previous.is_start_complete);
         metrics.missing_clips.set(survey.missing.len() as i64);
         metrics.unverified_clips.set(survey.unverified.len() as i64);

@@ -1,9 +1,18 @@
 //! The latest comparison of the store with the catalog.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use tokio::sync::{Notify, watch};
 use xorcast_api::OriginClip;
+
+/// The answer to a linearizable read.
+#[derive(Clone)]
+pub struct Catalog {
+    pub clips: Arc<[OriginClip]>,
+    /// `clips` reflects every write that a majority had committed by this time.
+    pub requested_at: Instant,
+}
 
 /// Each list has the most popular clip first.
 #[derive(Default, PartialEq)]
@@ -23,7 +32,7 @@ pub struct Surveyor {
     pub survey: watch::Sender<Option<Arc<Survey>>>,
     /// The first read of the catalog has failed, or every missing clip has been copied or tried.
     pub is_caught_up: watch::Sender<bool>,
-    pub catalog: watch::Sender<Option<Arc<[OriginClip]>>>,
+    pub catalog: watch::Sender<Option<Catalog>>,
     pub publication_signal: Notify,
 }
 

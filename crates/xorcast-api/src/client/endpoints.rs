@@ -1,13 +1,12 @@
 //! One method for each endpoint of docs/http-api.md.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
 use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
 
-use super::{ApiClient, ApiError, MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT, send_once};
+use super::{ApiClient, ApiError, MIN_PROBE_TIMEOUT, send_once};
 use crate::catalog::*;
 use crate::tokens::*;
 use crate::types::*;
@@ -178,10 +177,6 @@ impl ApiClient {
 
     /// Returns a backup that includes every write acknowledged before the call.
     pub async fn download_backup(&self) -> Result<Vec<u8>, ApiError> {
-        let response = self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?;
-        tokio::select! {
-            bytes = response.bytes() => Ok(bytes?.into()),
-            error = self.wait_until_unresponsive(self.preferred_index.load(Ordering::Relaxed), MAX_PROBE_TIMEOUT) => Err(error),
-        }
+        Ok(self.send_with_failover(Method::GET, "/v1/backup", |request| request).await?.bytes().await?.into())
     }
 }

@@ -1,7 +1,8 @@
 //! A client that fails over between replicas.
 //!
 //! Any ready replica answers any request, and every request is idempotent, so the client repeats a request at the
-//! next replica after a transport error, a timeout or a status of 503.
+//! next replica after a transport error, a timeout or a status of 503. After a caller has cancelled a request, the next
+//! one starts at the next replica, so a caller's own timeout cannot bind it to a replica without a majority.
 
 mod endpoints;
 
@@ -141,7 +142,9 @@ impl ApiClient {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
             for index in (0..self.base_urls.len()).map(|offset| (first_index + offset) % self.base_urls.len()) {
                 let request = add_body(self.build_request(index, method.clone(), path)).timeout(REQUEST_TIMEOUT);
+                let attempt = Attempt { client: self, index };
                 let result = self.send_with_probes(index, request).await;
+                drop(attempt);
                 match result {
                     Err(ApiError::Unavailable { causes }) => all_causes.extend(causes),
                     result => {
@@ -161,7 +164,7 @@ impl ApiClient {
     async fn send_with_probes(&self, index: usize, request: RequestBuilder) -> Result<Response, ApiError> {
         let (start_time, timeout) = (Instant::now(), Duration::from_secs(self.probe_timeout_s.load(Ordering::Relaxed)));
         let (result, next_timeout) = tokio::select! {
-            result = send_once(request) => {
+            result = send_and_buffer(request) => {
                 let is_fast = result.is_ok() && start_time.elapsed() < MIN_PROBE_TIMEOUT / 4;
                 (result, if is_fast { MIN_PROBE_TIMEOUT } else { timeout })
             }
@@ -183,6 +186,25 @@ impl ApiClient {
     fn build_request(&self, index: usize, method: Method, path: &str) -> RequestBuilder {
         self.http_client.request(method, format!("{}{path}", self.base_urls[index])).bearer_auth(&self.token)
     }
+}
+
+/// A request at the replica `index`. Dropping it moves the preference to the next replica; an answer moves it back.
+struct Attempt<'a> {
+    client: &'a ApiClient,
+    index: usize,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let ApiClient { preferred_index, base_urls, .. } = self.client;
+        let next_index = (self.index + 1) % base_urls.len();
+        _ = preferred_index.compare_exchange(self.index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+    }
+}
+
+/// Also reads the body, so that the failover covers a replica that fails in the middle of its response.
+async fn send_and_buffer(request: RequestBuilder) -> Result<Response, ApiError> {
+    Ok(axum::http::Response::new(send_once(request).await?.bytes().await?).into())
 }
 
 async fn send_once(request: RequestBuilder) -> Result<Response, ApiError> {

@@ -26,6 +26,8 @@ pub struct MockState {
     /// `None` for a replica that is not ready.
     pub policies: [Option<OriginPolicy>; 3],
     pub catalog: Vec<OriginClip>,
+    /// Such a replica answers a read of the catalog like one without a majority: with status 503, after 5 s.
+    pub is_partitioned: [bool; 3],
     /// The missing contents of each origin's latest report.
     pub reports: BTreeMap<u8, BTreeSet<ContentId>>,
 }
@@ -85,7 +87,13 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
     let get_policy = async move || {
         policy_state.lock().unwrap().policies[index].clone().map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
-    let list_clips = async move || Json(catalog_state.lock().unwrap().catalog.clone());
+    let list_clips = async move || {
+        if catalog_state.lock().unwrap().is_partitioned[index] {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        Ok(Json(catalog_state.lock().unwrap().catalog.clone()))
+    };
     let vote = async move |Json(request)| Json(voter.lock().unwrap().handle_request(get_timestamp(), request));
     let report_state = state.clone();
     let record_report = async move |Json(report): Json<OriginReport>| {
@@ -94,6 +102,7 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
         Json(ContentId(state.catalog.len() as u32))
     };
     Router::new()
+        .route("/healthz", get("ok\n"))
         .route("/v1/origin-reports", post(record_report))
         .route("/v1/origin-policy", get(get_policy))
         .route("/v1/origin-clips", get(list_clips))
@@ -110,7 +119,12 @@ impl Cluster {
     pub async fn start_venue(venue: VenueParameters, origin_count: usize) -> Self {
         let setup = ClusterSetup::generate(venue, Topology::allocate_loopback(3, origin_count, 40).unwrap()).unwrap();
         let policies = std::array::from_fn(|_| create_policy(1, Phase::Placement));
-        let state = Arc::new(Mutex::new(MockState { policies, catalog: Vec::new(), reports: BTreeMap::new() }));
+        let state = Arc::new(Mutex::new(MockState {
+            policies,
+            catalog: Vec::new(),
+            is_partitioned: [false; 3],
+            reports: BTreeMap::new(),
+        }));
         for (index, replica) in setup.config.coordinators.iter().enumerate() {
             let listener = HttpsListener::new(replica.api_address.listen().unwrap(), &setup.coordinator.tls).unwrap();
             tokio::spawn(axum::serve(listener, build_replica_router(index, &state)).into_future());

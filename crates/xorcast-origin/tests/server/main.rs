@@ -4,6 +4,8 @@ mod access;
 mod cluster;
 mod delivery;
 mod health;
+mod partitions;
 mod publishing;
+mod revocation;
 mod segments;
 mod storage;

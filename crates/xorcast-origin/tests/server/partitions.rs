@@ -1,0 +1,49 @@
+//! Replicas that answer, but have no majority.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use xorcast_api::ApiClient;
+use xorcast_net::Scope;
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn origin_reads_the_catalog_while_the_first_replica_is_partitioned() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.stop_origin(1).await;
+    let clip = cluster.upload_clip(1000).await;
+    cluster.state.lock().unwrap().is_partitioned[0] = true;
+    cluster.set_catalog(&[&clip]);
+    cluster.start_origin(1).await;
+    cluster.stop_origin(0).await;
+    cluster.assert_pieces_are_served(1, &clip, &[0, 50]).await;
+}
+
+#[tokio::test]
+async fn caller_with_a_short_timeout_reaches_the_majority() {
+    let cluster = Cluster::start(1).await;
+    cluster.state.lock().unwrap().is_partitioned[0] = true;
+    let api = ApiClient::for_cluster(&cluster.setup.config, &cluster.setup.issue_token(Scope::Viewer)).unwrap();
+    let read_catalog = async || timeout(Duration::from_secs(1), api.list_origin_clips()).await;
+    wait_until(async || matches!(read_catalog().await, Ok(Ok(_)))).await;
+}
+
+#[tokio::test]
+async fn clip_is_deleted_only_after_a_current_catalog_omits_it() {
+    let mut cluster = Cluster::start(1).await;
+    let other = cluster.upload_clip(10).await;
+    cluster.set_catalog(&[&other]);
+    cluster.stop_origin(0).await;
+    cluster.retention = Duration::from_secs(1);
+    cluster.start_origin(0).await;
+    cluster.state.lock().unwrap().is_partitioned.fill(true);
+    let (published, abandoned) = (cluster.upload_clip(1000).await, cluster.upload_clip(2000).await);
+    cluster.set_catalog(&[&other, &published]);
+    // The collector runs every 2 s.
+    sleep(Duration::from_secs(5)).await;
+    assert!(cluster.get_clip_path(0, &published).exists() && cluster.get_clip_path(0, &abandoned).exists());
+    cluster.state.lock().unwrap().is_partitioned.fill(false);
+    wait_until(async || !cluster.get_clip_path(0, &abandoned).exists()).await;
+    cluster.assert_pieces_are_served(0, &published, &[0, 50]).await;
+}
