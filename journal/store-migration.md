@@ -32,3 +32,13 @@ The frozen rules were compared with release 0.2.0's code on 30,000 random comman
 of them on top of a converted version 1 state, state against state after every command: no difference. The conversion to
 version 3 was the identity at that commit. A run of 600 commands is the test fixture. The comparison did not reach the
 limits on clips, posters, tags and viewers.
+
+## Format version 4
+
+Version 3 is frozen on top of version 2: a command whose effect did not change goes to version 2's rules, which only became
+visible to it. The conversion from 2 to 3 is frozen too.
+
+The frozen rules were compared with release 0.3.0's code on 30,000 random commands (4,978 rejected, 2,012 refused), half of
+them on top of a version 2 state that the release had converted, state against state after every command: no difference.
+A run of 600 commands is the test fixture. The comparison did not reach the limits on clips, posters, tags, viewers and
+match records.

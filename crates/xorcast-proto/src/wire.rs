@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Version of the messages in this crate. Peers exchange it when they connect.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// The bytes are not exactly one message of the expected type.
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! The types and rules that format versions 1 and 2 share. A method returns `None` if its command was rejected.
+//! The types and rules that format versions 1 to 3 share. A method returns `None` if its command was rejected.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -1,4 +1,4 @@
-//! Converts the state of format version 2 to the current one. This is the only legacy module that follows current types.
+//! Converts the state of format version 3 to the current one. This is the only legacy module that follows current types.
 
 use std::sync::Arc;
 
@@ -9,20 +9,18 @@ use xorcast_proto::wire::{decode_message, encode_message};
 use xorcast_proto::{CellId, ContentId, Geometry, Manifest, PhoneId, RequestId, Role, Signed, Timestamp};
 
 use super::common::{Peering, Phone};
-use super::version2 as old;
+use super::{version2 as old, version3};
 use crate::state::catalog::{Catalog, ClipEntry, VersionEntry};
-use crate::state::match_history::{ClipRecord, MatchHistory, MatchRecord};
 use crate::state::phones::{PhoneEntry, PhoneTable};
-use crate::state::totals::RequestTotals;
 use crate::state::{OpenRequest, VenueState};
 use crate::{ClipVersion, StoredConfig};
 
 /// Converts a value whose encoding has not changed. To append a field to its type, pass a tuple.
 fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
-    decode_message(&encode_message(&value)).expect("the type has the encoding of format version 2")
+    decode_message(&encode_message(&value)).expect("the type has the encoding of format version 3")
 }
 
-pub fn convert_state(state: old::State) -> VenueState {
+pub fn convert_state(version3::State { base: state, arrivals, totals, operations }: version3::State) -> VenueState {
     let mut origin_ledger = OriginLedger::default();
     state.loads.into_values().for_each(|load| origin_ledger.record_load(convert_load(load)));
     VenueState {
@@ -40,14 +38,14 @@ pub fn convert_state(state: old::State) -> VenueState {
         },
         open_requests: state.open_requests.into_iter().map(convert_request).collect(),
         origin_ledger,
-        arrivals: Default::default(),
+        arrivals: transcode_value(arrivals),
         placement_revision: state.placement_changes.revision,
         changed_phones: transcode_value(state.placement_changes.phones),
         write_revisions: transcode_value(state.write_revisions),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
-        totals: convert_totals(state.totals),
+        totals: transcode_value(totals),
         origin_health: transcode_value(state.origin_health),
-        operations: Default::default(),
+        operations: transcode_value(operations),
     }
 }
 
@@ -98,27 +96,6 @@ fn convert_manifest(old::SignedManifest { base, playback, signature }: old::Sign
         playback: transcode_value(playback),
     };
     Signed { payload, signature }
-}
-
-/// Version 2 kept one ended match. It did not record when a clip was published, so a clip without a viewer counts as
-/// one that had no match.
-fn convert_totals(totals: old::Totals) -> RequestTotals {
-    let old::Totals { match_number, by_cell, by_clip, by_replica, report_tags, demand } = totals;
-    let sample_count = demand.previous_counts.values().map(|counts| counts[0]).sum();
-    let requested_clips = demand.previous_counts.into_iter().filter(|(_, counts)| counts[0] > 0);
-    let clips = requested_clips.map(|(id, counts)| (id, ClipRecord { counts: transcode_value(counts), sample_count }));
-    let mut history = MatchHistory::default();
-    history.add_match(MatchRecord { number: match_number, last_viewer_at: None, clips: clips.collect() });
-
-    let convert_entry = |(clip_id, clip): (String, old::ClipDemand)| {
-        let sample_start = clip.publication_tally.map_or(0, |tally| transcode_value::<[u64; 2]>(tally)[0]);
-        (clip_id, clip, Some(sample_start), 0_u64)
-    };
-    let clips: Vec<_> = demand.clips.into_iter().map(convert_entry).collect();
-    let (catalog_revision, last_viewer_at) = (None::<u64>, None::<Timestamp>);
-    let old::Demand { tally, new_clip_count, outcomes_by_tag, period, .. } = demand;
-    let demand = (clips, tally, new_clip_count, outcomes_by_tag, period, catalog_revision, last_viewer_at);
-    transcode_value((match_number, by_cell, by_clip, by_replica, report_tags, demand, history))
 }
 
 fn convert_phone((id, phone): (u64, Phone)) -> (PhoneId, PhoneEntry) {

@@ -10,12 +10,13 @@ mod common;
 mod convert;
 mod version1;
 mod version2;
+mod version3;
 
 use xorcast_proto::wire::{DecodeError, decode_message, encode_message};
 
 use super::VenueState;
 
-/// The replicated state of format version 1 (release 0.1.0) or 2 (release 0.2.0). It converts into a [`VenueState`].
+/// The replicated state of format version 1, 2 or 3 (release 0.1.0, 0.2.0 or 0.3.0). It converts into a [`VenueState`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct LegacyState(VersionedState);
 
@@ -23,6 +24,7 @@ pub struct LegacyState(VersionedState);
 enum VersionedState {
     Version1(Box<version1::State>),
     Version2(Box<version2::State>),
+    Version3(Box<version3::State>),
 }
 
 impl Default for LegacyState {
@@ -32,11 +34,12 @@ impl Default for LegacyState {
 }
 
 impl LegacyState {
-    /// `format_version` is 1 or 2.
+    /// `format_version` is 1, 2 or 3.
     pub fn decode_state(format_version: u32, bytes: &[u8]) -> Result<Self, DecodeError> {
         Ok(Self(match format_version {
             1 => VersionedState::Version1(decode_message(bytes)?),
-            _ => VersionedState::Version2(decode_message(bytes)?),
+            2 => VersionedState::Version2(decode_message(bytes)?),
+            _ => VersionedState::Version3(decode_message(bytes)?),
         }))
     }
 
@@ -45,18 +48,24 @@ impl LegacyState {
         match &self.0 {
             VersionedState::Version1(state) => (1, encode_message(state)),
             VersionedState::Version2(state) => (2, encode_message(state)),
+            VersionedState::Version3(state) => (3, encode_message(state)),
         }
     }
 
-    /// Applies one encoded command. `format_version` is 1 or 2, and never decreases.
+    /// Applies one encoded command. `format_version` is 1, 2 or 3, and never decreases.
     pub fn replay_command(&mut self, format_version: u32, bytes: &[u8]) -> Result<(), DecodeError> {
         match &mut self.0 {
             VersionedState::Version1(state) if format_version > 1 => {
                 self.0 = VersionedState::Version2(Box::new(std::mem::take(&mut **state).into()));
                 return self.replay_command(format_version, bytes);
             }
+            VersionedState::Version2(state) if format_version > 2 => {
+                self.0 = VersionedState::Version3(Box::new(std::mem::take(&mut **state).into()));
+                return self.replay_command(format_version, bytes);
+            }
             VersionedState::Version1(state) => state.apply_command(decode_message(bytes)?),
             VersionedState::Version2(state) => state.apply_command(decode_message(bytes)?),
+            VersionedState::Version3(state) => state.apply_command(decode_message(bytes)?),
         };
         Ok(())
     }
@@ -65,8 +74,9 @@ impl LegacyState {
 impl From<LegacyState> for VenueState {
     fn from(state: LegacyState) -> Self {
         convert::convert_state(match state.0 {
-            VersionedState::Version1(state) => (*state).into(),
-            VersionedState::Version2(state) => *state,
+            VersionedState::Version1(state) => version2::State::from(*state).into(),
+            VersionedState::Version2(state) => (*state).into(),
+            VersionedState::Version3(state) => *state,
         })
     }
 }

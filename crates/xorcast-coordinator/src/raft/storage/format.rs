@@ -5,7 +5,7 @@ use std::path::Path;
 
 pub const DATABASE_FILE: &str = "log.redb";
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Returns a function that adds the operation and `path` to an error.
 pub fn describe_error<E: std::fmt::Display>(operation: &str, path: &Path) -> impl Fn(E) -> io::Error {

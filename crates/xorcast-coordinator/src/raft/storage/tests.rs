@@ -66,7 +66,7 @@ async fn open_machine(directory: &TempDir) -> (StateMachine<CommandList>, Arc<Co
 }
 
 fn create_entry(index: u64, serial: u64, command: u8) -> Entry {
-    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])], format_version: 3 };
+    let batch = Batch { proposer_id: 9, serial, commands: vec![Bytes::from(vec![command])], format_version: 4 };
     Entry { log_id: LogId::new(Vote::new(5, 2).leader_id, index), payload: EntryPayload::Normal(batch) }
 }
 
@@ -99,7 +99,7 @@ async fn repeated_batch_is_applied_once_across_a_restart() {
 }
 
 #[tokio::test]
-async fn stored_bytes_match_format_version_3() {
+async fn stored_bytes_match_format_version_4() {
     let directory = tempdir().unwrap();
     let members: Membership<_, _> = std::collections::BTreeMap::from([(0, EmptyNode {}), (2, EmptyNode {})]).into();
     let entries =
@@ -114,17 +114,17 @@ async fn stored_bytes_match_format_version_3() {
     let read_metadata =
         |key| transaction.open_table(METADATA_TABLE).unwrap().get(key).unwrap().unwrap().value().to_vec();
     let read_entry = |index| transaction.open_table(ENTRY_TABLE).unwrap().get(index).unwrap().unwrap().value().to_vec();
-    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![3], vec![5, 2, 1], vec![0, 2]]);
+    assert_eq!(["format_version", "vote", "continuity"].map(read_metadata), [vec![4], vec![5, 2, 1], vec![0, 2]]);
     assert_eq!(read_metadata("cluster_identity"), [[7; 32].as_slice(), &[3]].concat());
-    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42, 3]]);
+    assert_eq!([0, 1].map(read_entry), [vec![5, 2, 0, 2, 1, 2, 0, 2, 2, 0, 2], vec![5, 2, 1, 1, 9, 4, 1, 1, 42, 4]]);
 
     let (mut machine, _) = open_machine(&directory).await;
     apply_entries(&mut machine, &entries).await;
     machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
     let bytes = fs::read(directory.path().join("snapshot")).unwrap();
     let (header, payload) = bytes.split_at(44);
-    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 6, 1, 9, 4, 1, 42, 3]);
-    assert_eq!(header, [b"XCSNAPSH\x03\0\0\0".as_slice(), &hash_bytes(payload)].concat());
+    assert_eq!(payload, [1, 5, 2, 1, 1, 5, 2, 0, 1, 2, 0, 2, 2, 0, 2, 0, 6, 1, 9, 4, 1, 42, 4]);
+    assert_eq!(header, [b"XCSNAPSH\x04\0\0\0".as_slice(), &hash_bytes(payload)].concat());
 }
 
 #[tokio::test]
@@ -132,7 +132,7 @@ async fn damaged_or_newer_snapshot_is_refused() {
     let directory = tempdir().unwrap();
     let snapshot = open_machine(&directory).await.0.get_snapshot_builder().await.build_snapshot().await.unwrap();
     for (offset, expected) in
-        [(0, "not an xorcast snapshot"), (8, "format version is 4; expected 1 to 3"), (45, "checksum")]
+        [(0, "not an xorcast snapshot"), (8, "format version is 5; expected 1 to 4"), (45, "checksum")]
     {
         let mut bytes = encode_snapshot(&snapshot);
         bytes[offset] += 1;
@@ -153,10 +153,10 @@ fn database_in_use_or_of_another_cluster_or_version_is_refused() {
 
     let database = redb::Database::open(directory.path().join(DATABASE_FILE)).unwrap();
     let transaction = database.begin_write().unwrap();
-    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [4].as_slice()).unwrap();
+    transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [5].as_slice()).unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert_error(open_as(IDENTITY), "format version is 4; expected 1 to 3");
+    assert_error(open_as(IDENTITY), "format version is 5; expected 1 to 4");
 }
 
 #[cfg(target_os = "linux")]
@@ -207,7 +207,7 @@ async fn log_finds_a_repeated_batch_and_limits_the_bytes_before_a_snapshot() {
     let directory = tempdir().unwrap();
     let (mut log_store, command) = (open_log(&directory), Bytes::from(vec![0; 10 << 20]));
     let create_large_entry = |index| {
-        let batch = Batch { proposer_id: 9, serial: index + 1, commands: vec![command.clone()], format_version: 3 };
+        let batch = Batch { proposer_id: 9, serial: index + 1, commands: vec![command.clone()], format_version: 4 };
         Entry { payload: EntryPayload::Normal(batch), ..create_entry(index, 0, 0) }
     };
     log_store.blocking_append((0..4).map(create_large_entry)).await.unwrap();

@@ -11,7 +11,7 @@ use xorcast_proto::CellId;
 use crate::shell::{assign_free_ports, run_script};
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/system/upgrade");
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 const QUOTA_BYTES: u64 = 5_000_000;
 
 /// Starts every node, and saves the catalogs before the phones can change them.
@@ -102,9 +102,8 @@ async fn cluster_of_0_1_0_restarts_without_downloading_a_piece() {
     check_restart("0.1.0", "").await;
 }
 
-/// This release also stored segments, a low rendition, a poster and the demand.
-#[tokio::test]
-async fn cluster_of_0_2_0_restarts_without_downloading_a_piece() {
+/// Releases since 0.2.0 also store segments, a low rendition, a poster and the demand.
+async fn check_restart_with_details(release: &str) {
     let script = r#"
         xorcast demand | grep -E '^lineup +1 +1 +0 +0'
         xorcast phase live
@@ -113,7 +112,17 @@ async fn cluster_of_0_2_0_restarts_without_downloading_a_piece() {
         curl -fsS $gateway_url/catalog | grep 'Gol 1:0'
         curl -fsS $gateway_url/posters/highlight | cmp - poster.png
     "#;
-    check_restart("0.2.0", script).await;
+    check_restart(release, script).await;
+}
+
+#[tokio::test]
+async fn cluster_of_0_2_0_restarts_without_downloading_a_piece() {
+    check_restart_with_details("0.2.0").await;
+}
+
+#[tokio::test]
+async fn cluster_of_0_3_0_restarts_without_downloading_a_piece() {
+    check_restart_with_details("0.3.0").await;
 }
 
 #[tokio::test]
@@ -156,6 +165,11 @@ async fn tutorial_of_0_1_0_runs_unchanged() {
 #[tokio::test]
 async fn tutorial_of_0_2_0_runs_unchanged() {
     check_release_tutorial("0.2.0").await;
+}
+
+#[tokio::test]
+async fn tutorial_of_0_3_0_runs_unchanged() {
+    check_release_tutorial("0.3.0").await;
 }
 
 #[tokio::test]

@@ -232,7 +232,7 @@ impl Catalog {
         }
     }
 
-    fn set_weight(&mut self, clip_id: &str, weight: f64) {
+    pub fn set_weight(&mut self, clip_id: &str, weight: f64) {
         let clip = self.get_clip_mut(clip_id);
         let last_weight = clip.forecast_weight.replace(weight);
         for content in clip.current.into_iter().chain(clip.low_rendition) {
@@ -241,7 +241,7 @@ impl Catalog {
         self.revision += u64::from(last_weight.is_some_and(|last_weight| last_weight != weight));
     }
 
-    fn sum_weights(&mut self) {
+    pub fn sum_weights(&mut self) {
         self.weight_sum = self.clips.keys().filter_map(|id| Some(self.get_current(id)?.forecast_weight)).sum();
     }
 

@@ -3,6 +3,7 @@
 mod catalog;
 mod replay;
 mod totals;
+mod upgrade;
 
 pub use catalog::*;
 pub use replay::*;

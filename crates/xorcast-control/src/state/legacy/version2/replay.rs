@@ -55,7 +55,7 @@ pub struct State {
 }
 
 /// Whether the origin is alive, and the content IDs that it lacks.
-type OriginHealth = (bool, BTreeSet<u32>);
+pub type OriginHealth = (bool, BTreeSet<u32>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OpenRequest {
@@ -190,7 +190,7 @@ impl State {
         }
     }
 
-    fn limit_retired_versions(&mut self) {
+    pub fn limit_retired_versions(&mut self) {
         if self.catalog.versions.values().filter(|entry| entry.is_retired).count() > MAX_CLIP_COUNT {
             self.purge_versions();
         }

@@ -7,24 +7,24 @@ use serde::{Deserialize, Serialize};
 
 use super::Rendition;
 
-const TAG_GENERATION_SIZE: usize = 1 << 16;
-const HALF_LIFE_US: u64 = 30_000_000;
-const RECENT_UNIT: u64 = 1 << 8;
+pub const TAG_GENERATION_SIZE: usize = 1 << 16;
+pub const HALF_LIFE_US: u64 = 30_000_000;
+pub const RECENT_UNIT: u64 = 1 << 8;
 const MAX_VIEWER_COUNT: usize = 1 << 20;
 const MAX_DURATION: Duration = Duration::from_secs(1000);
-const UNKNOWN_CLIP_REASON: u32 = 0;
+pub const UNKNOWN_CLIP_REASON: u32 = 0;
 
 #[derive(Deserialize)]
 pub struct Report {
-    report_tag: u64,
-    viewer_tag: u64,
-    clip_id: Option<String>,
-    cell: u32,
-    stage: Stage,
+    pub report_tag: u64,
+    pub viewer_tag: u64,
+    pub clip_id: Option<String>,
+    pub cell: u32,
+    pub stage: Stage,
 }
 
 #[derive(Clone, Copy, Deserialize)]
-enum Stage {
+pub enum Stage {
     /// The index of the reason.
     Refused(u32),
     Accepted(Rendition),
@@ -60,8 +60,8 @@ struct Histogram {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
-    total_count: u64,
-    recent_count: u64,
+    pub total_count: u64,
+    pub recent_count: u64,
 }
 
 /// The viewers, and those with the original, the low rendition and a refusal.
@@ -164,7 +164,7 @@ impl Demand {
 }
 
 impl RequestCounts {
-    fn record_stage(&mut self, stage: Stage) {
+    pub fn record_stage(&mut self, stage: Stage) {
         match stage {
             Stage::Refused(reason) => {
                 self.refused_count += 1;
