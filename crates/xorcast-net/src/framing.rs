@@ -82,11 +82,17 @@ impl MessageReader {
             if let Some(message) = self.take_buffered()? {
                 return Ok(message);
             }
-            let missing_bytes = self.get_frame_bytes()?.saturating_sub(self.buffer.len());
-            self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
-            if self.stream.read_buf(&mut self.buffer).await.map_err(ReceiveError::from_read_error)? == 0 {
-                return Err(ReceiveError::Closed);
-            }
+            self.read_bytes().await?;
+        }
+    }
+
+    /// Waits for more bytes of the stream, and buffers them for [`Self::take_buffered`]. Cancel safe.
+    pub async fn read_bytes(&mut self) -> Result<(), ReceiveError> {
+        let missing_bytes = self.get_frame_bytes()?.saturating_sub(self.buffer.len());
+        self.buffer.reserve(missing_bytes.clamp(MIN_READ_BYTES, MAX_READ_BYTES));
+        match self.stream.read_buf(&mut self.buffer).await.map_err(ReceiveError::from_read_error)? {
+            0 => Err(ReceiveError::Closed),
+            _ => Ok(()),
         }
     }
 

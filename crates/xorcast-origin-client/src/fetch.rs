@@ -1,10 +1,11 @@
 //! A phone's connections for `OriginRequest` and `OriginResponse`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use xorcast_net::{Address, ClusterConfig, ConfigError, ConnectError, Connector, ServerRole, Token};
+use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;
 use xorcast_proto::{OriginRequest, OriginResponse};
 
 use crate::protocol::MAX_RESPONSE_BYTES;
@@ -13,19 +14,15 @@ use crate::protocol::MAX_RESPONSE_BYTES;
 const MAX_QUEUED_REQUESTS: usize = 2048;
 /// With this many unread responses, the connections stop reading.
 const MAX_QUEUED_RESPONSES: usize = 16;
-/// A connection is closed after this long without a response.
+/// A connection is closed after this long without a byte.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum FetchEvent {
-    Response {
-        origin_index: usize,
-        response: OriginResponse,
-    },
+    /// While the bytes of a long response arrive, the client adds the keepalives that the origin cannot interleave.
+    Response { origin_index: usize, response: OriginResponse },
     /// The connection has failed or ended. Every fetch that was sent to this origin before the event is lost.
-    Disconnected {
-        origin_index: usize,
-    },
+    Disconnected { origin_index: usize },
 }
 
 /// Connects to each origin at the first request for it. Dropping the client closes the connections.
@@ -127,9 +124,17 @@ async fn run_connection(
         Ok(())
     };
     let read_responses = async {
-        while let Ok(response) = tokio::time::timeout(IDLE_TIMEOUT, reader.receive()).await {
-            if responses.send(FetchEvent::Response { origin_index, response: response? }).await.is_err() {
-                break;
+        let mut reported_at = Instant::now();
+        while let Ok(result) = tokio::time::timeout(IDLE_TIMEOUT, reader.read_bytes()).await {
+            result?;
+            let is_keepalive_due = |reported_at: Instant| reported_at.elapsed() >= ORIGIN_KEEPALIVE_INTERVAL;
+            while let Some(response) =
+                reader.take_buffered()?.or(is_keepalive_due(reported_at).then_some(OriginResponse::Keepalive))
+            {
+                if responses.send(FetchEvent::Response { origin_index, response }).await.is_err() {
+                    return Ok(());
+                }
+                reported_at = Instant::now();
             }
         }
         Ok(())

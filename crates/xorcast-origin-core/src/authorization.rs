@@ -17,6 +17,11 @@ const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(3600);
 const RETRY_FACTOR: u64 = 2;
 /// Symbol hashes are 1/160 of a symbol or less, and each repair attempt needs them again.
 const HASH_RETRY_FACTOR: u64 = 64;
+/// A phone that has exhausted an acceptance gets one more copy of one clip in this interval, so that any number of
+/// broken connections only delays its request.
+const EXTENSION_INTERVAL: Duration = Duration::from_secs(10);
+/// Such a copy is not booked. It is `Spare` work that is due this much later, which is after every open spare grant.
+const EXTENSION_DELAY: Duration = Duration::from_secs(2);
 /// Limit on unexpired authorizations that have been used. Further ones are `Unavailable`.
 const MAX_ALLOWANCES: usize = 1 << 22;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
@@ -166,26 +171,32 @@ pub fn verify_fill(
 #[derive(Default)]
 pub(crate) struct Allowances {
     entries: FxHashMap<AllowanceKey, Allowance>,
+    /// When each phone can get its next extension, of symbols and of hashes.
+    next_extensions: FxHashMap<(PhoneId, bool), Timestamp>,
     next_prune: Timestamp,
 }
 
 struct Allowance {
     used_amount: u64,
+    first_used_at: Timestamp,
+    is_extended: bool,
     expires_at: Timestamp,
 }
 
 impl Allowances {
+    /// Lowers the priority of `permission` if its acceptance has been extended.
     pub fn charge_amount(
         &mut self,
         now: Timestamp,
-        permission: &Permission,
+        permission: &mut Permission,
         amount: u64,
         limit: u64,
     ) -> Result<(), FetchRejection> {
-        let &Permission { key, expires_at, .. } = permission;
+        let Permission { key, expires_at, .. } = *permission;
         if now >= self.next_prune {
             self.next_prune = now + PRUNE_INTERVAL;
             self.entries.retain(|_, allowance| now <= allowance.expires_at);
+            self.next_extensions.retain(|_, next_extension| now < *next_extension);
         }
         if now > expires_at {
             return Err(FetchRejection::Expired);
@@ -194,9 +205,25 @@ impl Allowances {
             return Err(FetchRejection::Unavailable);
         }
         let total_limit = limit.saturating_mul(if key.is_for_hashes { HASH_RETRY_FACTOR } else { RETRY_FACTOR });
-        let allowance = self.entries.entry(key).or_insert(Allowance { used_amount: 0, expires_at });
-        if (amount > limit && !key.is_for_hashes) || allowance.used_amount + amount > total_limit {
+        let unused = Allowance { used_amount: 0, first_used_at: now, is_extended: false, expires_at };
+        let allowance = self.entries.entry(key).or_insert(unused);
+        if amount > limit && !key.is_for_hashes {
             return Err(FetchRejection::AllowanceExceeded);
+        }
+        if allowance.used_amount + amount > total_limit
+            && permission.is_acceptance()
+            && now >= allowance.first_used_at + EXTENSION_INTERVAL
+            && let next_extension = self.next_extensions.entry((key.phone, key.is_for_hashes)).or_default()
+            && now >= *next_extension
+        {
+            *next_extension = now + EXTENSION_INTERVAL;
+            (allowance.used_amount, allowance.is_extended) = (allowance.used_amount.saturating_sub(limit), true);
+        }
+        if allowance.used_amount + amount > total_limit {
+            return Err(FetchRejection::AllowanceExceeded);
+        }
+        if allowance.is_extended {
+            (permission.priority, permission.deadline) = (Priority::Spare, now + EXTENSION_DELAY);
         }
         allowance.used_amount += amount;
         Ok(())

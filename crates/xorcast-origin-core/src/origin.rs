@@ -198,7 +198,7 @@ impl<S: PieceSource> Origin<S> {
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);
-        } else if let Err(reason) = self.allowances.charge_amount(now, &permission, byte_count, fill.byte_limit) {
+        } else if let Err(reason) = self.allowances.charge_amount(now, &mut permission, byte_count, fill.byte_limit) {
             self.reject_fetch(key, reason);
         } else {
             self.queue.insert(now, key, Entry::Ready(Transfer::for_fill(permission, byte_count, header_bytes)));
@@ -311,8 +311,9 @@ impl<S: PieceSource> Origin<S> {
             let piece_limit = fetch.piece_limit.unwrap_or(clip.get_manifest().source_piece_count);
             let symbol_limit = u64::from(piece_limit) * u64::from(clip.get_manifest().geometry.stripe_count);
             let symbol_bytes = self.config.charged_geometry.symbol_bytes;
-            let transfer = Transfer::for_fetch(fetch.permission, clip, fetch.query, symbol_bytes)?;
-            self.allowances.charge_amount(now, &fetch.permission, transfer.count_unsent(), symbol_limit)?;
+            let mut transfer = Transfer::for_fetch(fetch.permission, clip, fetch.query, symbol_bytes)?;
+            let symbol_count = transfer.count_unsent();
+            self.allowances.charge_amount(now, &mut transfer.permission, symbol_count, symbol_limit)?;
             Ok(transfer)
         });
         match transfer {

@@ -1,7 +1,9 @@
 //! The open fetches from the origins, and their failover. What a fetch's pieces are for is its caller's concern.
 //!
-//! A fetch that fails continues with its remaining pieces at the next origin, under a new ID. After failing for
-//! [`FAILOVER_TIMEOUT`] it ends: the planner replaces a grant, and the phone repeats a fetch of its own later.
+//! A fetch that fails continues with its remaining pieces at the next origin, under a new ID. A slow link looks like a
+//! silent origin, so a timeout cancels nothing: the attempts at all origins stay open until the first one has data.
+//! After failing for [`FAILOVER_TIMEOUT`] the fetch ends: the planner replaces a grant, and the phone repeats a fetch of
+//! its own later. A response that arrives even later doubles that timeout.
 
 use std::time::Duration;
 
@@ -16,6 +18,10 @@ use crate::{OriginIndex, Output};
 /// A fetch that every origin has failed waits this long before it tries them again.
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Limit on the doubled [`FAILOVER_TIMEOUT`].
+const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_secs(24);
+/// A doubled [`FAILOVER_TIMEOUT`] applies for this long.
+const BACKOFF_LIFETIME: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -27,20 +33,36 @@ pub(crate) enum Purpose {
     Prefetch,
 }
 
+/// A query for the remaining pieces of a fetch that one origin has been sent.
+struct Attempt {
+    origin: OriginIndex,
+    id: FetchId,
+    /// The fetch's `received_count` when the attempt started.
+    offset: usize,
+    /// The first timeout since the origin's last message.
+    timed_out_at: Option<Timestamp>,
+}
+
+impl Attempt {
+    fn build_cancel(&self) -> Output {
+        Output::SendToOrigin { origin: self.origin, request: OriginRequest::Cancel { id: self.id } }
+    }
+}
+
 pub(crate) struct Fetch {
     pub content: ContentId,
     pub purpose: Purpose,
     pub query: FetchQuery,
     authorization: Box<FetchAuthorization>,
-    id: FetchId,
+    /// At most one for each origin.
+    attempts: Vec<Attempt>,
+    /// The origin to which `timeout_at` applies.
     origin: OriginIndex,
     /// Pieces of `query` that have arrived.
     received_count: usize,
-    /// The value of `received_count` when the current attempt started.
-    attempt_offset: usize,
     /// The time of the first failure since the last chunk, and the number of failures.
     failures: Option<(Timestamp, usize)>,
-    /// No origin has the fetch; the next attempt starts at `timeout_at`.
+    /// Every origin has failed the fetch; the next attempt starts at `timeout_at`.
     is_delayed: bool,
     timeout_at: Timestamp,
 }
@@ -52,10 +74,9 @@ impl Fetch {
             purpose,
             query,
             authorization: Box::new(authorization),
-            id: 0,
+            attempts: Vec::new(),
             origin: 0,
             received_count: 0,
-            attempt_offset: 0,
             failures: None,
             is_delayed: false,
             timeout_at: Timestamp::default(),
@@ -80,8 +101,8 @@ impl Fetch {
 
     /// Returns the pieces of a chunk of `length` items, or `None` if it is out of order or has a wrong length.
     pub fn list_chunk_pieces(&self, offset: u32, length: usize, piece_length: usize) -> Option<&[PieceIndex]> {
-        let is_valid =
-            self.attempt_offset + offset as usize == self.received_count && length.is_multiple_of(piece_length);
+        let attempt = self.attempts.iter().find(|attempt| attempt.origin == self.origin)?;
+        let is_valid = attempt.offset + offset as usize == self.received_count && length.is_multiple_of(piece_length);
         self.list_remaining_pieces().get(..length / piece_length).filter(|_| is_valid)
     }
 
@@ -89,8 +110,9 @@ impl Fetch {
         self.origin == origin && !self.is_delayed
     }
 
-    fn build_cancel(&self) -> Output {
-        Output::SendToOrigin { origin: self.origin, request: OriginRequest::Cancel { id: self.id } }
+    fn cancel_attempts(&mut self, is_cancelled: impl Fn(&Attempt) -> bool, outputs: &mut Vec<Output>) {
+        let cancelled = self.attempts.extract_if(.., |attempt| is_cancelled(attempt));
+        outputs.extend(cancelled.map(|attempt| attempt.build_cancel()));
     }
 }
 
@@ -100,11 +122,22 @@ pub(crate) struct Fetcher {
     fetches: Vec<Fetch>,
     preferred_origin: OriginIndex,
     last_id: FetchId,
+    /// The highest ID that the failover timeout has cancelled, until a late response has doubled that timeout.
+    abandoned_id: Option<FetchId>,
+    /// The doubled [`FAILOVER_TIMEOUT`], and when it expires.
+    backoff: (Duration, Timestamp),
 }
 
 impl Fetcher {
     pub fn new(origin_count: usize) -> Self {
-        Self { origin_count: origin_count.max(1), fetches: Vec::new(), preferred_origin: 0, last_id: 0 }
+        Self {
+            origin_count: origin_count.max(1),
+            fetches: Vec::new(),
+            preferred_origin: 0,
+            last_id: 0,
+            abandoned_id: None,
+            backoff: Default::default(),
+        }
     }
 
     pub fn get_timeout(&self) -> Option<Timestamp> {
@@ -128,11 +161,24 @@ impl Fetcher {
         self.send_fetch(now, self.fetches.len() - 1, outputs);
     }
 
+    fn get_failover_timeout(&self, now: Timestamp) -> Duration {
+        let (timeout, expires_at) = self.backoff;
+        if now < expires_at { timeout } else { FAILOVER_TIMEOUT }
+    }
+
+    /// Makes the fetch wait for the preferred origin, and starts an attempt there unless one can still be answered.
     fn send_fetch(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
+        let (origin, failover_timeout) = (self.preferred_origin, self.get_failover_timeout(now));
+        let fetch = &mut self.fetches[index];
+        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + ORIGIN_TIMEOUT);
+        let is_expired = |attempt: &Attempt| attempt.timed_out_at.is_some_and(|time| now - time >= failover_timeout);
+        fetch.cancel_attempts(is_expired, outputs);
+        if fetch.attempts.iter().any(|attempt| attempt.origin == origin) {
+            return;
+        }
         self.last_id += 1;
-        let (id, origin, fetch) = (self.last_id, self.preferred_origin, &mut self.fetches[index]);
-        (fetch.id, fetch.origin, fetch.attempt_offset) = (id, origin, fetch.received_count);
-        (fetch.is_delayed, fetch.timeout_at) = (false, now + ORIGIN_TIMEOUT);
+        let id = self.last_id;
+        fetch.attempts.push(Attempt { origin, id, offset: fetch.received_count, timed_out_at: None });
         let mut query = fetch.query.clone();
         if let FetchQuery::Symbols { pieces, .. } | FetchQuery::SymbolHashes { pieces, .. } = &mut query {
             pieces.drain(..fetch.received_count);
@@ -142,15 +188,40 @@ impl Fetcher {
     }
 
     /// Records that `origin` is running, and returns the index of the open fetch that `response` answers, if any.
-    pub fn record_response(&mut self, now: Timestamp, origin: OriginIndex, response: &OriginResponse) -> Option<usize> {
-        for fetch in self.fetches.iter_mut().filter(|fetch| fetch.is_open_at(origin)) {
-            fetch.timeout_at = now + ORIGIN_TIMEOUT;
+    /// Data cancels the fetch's other attempts. A rejection counts only from the origin for which the fetch waits.
+    pub fn record_response(
+        &mut self,
+        now: Timestamp,
+        origin: OriginIndex,
+        response: &OriginResponse,
+        outputs: &mut Vec<Output>,
+    ) -> Option<usize> {
+        let (id, is_rejection) = (response.get_fetch_id(), matches!(response, OriginResponse::Rejected { .. }));
+        let mut answered_index = None;
+        for (index, fetch) in self.fetches.iter_mut().enumerate() {
+            let Some(attempt) = fetch.attempts.iter_mut().find(|attempt| attempt.origin == origin) else { continue };
+            answered_index = answered_index.or((Some(attempt.id) == id).then_some(index));
+            if !is_rejection && attempt.timed_out_at.take().is_some() {
+                fetch.failures = None;
+            }
+            if fetch.is_open_at(origin) {
+                fetch.timeout_at = now + ORIGIN_TIMEOUT;
+            }
         }
-        let id = response.get_fetch_id()?;
-        let index = self.fetches.iter().position(|fetch| fetch.id == id && fetch.is_open_at(origin))?;
-        if !matches!(response, OriginResponse::Rejected { .. }) {
-            self.preferred_origin = origin;
+        let Some(index) = answered_index else {
+            if self.abandoned_id.take_if(|abandoned_id| id.is_some_and(|id| id <= *abandoned_id)).is_some() {
+                self.backoff = (MAX_FAILOVER_TIMEOUT.min(2 * self.get_failover_timeout(now)), now + BACKOFF_LIFETIME);
+            }
+            return None;
+        };
+        let fetch = &mut self.fetches[index];
+        if is_rejection {
+            fetch.attempts.retain(|attempt| attempt.origin != origin);
+            return fetch.is_open_at(origin).then_some(index);
         }
+        fetch.cancel_attempts(|attempt| attempt.origin != origin, outputs);
+        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + ORIGIN_TIMEOUT);
+        self.preferred_origin = origin;
         Some(index)
     }
 
@@ -160,17 +231,32 @@ impl Fetcher {
         fetch.list_remaining_pieces().is_empty().then(|| self.remove_fetch(index))
     }
 
+    /// Removes a fetch whose only attempt is complete.
     pub fn remove_fetch(&mut self, index: usize) -> Fetch {
         self.fetches.remove(index)
     }
 
+    pub fn cancel_fetch(&mut self, index: usize, outputs: &mut Vec<Output>) -> Fetch {
+        self.fetches[index].cancel_attempts(|_| true, outputs);
+        self.remove_fetch(index)
+    }
+
+    /// Ends the attempt at the origin for which the fetch waits, and continues at the next one.
     pub fn retry_fetch(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) -> Option<Fetch> {
+        let fetch @ &mut Fetch { origin, .. } = &mut self.fetches[index];
+        fetch.attempts.retain(|attempt| attempt.origin != origin);
+        self.switch_origin(now, index, outputs)
+    }
+
+    fn switch_origin(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) -> Option<Fetch> {
+        let failover_timeout = self.get_failover_timeout(now);
         let fetch = &mut self.fetches[index];
         self.preferred_origin = (fetch.origin + 1) % self.origin_count;
         let (first_failure_at, failure_count) = fetch.failures.get_or_insert((now, 0));
         *failure_count += 1;
-        if now - *first_failure_at >= FAILOVER_TIMEOUT {
-            return Some(self.remove_fetch(index));
+        if now - *first_failure_at >= if fetch.attempts.is_empty() { FAILOVER_TIMEOUT } else { failover_timeout } {
+            self.abandoned_id = self.abandoned_id.max(fetch.attempts.iter().map(|attempt| attempt.id).max());
+            return Some(self.cancel_fetch(index, outputs));
         } else if failure_count.is_multiple_of(self.origin_count) {
             (fetch.is_delayed, fetch.timeout_at) = (true, now + RETRY_DELAY);
         } else {
@@ -179,13 +265,21 @@ impl Fetcher {
         None
     }
 
-    pub fn handle_disconnect(&mut self, now: Timestamp, origin: OriginIndex, outputs: &mut Vec<Output>) -> Vec<Fetch> {
-        let ids: Vec<_> = self.fetches.iter().filter(|fetch| fetch.is_open_at(origin)).map(|fetch| fetch.id).collect();
-        let mut ended = Vec::new();
-        while let Some(index) = self.fetches.iter().position(|fetch| ids.contains(&fetch.id) && !fetch.is_delayed) {
-            ended.extend(self.retry_fetch(now, index, outputs));
+    /// Moves each fetch that waits for `origin` to the next one.
+    fn leave_origin(&mut self, now: Timestamp, origin: OriginIndex, outputs: &mut Vec<Output>) -> Vec<Fetch> {
+        let (mut ended, mut index) = (Vec::new(), 0);
+        while let Some(fetch) = self.fetches.get(index) {
+            match fetch.is_open_at(origin).then(|| self.switch_origin(now, index, outputs)).flatten() {
+                Some(fetch) => ended.push(fetch),
+                None => index += 1,
+            }
         }
         ended
+    }
+
+    pub fn handle_disconnect(&mut self, now: Timestamp, origin: OriginIndex, outputs: &mut Vec<Output>) -> Vec<Fetch> {
+        self.fetches.iter_mut().for_each(|fetch| fetch.attempts.retain(|attempt| attempt.origin != origin));
+        self.leave_origin(now, origin, outputs)
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<Output>) -> Vec<Fetch> {
@@ -196,15 +290,18 @@ impl Fetcher {
                 self.send_fetch(now, index, outputs);
                 continue;
             }
-            outputs.extend(self.fetches.iter().filter(|fetch| fetch.is_open_at(origin)).map(Fetch::build_cancel));
-            ended.extend(self.handle_disconnect(now, origin, outputs));
+            let attempts = self.fetches.iter_mut().flat_map(|fetch| &mut fetch.attempts);
+            for attempt in attempts.filter(|attempt| attempt.origin == origin) {
+                attempt.timed_out_at.get_or_insert(now);
+            }
+            ended.extend(self.leave_origin(now, origin, outputs));
         }
         ended
     }
 
     pub fn cancel_fetches(&mut self, is_cancelled: impl Fn(&Fetch) -> bool, outputs: &mut Vec<Output>) -> Vec<Fetch> {
-        let ended: Vec<_> = self.fetches.extract_if(.., |fetch| is_cancelled(fetch)).collect();
-        outputs.extend(ended.iter().filter(|fetch| !fetch.is_delayed).map(Fetch::build_cancel));
+        let mut ended: Vec<_> = self.fetches.extract_if(.., |fetch| is_cancelled(fetch)).collect();
+        ended.iter_mut().for_each(|fetch| fetch.cancel_attempts(|_| true, outputs));
         ended
     }
 }

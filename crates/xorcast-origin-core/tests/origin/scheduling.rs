@@ -217,6 +217,26 @@ fn acceptance_covers_one_copy_and_one_retry_and_unsent_pieces_are_refunded() {
 }
 
 #[test]
+fn exhausted_acceptance_gets_one_spare_copy_per_interval() {
+    let (mut driver, acceptance) = (Driver::new(), sign_acceptance());
+    let (whole_clip, exceeded) = (query_pieces(0..SOURCE_PIECE_COUNT), Some(FetchRejection::AllowanceExceeded));
+    (0..2).for_each(|_| assert_eq!(driver.try_fetch(&acceptance, whole_clip.clone()), None));
+    for elapsed_ms in [10_000, 20_000, 600_000] {
+        driver.now = get_time(elapsed_ms);
+        driver.log.clear();
+        driver.fetch_pieces(elapsed_ms, 100, Priority::Spare, elapsed_ms + 1200);
+        assert_eq!(driver.try_fetch(&acceptance, whole_clip.clone()), None);
+        assert_eq!(driver.collect_symbols(1).len(), 8 * usize::from(SOURCE_PIECE_COUNT));
+        let is_data =
+            |output: &_| matches!(output, OriginOutput::Send { response: OriginResponse::Symbols { .. }, .. });
+        let mut phones: Vec<_> = driver.log.iter().filter(|entry| is_data(&entry.2)).map(|entry| entry.1).collect();
+        phones.dedup();
+        assert_eq!(phones, [elapsed_ms, 1]);
+        assert_eq!(driver.try_fetch(&acceptance, query_pieces(0..1)), exceeded);
+    }
+}
+
+#[test]
 fn signature_precedes_the_pieces_of_an_earlier_fill() {
     let mut driver = Driver::new();
     driver.request_fill(1, 50_000);

@@ -23,7 +23,7 @@ impl Phone {
         response: OriginResponse,
         outputs: &mut Vec<Output>,
     ) {
-        let Some(index) = self.fetcher.record_response(now, origin, &response) else { return };
+        let Some(index) = self.fetcher.record_response(now, origin, &response, outputs) else { return };
         let &Fetch { content, purpose, .. } = self.fetcher.get_fetch(index);
         let is_origin_usable = match response {
             OriginResponse::Symbols { offset, data, .. } => self.receive_symbols(now, index, offset, data, outputs),
@@ -34,13 +34,13 @@ impl Phone {
             OriginResponse::Rejected { reason: FetchRejection::Expired | FetchRejection::Unauthorized, .. }
                 if purpose == Purpose::Own =>
             {
-                let ended = self.fetcher.remove_fetch(index);
+                let ended = self.fetcher.cancel_fetch(index, outputs);
                 self.end_fetches(now, [ended], outputs);
                 self.schedule_resume(content);
                 true
             }
             _ => {
-                let ended = self.fetcher.remove_fetch(index);
+                let ended = self.fetcher.cancel_fetch(index, outputs);
                 self.end_fetches(now, [ended], outputs);
                 true
             }

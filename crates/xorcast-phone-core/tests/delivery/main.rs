@@ -11,5 +11,6 @@ mod requests;
 mod seeks;
 mod segments;
 mod sharing;
+mod slow_links;
 mod stress;
 mod surplus_repair;

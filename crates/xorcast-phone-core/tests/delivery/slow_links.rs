@@ -1,0 +1,73 @@
+//! Origin fetches over links whose responses take longer than the timeouts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use xorcast_proto::timing::*;
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+const STEP: Duration = Duration::from_millis(10);
+
+/// Runs the final fetch of a clip until the request ends. Origin 0 answers each fetch with data, also a cancelled one,
+/// and origin 1 with `Unavailable`. Returns the elapsed time and the copies of the clip that origin 0 has sent.
+fn run_final_fetch(round_trip: Duration, chunk_interval: Duration) -> (Duration, usize) {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    fixture.start_download(1, &clip);
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
+    let (started_at, mut sent_piece_count) = (fixture.now, 0);
+    let mut links = [VecDeque::new(), VecDeque::new()];
+    while fixture.phone.count_open_requests() > 0 && fixture.now - started_at < 3 * DEADLINE {
+        for fetch in std::mem::take(&mut fixture.log.fetches) {
+            let (link, arrival) = (&mut links[fetch.origin], fixture.now + round_trip);
+            if fetch.origin == 1 {
+                link.push_back((
+                    arrival,
+                    OriginResponse::Rejected { id: fetch.id, reason: FetchRejection::Unavailable },
+                ));
+                continue;
+            }
+            sent_piece_count += fetch.query.pieces().len();
+            for chunk in clip.build_chunks(&fetch) {
+                link.push_back((link.back().map_or(arrival, |&(last, _)| arrival.max(last)) + chunk_interval, chunk));
+            }
+        }
+        fixture.advance_time(STEP);
+        for (origin, link) in links.iter_mut().enumerate() {
+            while let Some((_, response)) = link.pop_front_if(|(arrival, _)| *arrival <= fixture.now) {
+                fixture.send_response(origin, response);
+            }
+        }
+    }
+    assert_eq!(fixture.verify_completion(1, &clip), [0.0, 20.0, 0.0, 0.0]);
+    (fixture.now - started_at, sent_piece_count.div_ceil(20))
+}
+
+#[test]
+fn timeout_discards_no_response_of_a_slow_or_distant_origin() {
+    for (round_trip_ms, chunk_interval_ms) in [(600, 0), (1500, 0), (20, 540), (20, 1500), (600, 1000)] {
+        let [round_trip, chunk_interval] = [round_trip_ms, chunk_interval_ms].map(Duration::from_millis);
+        let (elapsed, copy_count) = run_final_fetch(round_trip, chunk_interval);
+        assert!(elapsed <= round_trip + 5 * chunk_interval + STEP, "{elapsed:?} at {round_trip:?}, {chunk_interval:?}");
+        assert_eq!(copy_count, 1);
+    }
+}
+
+#[test]
+fn failover_timeout_grows_to_the_round_trip() {
+    let (elapsed, copy_count) = run_final_fetch(Duration::from_secs(5), Duration::ZERO);
+    assert!(elapsed < DEADLINE && copy_count <= 4, "{copy_count} copies in {elapsed:?}");
+}
+
+#[test]
+fn grant_ends_when_every_origin_stays_silent() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    for serial in 1..5 {
+        fixture.send_message(0, clip.build_fetch(serial, Priority::Rescue, vec![1]));
+        fixture.advance_time(Duration::from_millis(2400));
+        assert!(fixture.has_sent(0, PhoneMessage::FetchResult { grant: GrantSerial(serial), fetched_count: 0 }));
+        assert!(fixture.log.fetches.is_empty());
+    }
+}
