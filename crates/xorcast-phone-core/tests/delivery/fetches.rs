@@ -23,10 +23,13 @@ fn grant_reports_open_pieces_and_continues_at_the_next_origin() {
     assert_eq!(fixture.log.fetches[0].id, fetch.id);
 
     fixture.advance_time(ORIGIN_TIMEOUT);
-    assert_eq!(fixture.log.fetches[0].origin, 1);
-    fixture.send_response(0, clip.build_chunks(&fetch).remove(1));
+    let retried = fixture.log.fetches.pop().unwrap();
+    assert_eq!((retried.origin, &retried.query), (1, &build_symbol_query(29..35)));
     fixture.log.messages.clear();
-    assert_eq!(fixture.serve_fetch(&clip), build_symbol_query(29..35));
+    fixture.send_response(1, clip.build_chunks(&retried).remove(0));
+    assert!(fixture.log.fetches.is_empty());
+    fixture.send_response(0, clip.build_chunks(&fetch).remove(1));
+    fixture.send_response(1, clip.build_chunks(&retried).remove(1));
     assert_eq!(fixture.log.messages[0], (0, PhoneMessage::FetchResult { grant: GrantSerial(5), fetched_count: 10 }));
     assert!(matches!(
         fixture.get_last_progress().segments[0],
@@ -154,7 +157,7 @@ fn request_with_an_expired_or_retired_acceptance_completes_with_the_renewed_one(
             },
         );
         assert!(fixture.log.messages.iter().any(|(_, message)| is_renewed(message)));
-        fixture.serve_fetch(&clip);
+        fixture.serve_retried_fetch(&clip);
         assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 0.0]);
     }
 }

@@ -519,6 +519,15 @@ impl Fixture {
         fetch.query
     }
 
+    /// Answers the later of a fetch's attempts at both origins, which must cancel the other, and returns its query.
+    pub fn serve_retried_fetch(&mut self, clip: &Clip) -> FetchQuery {
+        let (fetch, earlier) = (self.log.fetches.pop().unwrap(), self.log.fetches[0].clone());
+        assert!(self.log.fetches.len() == 1 && earlier.origin != fetch.origin, "open fetches: {:?}", self.log.fetches);
+        clip.build_chunks(&fetch).into_iter().for_each(|chunk| self.send_response(fetch.origin, chunk));
+        assert!(self.log.fetches.iter().all(|open| open.id != earlier.id), "attempt {} is still open", earlier.id);
+        fetch.query
+    }
+
     pub fn has_sent(&self, replica: u8, message: PhoneMessage) -> bool {
         self.log.messages.contains(&(replica, message))
     }

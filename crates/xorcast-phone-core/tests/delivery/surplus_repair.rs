@@ -79,7 +79,7 @@ fn late_hashes_end_the_request_for_a_surplus() {
     fixture.deliver_pieces(MALICIOUS_PEER, &clip, 0..3);
     fixture.deliver_pieces(PEER, &clip, 3..SOURCE_COUNT);
     fixture.advance_time(3 * ROUND);
-    fixture.serve_fetch(&clip);
+    fixture.serve_retried_fetch(&clip);
     assert_eq!(fixture.get_last_progress().sum_deficits(), 3);
     assert_eq!(serve_deficit(&mut fixture, &clip, 800, |_| PEER), 3);
 }
