@@ -41,7 +41,7 @@ pub fn issue_certificates(
             generate_identity(&issuer, ServerRole::Radio, std::iter::empty())?,
         ])
     };
-    issue_all().map_err(|error: rcgen::Error| ConfigError::from_tls(error))
+    issue_all().map_err(|error: rcgen::Error| ConfigError::from_tls(crate::redact_secrets(&error.to_string())))
 }
 
 /// The certificate also names the hosts of `addresses`, for browsers and curl.

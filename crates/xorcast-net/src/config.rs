@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{CellId, ReplicaIndex, VenueParameters, list_successors};
 
+use crate::redaction::describe_toml_error;
 use crate::{Address, InvalidSetting, ServerRole, validate_config};
 
 /// File name of the cluster configuration within the directory that `xorcast init` creates.
@@ -95,8 +96,9 @@ pub enum ConfigError {
     Io { path: PathBuf, cause: std::io::Error },
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: Box<ConfigError> },
-    #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    /// The text contains no secret from the file.
+    #[error("{0}")]
+    Syntax(String),
     #[error(transparent)]
     Setting(#[from] InvalidSetting),
     #[error("invalid certificate or private key: {0}")]
@@ -218,7 +220,7 @@ fn parse_toml<T: DeserializeOwned>(
     text: &str,
     validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
 ) -> Result<T, ConfigError> {
-    let value = toml::from_str(text)?;
+    let value = toml::from_str(text).map_err(|error| ConfigError::Syntax(describe_toml_error(text, &error)))?;
     validate(&value)?;
     Ok(value)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::time_provider::TimeProvider;
@@ -49,14 +49,24 @@ fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
+/// The library's errors quote a line, which is the whole key if the text has lost its line breaks.
+fn convert_pem_error(error: pem::Error) -> ConfigError {
+    ConfigError::from_tls(match error {
+        pem::Error::NoItemsFound => "the PEM text has no section of the expected kind",
+        pem::Error::IllegalSectionStart { .. } => "the PEM text has a malformed BEGIN line",
+        pem::Error::MissingSectionEnd { .. } => "the PEM text has no matching END line",
+        _ => "the PEM section is not valid base64",
+    })
+}
+
 fn parse_certificate(pem: &str) -> Result<CertificateDer<'static>, ConfigError> {
-    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(ConfigError::from_tls)
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(convert_pem_error)
 }
 
 fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> {
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(trust.ca_certificate.as_bytes()) {
-        roots.add(certificate.map_err(ConfigError::from_tls)?).map_err(ConfigError::from_tls)?;
+        roots.add(certificate.map_err(convert_pem_error)?).map_err(ConfigError::from_tls)?;
     }
     Ok(Arc::new(roots))
 }
@@ -64,7 +74,7 @@ fn parse_roots(trust: &TrustAnchors) -> Result<Arc<RootCertStore>, ConfigError> 
 fn parse_identity(
     identity: &TlsIdentity,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), ConfigError> {
-    let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes()).map_err(ConfigError::from_tls)?;
+    let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes()).map_err(convert_pem_error)?;
     Ok((vec![parse_certificate(&identity.certificate)?], key))
 }
 
