@@ -32,7 +32,9 @@ impl<'a> ConfigChange<'a> {
 
     /// Fails if the operator's file has edits, which a commit would overwrite.
     pub fn check_unedited(&self) -> anyhow::Result<()> {
-        let differences = self.local.describe_differences(&self.committed, "the cluster");
+        let changes = self.committed.list_changes(&self.local);
+        let differences = (self.local.describe_differences(&self.committed, "the cluster"))
+            .or_else(|| (!changes.is_empty()).then(|| changes.join(", ")));
         match differences.filter(|_| self.local.revision >= self.committed.revision) {
             Some(differences) => anyhow::bail!(
                 "{} has edits: {differences}; commit them with `xorcast config apply`, or discard them with `xorcast config pull`",

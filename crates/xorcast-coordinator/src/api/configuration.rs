@@ -11,7 +11,7 @@ use xorcast_api::Phase;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
     ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
-    build_client_tls,
+    build_client_tls, find_untrusted_server,
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
@@ -52,6 +52,11 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
         return Err(CommandError::StaleConfig { revision: current.revision }.into());
     }
     current.validate_successor(&next).map_err(HttpError::for_invalid_input)?;
+    let permitted_trusts = [current.trust.clone(), current.trust.without_previous_keys()];
+    if !permitted_trusts.contains(&next.trust) && !current.trust.can_rotate_to(&next.trust) {
+        let cause = "`trust` has other keys or another authority; expected the cluster's, or a step of `xorcast keys`";
+        return Err(HttpError::for_invalid_input(cause));
+    }
     let changes = current.list_changes(&next).join(", ");
     committer.audit_entry.describe_request(format!("commit revision {}: {changes}", next.revision));
 
@@ -64,7 +69,7 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
     };
     if next.trust != current.trust {
         needs_idle_cluster |= current.trust.is_rotating() && check_previous_acceptances(&context, &survey)?;
-        check_trust(context.clone(), next.clone()).await?;
+        check_trust(context.clone(), &current, next.clone()).await?;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
@@ -105,8 +110,12 @@ fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Resu
     }
 }
 
-async fn check_trust(context: Arc<Context>, next: ClusterConfig) -> Result<(), HttpError> {
+async fn check_trust(context: Arc<Context>, current: &ClusterConfig, next: ClusterConfig) -> Result<(), HttpError> {
     build_client_tls(&next.trust, ServerRole::Coordinator, None).map_err(HttpError::for_invalid_input)?;
+    if let Some(server) = find_untrusted_server(current, &next.trust).await {
+        let cause = format!("{server} runs with keys that the new `trust` does not accept; give it others first");
+        return Err(HttpError::new(StatusCode::CONFLICT, cause));
+    }
     context.secrets.check_keys(&next).map_err(|error| HttpError::for_invalid_input(format!("a replica's {error}")))?;
     query_state(context, move |_, state| check_manifests(state, &next)).await?.0.map_err(HttpError::for_invalid_input)
 }

@@ -1,11 +1,17 @@
 //! `xorcast config`
 
+use std::fs;
+use std::path::Path;
+
 use anyhow::{Context, ensure};
-use xorcast_net::{Address, ClusterConfig};
+use xorcast_net::{Address, ClusterConfig, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::{ConfigChange, save_public_files};
 use crate::wait_arguments::WaitArguments;
+
+/// Holds the number of cells that `add-cell` sets, until that command has succeeded.
+const PENDING_CELL_FILE: &str = "pending-cell-count";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,6 +66,8 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         if !matches!(action, Action::Apply | Action::Pull) {
             change.check_unedited()?;
         }
+        let (pending_path, adds_cell) =
+            (api.config.with_file_name(PENDING_CELL_FILE), matches!(action, Action::AddCell));
         match action {
             Action::Pull => {
                 save_public_files(&config, &api.config)?;
@@ -68,8 +76,10 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
             }
             Action::Apply => {
                 let (revision, expected) = (change.local.revision, config.revision);
+                // An interruption after the commit leaves the file with its old revision.
+                let is_committed = ClusterConfig { revision: expected, ..change.local.clone() } == config;
                 ensure!(
-                    revision >= expected,
+                    revision >= expected || is_committed,
                     "the file has revision {revision}, and the cluster {expected}; run `xorcast config pull`, and edit it again"
                 );
                 ensure!(
@@ -81,7 +91,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
             Action::Set { settings } => {
                 settings.iter().try_for_each(|setting| set_parameter(&mut config, setting).context(setting.clone()))?;
             }
-            Action::AddCell => config.venue.cell_count += 1,
+            Action::AddCell => config.venue.cell_count = record_cell_addition(&pending_path, config.venue.cell_count)?,
             Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,
         }
         let (cell_count, new_count) = (change.committed.venue.cell_count, config.venue.cell_count);
@@ -94,8 +104,24 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 .for_each(|radio| radio.cells.end = new_count);
         }
         let (config, text) = change.commit_config(config).await?;
+        if adds_cell {
+            fs::remove_file(&pending_path)?;
+        }
         change.print_result(&config, text)
     })?
+}
+
+/// Returns the new number of cells. A cell cannot be removed, so repeating an interrupted command must not add another.
+fn record_cell_addition(pending_path: &Path, cell_count: u32) -> anyhow::Result<u32> {
+    if fs::read_to_string(pending_path).is_ok_and(|text| text.trim() == cell_count.to_string()) {
+        eprintln!(
+            "An unfinished `add-cell` has added cell {}. This command completes it, and adds no other.",
+            cell_count - 1
+        );
+        return Ok(cell_count);
+    }
+    replace_file(pending_path, &format!("{}\n", cell_count + 1), 0o644)?;
+    Ok(cell_count + 1)
 }
 
 fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()> {

@@ -1,21 +1,17 @@
 //! `xorcast keys`
 
-use std::fs;
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use xorcast_net::{
-    CONFIG_FILE, ClusterConfig, ClusterSetup, CoordinatorSecrets, HANDSHAKE_TIMEOUT, SecretFile, ServerId, ServerRole,
-    probe_certificate, replace_file,
-};
+use anyhow::{Context, bail, ensure};
+use xorcast_net::{ClusterConfig, ClusterSetup, CoordinatorSecrets, SecretFile, find_untrusted_server};
 use xorcast_proto::ContentId;
 
 use crate::api_command::{ApiArguments, block_on};
 use crate::config_change::ConfigChange;
+use crate::pending_keys::PendingKeys;
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
-/// Holds the new keys until the cluster trusts them, so that an interrupted rotation continues with the same ones.
-const PENDING_DIRECTORY: &str = "pending-keys";
 const INSTALL_STEP: &str =
     "Copy the configuration and its role's secrets to each server, and restart the servers one at a time.";
 
@@ -34,22 +30,41 @@ enum Action {
     /// Write new server certificates, for the present hosts, into the secret files.
     Reissue,
     /// Write a new authority, certificates and signing keys into the secret files. The cluster trusts both generations.
-    Rotate,
+    Rotate {
+        /// Start a rotation again whose secret files are lost. No running server may have them.
+        #[arg(long)]
+        discard_new_keys: bool,
+    },
     /// Stop trusting the previous generation, once every server has the new one.
     Retire,
 }
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
+    let _lock = lock_directory(&api.config)?;
     block_on(async {
         let change = ConfigChange::load_committed(&api, &wait).await?;
         change.check_unedited()?;
+        if !matches!(action, Action::Rotate { .. }) {
+            PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
+        }
         let (config, text) = match action {
             Action::Reissue => reissue_certificates(&change, &api.config)?,
-            Action::Rotate => rotate_keys(&change, &api.config).await?,
+            Action::Rotate { discard_new_keys } => rotate_keys(&change, &api.config, discard_new_keys).await?,
             Action::Retire => retire_keys(&change, &api.config).await?,
         };
         change.print_result(&config, text)
     })?
+}
+
+/// Two commands in one directory would replace each other's secret files. The lock ends with the returned file.
+fn lock_directory(config_path: &Path) -> anyhow::Result<File> {
+    let path = std::path::absolute(config_path)?.with_file_name("");
+    let directory = File::open(&path).with_context(|| format!("cannot access {}", path.display()))?;
+    if let Err(TryLockError::WouldBlock) = directory.try_lock() {
+        eprintln!("waiting for another `xorcast keys` command in {}", path.display());
+        directory.lock()?;
+    }
+    Ok(directory)
 }
 
 fn load_current_secrets(change: &ConfigChange, config_path: &Path) -> anyhow::Result<ClusterSetup> {
@@ -73,44 +88,41 @@ fn reissue_certificates(change: &ConfigChange, config_path: &Path) -> anyhow::Re
     Ok((setup.config, format!("Wrote new certificates. {INSTALL_STEP}")))
 }
 
-async fn rotate_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {
-    let (committed, pending_directory) = (&change.committed, config_path.with_file_name(PENDING_DIRECTORY));
-    let pending_path = pending_directory.join(CONFIG_FILE);
-    let trust = match ClusterSetup::load(&pending_path) {
-        Ok(pending) if pending.config.trust == committed.trust => pending.config.trust,
+async fn rotate_keys(
+    change: &ConfigChange<'_>,
+    config_path: &Path,
+    discards_new_keys: bool,
+) -> anyhow::Result<(ClusterConfig, String)> {
+    let (committed, pending_keys) = (&change.committed, PendingKeys::new(config_path));
+    let trust = match pending_keys.load_setup()? {
+        Some(pending) if pending.config.trust == committed.trust => pending.config.trust,
+        _ if committed.trust.is_rotating() && !discards_new_keys => bail!(
+            "a rotation is in progress; finish it with `xorcast keys retire`, or, if its secret files are lost, start \
+             it again with `xorcast keys rotate --discard-new-keys`"
+        ),
+        // The request of an interrupted command can still commit these keys.
+        Some(pending) if committed.trust.can_rotate_to(&pending.config.trust) => {
+            pending_keys.follow_addresses(pending, committed)?
+        }
         _ => {
-            ensure!(!committed.trust.is_rotating(), "a rotation is in progress; finish it with `xorcast keys retire`");
-            if pending_directory.exists() {
-                fs::remove_dir_all(&pending_directory)?;
-            }
             let mut setup = ClusterSetup::generate_successor(committed)?;
             // A rotation also replaces secret files that have been lost.
             let previous = CoordinatorSecrets::load(&SecretFile::Coordinator.get_path(config_path), committed);
             setup.coordinator.report_key = previous.ok().map(|secrets| secrets.get_report_key().clone());
-            setup.write_directory(&pending_directory)?;
+            pending_keys.save_setup(&setup)?;
             setup.config.trust
         }
     };
     let (config, text) = change.commit_config(ClusterConfig { trust, ..committed.clone() }).await?;
-    for file in SecretFile::ALL {
-        let path = file.get_path(config_path);
-        fs::create_dir_all(path.with_file_name(""))?;
-        replace_file(&path, &fs::read_to_string(file.get_path(&pending_path))?, 0o600)?;
-    }
-    fs::remove_dir_all(&pending_directory)?;
+    pending_keys.install_if_trusted(&config.trust)?;
     Ok((config, format!("{text}\nWrote new keys and tokens. {INSTALL_STEP}\nThen run `xorcast keys retire`.")))
 }
 
 async fn retire_keys(change: &ConfigChange<'_>, config_path: &Path) -> anyhow::Result<(ClusterConfig, String)> {
     let setup = load_current_secrets(change, config_path)?;
     let config = ClusterConfig { trust: setup.config.trust.without_previous_keys(), ..setup.config.clone() };
-    // A server's certificate and its signing keys are in one file.
-    for role in [ServerRole::Coordinator, ServerRole::Origin, ServerRole::Radio] {
-        for (index, address) in (0..).map_while(|index| Some((index, *config.list_addresses(role, index).first()?))) {
-            let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe_certificate(&config.trust, role, address)).await;
-            let server = ServerId { role, index };
-            ensure!(!matches!(result, Ok(Ok(false))), "{server} still uses the previous keys. {INSTALL_STEP}");
-        }
+    if let Some(server) = find_untrusted_server(&config, &config.trust).await {
+        bail!("{server} still uses the previous keys. {INSTALL_STEP}");
     }
     let outcome = if setup.config.trust.is_rotating() {
         replace_signatures(change, &setup).await?;

@@ -19,15 +19,23 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { phase, api, wait }: Arguments) -> anyhow::Result<()> {
-    api.call_api(async |client| {
+    let mut is_closed = false;
+    let result = api.call_api(async |client| {
         match client.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
             Err(ApiError::Waiting { .. }) => {
                 client.set_phase(Phase::Closed).await?;
+                is_closed = true;
                 eprintln!("The phase is closed until the open requests have finished.");
                 wait.configure_client(client).set_phase(phase).await
             }
             result => result,
         }
-    })?;
+    });
+    if let Some(ApiError::Waiting { message }) = result.as_ref().err().and_then(|error| error.downcast_ref())
+        && is_closed
+    {
+        anyhow::bail!("the phase is now closed, and not yet {}: the cluster is still {message}", phase.as_str());
+    }
+    result?;
     api.print_result(&json!({ "phase": phase }), |_| format!("The phase is {}.", phase.as_str()))
 }

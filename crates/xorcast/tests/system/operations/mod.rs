@@ -2,7 +2,9 @@
 
 mod access;
 mod renewal;
+mod repeated_commands;
 mod safe_changes;
+mod trust_changes;
 mod under_load;
 
 use crate::shell::{assign_free_ports, run_script};

@@ -1,0 +1,88 @@
+//! A command that is interrupted, or that fails, loses nothing and can be repeated.
+
+use super::run_cluster_script;
+
+/// The test sends the interrupted command's request itself, so that it commits after the repetition has started.
+#[tokio::test]
+async fn repeated_rotation_keeps_the_keys_that_a_delayed_request_commits() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        stop_process ${origin_pids[1]}
+        cp -r secrets first-secrets
+
+        # The replica waits 5 s for the stopped origin before it commits.
+        xorcast keys rotate & rotation_pid=$!
+        wait_until '[[ -s pending-keys/secrets/editor.token ]]'
+        kill -KILL $rotation_pid; wait $rotation_pid || true
+        cp -r pending-keys first-attempt
+        (echo 'revision = 1'; cat first-attempt/cluster.toml) > delayed.toml
+        call_api -X PUT --data-binary @delayed.toml ${replica_urls[0]}/v1/config & delayed_pid=$!
+        xorcast keys rotate
+        wait $delayed_pid || true
+        cmp secrets/authority.toml first-attempt/secrets/authority.toml
+        cmp delayed.toml cluster.toml
+
+        # This is the directory after an interruption between two secret files.
+        cp -r first-attempt pending-keys
+        cp first-secrets/{authority.toml,operator.token,editor.token} secrets
+        start_origin 1
+        for index in 0 1 2; do stop_process ${replica_pids[index]}; start_replica $index; wait_for_replica $index; done
+        stop_process ${origin_pids[0]}; start_origin 0
+        for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
+        xorcast keys retire
+        xorcast keys reissue
+        [[ ! -e pending-keys ]]
+        wait_for_status 'Origins: +2 of 2'
+        publish_clip save
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn repeated_configuration_commands_apply_once_and_keep_edits() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        expect_error 'revision 1 is committed' xorcast config add-cell --timeout 0s
+        xorcast config add-cell | grep -x 'The configuration is at revision 1.'
+        grep -x 'cell_count = 4' cluster.toml
+        xorcast config add-cell
+        grep -x 'cell_count = 5' cluster.toml
+
+        sed -i '1a replicas_per_phone = 2' cluster.toml
+        expect_error '`replicas_per_phone`' xorcast config set bus_mbit_s=2400
+        expect_error '`replicas_per_phone`' xorcast keys rotate
+        cp cluster.toml edited.toml
+        xorcast config apply
+
+        # An interruption after the commit leaves the edited file with its old revision.
+        xorcast config apply --config edited.toml | grep -x 'The configuration is at revision 3.'
+        cmp edited.toml cluster.toml
+        "#,
+    )
+    .await;
+}
+
+/// The request takes about 5 s, and stays open while its phone is paused.
+#[tokio::test]
+async fn timeout_of_a_phase_change_says_that_the_match_is_closed() {
+    run_cluster_script(
+        r#"
+        sed -i 's/^origin_mbit_s = .*/origin_mbit_s = 0.4/; s/^tolerated_moving_share = .*/tolerated_moving_share = 0.0/' cluster.toml
+        start_cluster
+        head -c 200000 /dev/urandom > goal.bin; xorcast clip publish goal.bin
+        xorcast phase live
+        start_phone --no-radio --quota-bytes 0
+        watch_clip goal --retry 20 & request_pid=$!
+        wait_for_status 'Open requests: +1'
+        kill -STOP $phone_pid
+        expect_error 'the phase is now closed, and not yet placement' xorcast phase placement --timeout 0s
+        kill -CONT $phone_pid
+        wait $request_pid
+        xorcast phase placement
+        "#,
+    )
+    .await;
+}
