@@ -153,7 +153,7 @@ async fn client_with_protocol_version_1_is_told_both_versions() {
     let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
     let mut stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
     write_message(&mut stream, &[1u8, 0]).await.unwrap();
-    assert_eq!(read_message::<[u8; 4]>(&mut stream, 16).await.unwrap(), [1, 0, 1, 3]);
+    assert_eq!(read_message::<[u8; 4]>(&mut stream, 16).await.unwrap(), [1, 0, 1, 4]);
 }
 
 #[test]
