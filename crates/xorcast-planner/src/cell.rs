@@ -42,17 +42,19 @@ pub struct Cell {
     long_term_ratio: f64,
     pub refreshed_at: Timestamp,
     paired_at: Timestamp,
+    has_bus: bool,
     is_peering: bool,
 }
 
 impl Cell {
     pub fn new(parameters: &VenueParameters, tuning: Tuning) -> Self {
-        let mut cell = Self {
+        let has_bus = parameters.scheme != Scheme::Origin && parameters.bus_mbit_s > 0.0;
+        Self {
             parameters: parameters.clone(),
             tuning,
             search_effort: 1.0,
             refused_share: 0.0,
-            envelope: Envelope::new(parameters, false),
+            envelope: Envelope::new(parameters, has_bus),
             phones: PhoneTable::default(),
             clips: Slab::new(),
             requests: Slab::new(),
@@ -61,15 +63,14 @@ impl Cell {
             long_term_ratio: 1.0 - parameters.bus_loss,
             refreshed_at: Timestamp::default(),
             paired_at: Timestamp::default(),
-            is_peering: false,
-        };
-        cell.set_peering(true);
-        cell
+            has_bus,
+            is_peering: has_bus,
+        }
     }
 
+    /// The envelope stays, because earlier requests need its reserves. Those without airtime add nothing to them.
     pub fn set_peering(&mut self, is_enabled: bool) {
-        self.is_peering = is_enabled && self.parameters.scheme != Scheme::Origin && self.parameters.bus_mbit_s > 0.0;
-        self.envelope = Envelope::new(&self.parameters, self.is_peering);
+        self.is_peering = is_enabled && self.has_bus;
     }
 
     pub fn is_peering(&self) -> bool {
@@ -116,8 +117,9 @@ impl Cell {
         if request.sum_deficits() > 0 {
             self.clips[clip].load_holders();
         }
+        request.has_peering = self.is_peering || (request.has_peering && self.has_bus);
         self.set_request_times(&mut request);
-        if !self.is_peering {
+        if !request.has_peering {
             request.allowances.airtime = 0;
         }
         let slot = self.requests.insert(request);
@@ -140,7 +142,7 @@ impl Cell {
         let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
         let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);
         // The phone and the radio can both stall. The origin makes up for a radio only if it is booked for an outage.
-        let stall_count = 1 + u32::from(self.is_peering && !self.envelope.has_outage_reserve());
+        let stall_count = 1 + u32::from(request.has_peering && !self.envelope.has_outage_reserve());
         request.stall_reserve = stall_count * Duration::from_secs_f64(self.parameters.tolerated_stall_s);
         request.delivery_deadline =
             get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, self.parameters.control_rtt());

@@ -61,6 +61,8 @@ pub struct RequestSpec {
     pub deadline: Timestamp,
     /// If present, the phone holds only these of the pieces in its record.
     pub intact_pieces: Option<PieceSet>,
+    /// For a resumed request, the value of [`Activation::has_peering`].
+    pub has_peering: bool,
 }
 
 impl RequestSpec {
@@ -81,6 +83,7 @@ impl RequestSpec {
             low_piece_count: None,
             deadline,
             intact_pieces: None,
+            has_peering: false,
         }
     }
 
@@ -96,11 +99,12 @@ pub struct Refusal {
     pub retry_after: Duration,
 }
 
-/// What the planner contributes to [`xorcast_proto::Accepted`].
+/// What the planner contributes to [`xorcast_proto::Accepted`] and its acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Activation {
     pub offer_piece_count: u32,
     pub admitted_deficit: u32,
+    pub has_peering: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

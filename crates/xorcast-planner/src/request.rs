@@ -126,6 +126,8 @@ pub struct Request {
     pub playback_start: Timestamp,
     /// Whether admission has removed the playback times of its segments.
     pub has_lost_playback: bool,
+    /// Whether peering was on at the admission or at a resumption. Otherwise the request has no airtime.
+    pub has_peering: bool,
     pub stage: Stage,
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
@@ -185,6 +187,7 @@ impl Request {
             decode_time: Duration::ZERO,
             playback_start: now + STARTUP_TIME,
             has_lost_playback: false,
+            has_peering: spec.has_peering,
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,

@@ -205,6 +205,18 @@ fn accepted_requests_finish_on_the_radio_after_peering_is_switched_off() {
 }
 
 #[test]
+fn outage_reserve_of_accepted_requests_outlasts_peering() {
+    let parameters = VenueParameters { tolerated_cell_outages: 1, origin_mbit_s: 5.0, ..create_parameters() };
+    let mut cell = create_cell(parameters, 10);
+    cell.run_for(2.0, 40.0);
+    cell.planner.set_peering(false);
+    cell.run_for(1.0, 40.0);
+    cell.parameters.bus_mbit_s = 0.0;
+    drain_and_assert_all_served(&mut cell);
+    assert!(cell.request_clip(PhoneId(0), ContentId(30)));
+}
+
+#[test]
 fn overdue_requests_of_resumed_phones_make_no_other_request_late() {
     let mut cell = create_cell(create_parameters(), 11);
     cell.run_for(15.0, 4.0);

@@ -20,6 +20,8 @@ pub struct Acceptance {
     pub rendition: Rendition,
     pub encoding_hash: Hash,
     pub deadline: Timestamp,
+    /// Whether the admission has counted on the radio. Every planner then uses it, also after peering is turned off.
+    pub has_peering: bool,
 }
 
 /// The origin serves priorities strictly in this order, and each priority in deadline order.

@@ -129,8 +129,9 @@ fn signed_payloads_match_their_vectors() {
             rendition: Rendition::Low,
             encoding_hash: HASH,
             deadline: Timestamp(8),
+            has_peering: true,
         },
-        "0604 05 01 01 H 08",
+        "0604 05 01 01 H 08 01",
     );
     assert_encoding(FillGrant { phone: PHONE, byte_count: 300, expires_at: Timestamp(8) }, "06 ac02 08");
 }

@@ -143,7 +143,7 @@ impl OpenRequests {
     }
 
     fn activate_request(&mut self, context: &mut Context, id: RequestId, version: ClipVersion) {
-        let Activation { offer_piece_count, admitted_deficit } =
+        let Activation { offer_piece_count, admitted_deficit, has_peering } =
             match self.planner.activate_request(context.now, context.state, id) {
                 Ok(activation) => activation,
                 Err(refusal) => return self.downgrade_or_refuse(context, id, Some(version), refusal),
@@ -157,6 +157,7 @@ impl OpenRequests {
             rendition: version.rendition,
             encoding_hash: xorcast_coding::hash_encoding(&version.manifest.payload),
             deadline: request.requested_at + config.parameters.get_deadline(),
+            has_peering,
         });
         let accepted = Accepted {
             acceptance,

@@ -3,6 +3,7 @@
 //! An ignored `Resume` loses nothing: the phone's next `Progress` prompts another, and a phone whose `Progress` stays
 //! unacknowledged fetches from the origin.
 
+use xorcast_planner::RequestSpec;
 use xorcast_proto::{Acceptance, Accepted, CoordinatorMessage, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, Progress, Signed};
 
 use super::context::Context;
@@ -81,7 +82,8 @@ impl OpenRequests {
             context.shared.counters.resumed_count += 1;
         }
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
-        let spec = build_request_spec(id, version, acceptance.payload.deadline);
+        let has_peering = acceptance.payload.has_peering;
+        let spec = RequestSpec { has_peering, ..build_request_spec(id, version, acceptance.payload.deadline) };
         let deadline = self.planner.resume_request(context.now, context.state, spec, progress, was_suspended);
         if has_new_allowance || deadline != acceptance.payload.deadline {
             let resumptions = self.resumption_counts.entry(id).or_default();

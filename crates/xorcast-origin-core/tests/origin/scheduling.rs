@@ -108,6 +108,7 @@ fn create_acceptance(deadline: Timestamp) -> Signed<Acceptance> {
         rendition: Default::default(),
         encoding_hash: CLIP.get_manifest().clip_hash,
         deadline,
+        has_peering: true,
     })
 }
 

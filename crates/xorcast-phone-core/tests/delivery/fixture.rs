@@ -97,6 +97,7 @@ impl Clip {
             rendition: Default::default(),
             encoding_hash: hash_encoding(&self.manifest.payload),
             deadline: Timestamp(1),
+            has_peering: true,
         };
         let offer_piece_count = 2 * source_piece_count;
         Accepted {

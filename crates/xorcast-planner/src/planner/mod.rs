@@ -235,6 +235,7 @@ impl Planner {
         Ok(Activation {
             offer_piece_count: if clip.cached_supply < 2.0 { Clip::count_encoded_pieces(count) } else { count },
             admitted_deficit: self.cell.requests[slot].sum_deficits(),
+            has_peering: self.cell.requests[slot].has_peering,
         })
     }
 

@@ -39,10 +39,11 @@ impl Planner {
             return;
         }
         self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
-        if self.cell.is_peering() {
-            // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
-            self.remove_requests(|request| request.allowances.airtime <= 0 && request.deadline <= now);
-        }
+        let is_peering = self.cell.is_peering();
+        // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
+        self.remove_requests(|request| {
+            (is_peering || request.has_peering) && request.allowances.airtime <= 0 && request.deadline <= now
+        });
         let (control_rtt, samples) = (self.cell.parameters.control_rtt(), self.clock.collect_samples(now));
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.update_estimates(now);

@@ -262,6 +262,7 @@ impl MockCell {
             low_piece_count: None,
             deadline,
             intact_pieces: None,
+            has_peering: false,
         };
         let started_at = Instant::now();
         let result = self.planner.admit_request(self.now, &self.placement, spec.clone()).and_then(|booking| {
@@ -269,13 +270,13 @@ impl MockCell {
             self.planner.activate_request(self.now, &self.placement, id)
         });
         self.planner_time += started_at.elapsed();
-        if result.is_ok() {
+        if let Ok(activation) = result {
             let held = self.placement.list_held(phone, content);
             let counts: Vec<_> = spec.segments.iter().map(|segment| segment.source_piece_count).collect();
             let segments =
                 counts.iter().map(|&deficit| SegmentProgress { deficit, open_fetch_piece_count: 0 }).collect();
             let mut download = Download {
-                spec,
+                spec: RequestSpec { has_peering: activation.has_peering, ..spec },
                 startup_s: 0.0,
                 map: PieceMap::new(&counts),
                 finished_at: None,
