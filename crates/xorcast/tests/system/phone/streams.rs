@@ -145,10 +145,11 @@ async fn catalog_url_is_admitted_once_and_serves_its_version_until_a_takedown() 
 #[tokio::test]
 async fn head_is_answered_without_an_admission() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
-    let mut cluster = start_cluster(1).await?;
+    let cluster = start_cluster(1).await?;
     let (phone, client) = (start_app(&cluster, 0).await?, build_loopback_client());
     let catalog_url = wait_for_catalog_url(&phone, "0", 1).await?;
-    cluster.stop_nodes().await;
+    cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
+    assert_eq!(client.get(&catalog_url).send().await?.headers()["xorcast-refusal"], "closed");
     for url in [catalog_url, format!("{}/clips/0", phone.get_gateway_url())] {
         assert_eq!(client.head(url).send().await?.headers()["content-length"], CLIP_BYTES.to_string());
     }
