@@ -95,12 +95,15 @@ impl Catalog {
         CatalogEvents::new(self.clone())
     }
 
-    /// Returns whether a later version or a takedown of the clip is known.
-    fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
+    /// Returns whether the listing shows that `version`, an original, is no longer current. A restore from a backup can
+    /// make an earlier version current again.
+    pub(crate) fn is_outdated(&self, clip_id: &str, version: &ClipVersion) -> bool {
         let state = self.0.state.borrow();
+        let is_known = state.summary.is_some_and(|summary| summary.revision.next_content > version.content);
         match state.listing.find_clip(clip_id) {
+            Some(clip) if is_known => (clip.version, clip.original.clip_hash) != (version.version, version.clip_hash),
             Some(clip) => clip.version > version.version,
-            None => state.summary.is_some_and(|summary| summary.revision.next_content > version.content),
+            None => is_known,
         }
     }
 
@@ -136,10 +139,6 @@ impl Catalog {
 
     pub(crate) fn set_fill_allowed(&self, is_allowed: bool) {
         self.0.state.send_if_modified(|state| std::mem::replace(&mut state.is_fill_allowed, is_allowed) != is_allowed);
-    }
-
-    pub(crate) fn is_synchronized(&self) -> bool {
-        self.0.state.borrow().summary.is_some()
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -4,6 +4,8 @@ use xorcast_proto::hls_archive::is_generic_playlist_name;
 use xorcast_proto::{ListedClip, MediaKind, MediaType};
 
 use super::Catalog;
+use super::currency::UNAVAILABLE;
+use crate::RequestError;
 
 impl Catalog {
     /// Lists the IDs that `name` can mean, in the order in which to request them. Each is a prefix of `name`, which may
@@ -29,15 +31,19 @@ impl Catalog {
     }
 
     /// Returns the ID of the only HLS video, if `name` is a generic playlist name such as `index.m3u8`.
-    pub(crate) async fn find_owner_of_playlist(&self, name: &str) -> Option<String> {
-        let (stem, extension) = name.rsplit_once('.')?;
-        if !is_generic_playlist_name(stem) || MediaType::from_extension(extension) != Some(MediaType::HlsPlaylist) {
-            return None;
+    pub(crate) async fn find_owner_of_playlist(&self, name: &str) -> Result<Option<String>, RequestError> {
+        let is_generic = name.rsplit_once('.').is_some_and(|(stem, extension)| {
+            is_generic_playlist_name(stem) && MediaType::from_extension(extension) == Some(MediaType::HlsPlaylist)
+        });
+        if !is_generic {
+            return Ok(None);
         }
-        self.synchronize_listing().await;
+        if !self.synchronize_listing().await? {
+            return Err(UNAVAILABLE);
+        }
         let listing = self.get_listing();
         let mut videos = listing.list_clips().filter(is_hls_archive);
-        videos.next().filter(|_| videos.next().is_none()).map(|clip| clip.clip_id)
+        Ok(videos.next().filter(|_| videos.next().is_none()).map(|clip| clip.clip_id))
     }
 
     pub(crate) fn is_hls_archive(&self, clip_id: &str) -> bool {

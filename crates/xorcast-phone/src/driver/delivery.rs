@@ -43,7 +43,7 @@ pub(super) struct DeliveryState {
     queues: OutputQueues,
     pub replicas: BTreeMap<ReplicaIndex, ReplicaSender>,
     /// Each with its clip ID.
-    requests: BTreeMap<RequestSerial, (String, RequestPublisher)>,
+    requests: BTreeMap<RequestSerial, RequestPublisher>,
     last_serial: u64,
     settings: Settings,
     is_corrupting_payloads: bool,
@@ -121,8 +121,7 @@ impl Driver {
             Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
             Output::RunJob(job) => _ = state.queues.offer_jobs.send(job),
             Output::Request { serial, event } => {
-                let Some((clip_id, request)) = state.requests.get(&serial) else { return };
-                self.catalog.record_decision(clip_id, &event);
+                let Some(request) = state.requests.get(&serial) else { return };
                 if request.publish_event(event) {
                     state.requests.remove(&serial);
                 }
@@ -140,7 +139,7 @@ impl Driver {
             let serial = RequestSerial(state.last_serial);
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
-            state.requests.insert(serial, (clip_id.to_owned(), publisher));
+            state.requests.insert(serial, publisher);
             state.machine.request_clip(now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
             request
         });
@@ -154,7 +153,7 @@ impl Driver {
 
     fn fail_requests(&self, error: RequestError, is_affected: impl Fn(&RequestPublisher) -> bool) {
         self.update_delivery_state(|state, now| {
-            for (serial, (_, request)) in state.requests.extract_if(.., |_, (_, request)| is_affected(request)) {
+            for (serial, request) in state.requests.extract_if(.., |_, request| is_affected(request)) {
                 state.machine.cancel_request(now, serial, &mut state.outputs);
                 request.publish_error(error.clone());
             }
@@ -227,7 +226,7 @@ impl Driver {
 impl RequestControl for Driver {
     fn cancel_request(&self, serial: RequestSerial, error: RequestError) {
         self.update_delivery_state(|state, now| {
-            if let Some((_, request)) = state.requests.remove(&serial) {
+            if let Some(request) = state.requests.remove(&serial) {
                 state.machine.cancel_request(now, serial, &mut state.outputs);
                 request.publish_error(error);
             }

@@ -60,7 +60,7 @@ pub(super) async fn serve_file(
 /// Answers `HEAD` for the main playlist, whose length is unknown before the download.
 pub(super) fn describe_entry(version: ClipVersion) -> Response {
     let builder =
-        start_response(StatusCode::OK, version.media_type.as_str()).header("xorcast-version", version.version);
+        start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str()).header("xorcast-version", version.version);
     builder.body(build_full_body("")).expect(VALID_HEADERS)
 }
 

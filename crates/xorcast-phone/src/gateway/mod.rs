@@ -96,10 +96,10 @@ impl Gateway {
         &self.registry
     }
 
-    /// Pins a completed clip as if a player had read it from its catalog URL.
+    /// Pins a completed clip at its own URL.
     pub(crate) fn retain_clip(&self, clip_id: &str, clip: &Clip) {
         let (clip_id, data) = (clip_id.to_owned(), VersionData::Buffer(clip.buffer.clone()));
-        drop(self.pins.acquire_pin(Pin { kind: PinKind::Version, clip_id, version: clip.version, data }));
+        drop(self.pins.acquire_pin(Pin { kind: PinKind::Retained, clip_id, version: clip.version, data }));
     }
 
     pub fn allow_origin(&self, origin: &str) -> Result<(), InvalidOrigin> {

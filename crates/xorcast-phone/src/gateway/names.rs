@@ -1,7 +1,7 @@
 //! `/clips/{id}`: the current version of a clip.
 
+use hyper::StatusCode;
 use hyper::http::request::Parts;
-use hyper::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 use xorcast_proto::MediaType;
 use xorcast_proto::hls_archive::ENTRY_NAME;
@@ -11,7 +11,7 @@ use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use crate::catalog::is_extension_of;
-use crate::{RefusalReason, RequestError};
+use crate::{Catalog, RefusalReason, RequestError};
 
 /// `name` is a clip ID, one with a file extension that suits the clip, or that of an HLS video with a file's path.
 /// The catalog's only HLS video also answers to the generic name of its playlist.
@@ -20,26 +20,28 @@ pub(super) async fn serve_named_clip(
     request: &Parts,
     name: &str,
 ) -> Result<Response, HttpError> {
-    let catalog = context.source.get_catalog();
-    if let Some(catalog) = catalog.filter(|_| request.method == Method::HEAD) {
-        catalog.synchronize_listing().await;
-    }
-    let mut response = serve_name(context, request, name).await?;
-    if let Some(catalog) = catalog.filter(|_| response.is_none())
-        && let Some(clip_id) = catalog.find_owner_of_playlist(name).await
+    let head_catalog = context.synchronize_for_head(request).await?;
+    let mut response = serve_name(context, request, name, head_catalog).await?;
+    if let Some(catalog) = context.source.get_catalog().filter(|_| response.is_none())
+        && let Some(clip_id) = catalog.find_owner_of_playlist(name).await?
     {
-        response = serve_name(context, request, &format!("{clip_id}/{name}")).await?;
+        response = serve_name(context, request, &format!("{clip_id}/{name}"), head_catalog).await?;
     }
     let refusal = RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() };
     Ok(response.ok_or(refusal)?)
 }
 
-/// Returns `None` if `name` means no clip.
-async fn serve_name(context: &RouteContext, request: &Parts, name: &str) -> Result<Option<Response>, HttpError> {
+/// Returns `None` if `name` means no clip. `head_catalog` is the result of [`RouteContext::synchronize_for_head`].
+async fn serve_name(
+    context: &RouteContext,
+    request: &Parts,
+    name: &str,
+    head_catalog: Option<&Catalog>,
+) -> Result<Option<Response>, HttpError> {
     let catalog = context.source.get_catalog();
     let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
     let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
-    if let Some(version) = context.find_version_for_head(request, clip_ids[0]) {
+    if let Some(version) = head_catalog.and_then(|catalog| catalog.find_current_version(clip_ids[0])) {
         return Ok(Some(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_ids[0])) {
             true => hls::redirect_to_version(context, &version, get_file_path(clip_ids[0]).unwrap_or(ENTRY_NAME)),
             false => build_response_head(request, version.into())?.into_response(None),

@@ -29,8 +29,10 @@ const PIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
 pub(super) enum PinKind {
     /// An open download of `/clips/{id}`. Each read after its end is an admission, so the completed clip is not kept.
     Download,
-    /// A version whose URL a player has.
+    /// A version whose listed URL a player has read, or has been redirected to.
     Version,
+    /// A completed request of the console. It does not admit the reads of the listed URL.
+    Retained,
     /// A request of `/streams/{id}` whose response has ended. Like that response, it lasts through a takedown, and its
     /// download does not count as idle.
     Stream,

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::body::VersionReader;
 use super::pins::{Pin, Pins};
 use crate::request::{Registry, RequestHandle, VersionData};
-use crate::{Catalog, ClipRequest, ClipVersion, RequestError};
+use crate::{Catalog, ClipRequest, ClipVersion, RefusalReason, RequestError};
 
 /// Where the gateway gets the current version of a clip.
 pub trait ClipSource: Send + Sync + 'static {
@@ -41,8 +41,17 @@ impl RouteContext {
     pub async fn request_current_version(&self, clip_id: &str) -> Result<(ClipVersion, VersionData), RequestError> {
         let (mut request, is_joined) = self.share_request(clip_id);
         if let Some(catalog) = self.source.get_catalog().filter(|_| is_joined) {
-            let (acceptance, ()) = tokio::join!(request.wait_for_acceptance(), catalog.synchronize_listing());
-            if catalog.is_superseded(clip_id, &acceptance?.clip) {
+            // The decision of a joined request can precede a change that was committed before this call.
+            let (acceptance, is_synchronized) =
+                tokio::join!(request.wait_for_acceptance(), catalog.synchronize_listing());
+            let is_current = match acceptance {
+                Ok(acceptance) => is_synchronized? && !catalog.is_outdated(clip_id, &acceptance.clip),
+                Err(RequestError::Refused { reason: RefusalReason::UnknownClip, .. }) => false,
+                Err(error) => return Err(error),
+            };
+            if !is_current {
+                // Any other request of the clip has been opened during this call.
+                self.requests_by_clip.lock().retain(|_, shared| shared.as_ptr() != Arc::as_ptr(&request));
                 request = self.share_request(clip_id).0;
             }
         }
@@ -50,21 +59,22 @@ impl RouteContext {
         data.get_error().map_or(Ok((version, data)), Err)
     }
 
-    /// A listing that has been compared with a replica's answers `HEAD` without an admission.
-    pub fn find_version_for_head(&self, request: &Parts, clip_id: &str) -> Option<ClipVersion> {
-        let catalog =
-            self.source.get_catalog().filter(|catalog| request.method == Method::HEAD && catalog.is_synchronized())?;
-        catalog.find_current_version(clip_id).filter(|version| !catalog.is_superseded(clip_id, version))
+    /// Returns the catalog if `request` is a `HEAD` that its listing can answer without an admission.
+    pub async fn synchronize_for_head(&self, request: &Parts) -> Result<Option<&Catalog>, RequestError> {
+        match self.source.get_catalog().filter(|_| request.method == Method::HEAD) {
+            Some(catalog) => Ok(catalog.synchronize_listing().await?.then_some(catalog)),
+            None => Ok(None),
+        }
     }
 
     /// Also returns whether the request was open before the call.
     fn share_request(&self, clip_id: &str) -> (Arc<RequestHandle>, bool) {
         let mut requests = self.requests_by_clip.lock();
         requests.retain(|_, request| request.strong_count() > 0);
-        let is_superseded =
-            |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_superseded(clip_id, &version));
+        let is_outdated =
+            |version| self.source.get_catalog().is_some_and(|catalog| catalog.is_outdated(clip_id, &version));
         let is_current =
-            |request: &Arc<RequestHandle>| request.is_open() && !request.get_version().is_some_and(is_superseded);
+            |request: &Arc<RequestHandle>| request.is_open() && !request.get_version().is_some_and(is_outdated);
         if let Some(request) = requests.get(clip_id).and_then(Weak::upgrade).filter(is_current) {
             return (request, true);
         }

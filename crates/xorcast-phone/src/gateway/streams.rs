@@ -55,7 +55,8 @@ pub(super) async fn serve_stream(
         }
     };
     let builder = start_response(StatusCode::OK, "application/jsonl");
-    if context.find_version_for_head(request, &clip_id).is_some() {
+    if context.synchronize_for_head(request).await?.and_then(|catalog| catalog.find_current_version(&clip_id)).is_some()
+    {
         return Ok(builder.body(build_streamed_body(stream::empty())).expect(VALID_HEADERS));
     }
     let clip_request = context.source.request_clip(&clip_id, allows_low_rendition).0;

@@ -10,6 +10,7 @@ use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use super::{hls, transport_stream};
+use crate::ClipVersion;
 use crate::urls::VersionKey;
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
@@ -28,33 +29,51 @@ pub(super) async fn serve_version(
     } else if request.method == Method::POST {
         return seek_version(context, request, key);
     }
-    if let Some(catalog) = context.source.get_catalog().filter(|_| file_path == hls_archive::ENTRY_NAME)
-        && let Some(response) = transport_stream::serve_playlist(catalog, key)
-    {
-        return Ok(response);
-    }
-    let stream_pin = || context.pins.find_pin(PinKind::Stream, key).filter(|_| !is_catalog_url);
-    let reader = match context.pins.find_pin(PinKind::Version, key).or_else(stream_pin) {
+    let find_pin = |kind| context.pins.find_pin(kind, key).filter(|_| kind == PinKind::Version || !is_catalog_url);
+    let pin = [PinKind::Version, PinKind::Stream, PinKind::Retained].into_iter().find_map(find_pin);
+    let reader = match pin {
         Some(pin) => context.open_pinned_reader(pin),
         None if is_catalog_url => {
-            let listed = context.source.get_catalog().and_then(|catalog| catalog.find_listed_version(key));
-            let (clip_id, version) = listed.ok_or_else(build_outdated_error)?;
-            if version.media_type != MediaType::HlsPlaylist {
-                let head = build_response_head(request, version.into())?;
-                if !head.has_body() {
-                    return Ok(head.into_response(None));
-                }
-            } else if request.method == Method::HEAD && file_path == hls_archive::ENTRY_NAME {
-                return Ok(hls::describe_entry(version));
+            let catalog = context.source.get_catalog().ok_or_else(build_outdated_error)?;
+            let (clip_id, version) = catalog.find_listed_version(key).ok_or_else(build_outdated_error)?;
+            if let Some(response) = answer_without_content(request, version, file_path)
+                && catalog.synchronize_listing().await?
+            {
+                let is_current = catalog.find_current_version(&clip_id).is_some_and(|latest| key.matches(&latest));
+                return if is_current { response } else { Err(build_outdated_error()) };
             }
             open_listed_version(context, key, clip_id).await?
         }
         None => open_held_version(context, key)?,
     };
+    if let Some(catalog) = context.source.get_catalog().filter(|_| file_path == hls_archive::ENTRY_NAME)
+        && let Some(response) = transport_stream::serve_playlist(catalog, key)
+    {
+        return Ok(response);
+    }
     match reader.version.media_type {
         MediaType::HlsPlaylist => hls::serve_file(context, request, reader, file_path).await,
         // Any other clip is one file, whatever `file_path` is.
         _ => Ok(build_response_head(request, reader.version.into())?.into_response(Some(reader))),
+    }
+}
+
+/// Returns `None` if the response needs bytes of the clip.
+fn answer_without_content(
+    request: &Parts,
+    version: ClipVersion,
+    file_path: &str,
+) -> Option<Result<Response, HttpError>> {
+    let is_entry = file_path == hls_archive::ENTRY_NAME;
+    match version.media_type {
+        MediaType::HlsPlaylist | MediaType::MpegTs if is_entry => {
+            (request.method == Method::HEAD).then(|| Ok(hls::describe_entry(version)))
+        }
+        MediaType::HlsPlaylist => None,
+        _ => match build_response_head(request, version.into()) {
+            Ok(head) if head.has_body() => None,
+            head => Some(head.map(|head| head.into_response(None))),
+        },
     }
 }
 
@@ -72,11 +91,7 @@ async fn open_listed_version(
     key: VersionKey,
     clip_id: String,
 ) -> Result<VersionReader, HttpError> {
-    // A request of the app is not joined, because the app can cancel it.
-    let (version, data) = match context.registry.find_completed_clip(key) {
-        Some(completed) => completed,
-        None => context.request_current_version(&clip_id).await?,
-    };
+    let (version, data) = context.request_current_version(&clip_id).await?;
     if !key.matches(&version) {
         return Err(build_outdated_error());
     }

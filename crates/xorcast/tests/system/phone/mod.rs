@@ -2,6 +2,7 @@
 
 mod app_api;
 mod cache_faults;
+mod current_version;
 mod network_change;
 mod streams;
 

@@ -1,0 +1,112 @@
+//! A new read of the gateway gets a clip's current version or a refusal.
+
+use std::net::SocketAddr;
+
+use futures_util::future::try_join_all;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use xorcast_harness::{NodeId, PhoneOptions, wait_until};
+use xorcast_net::build_loopback_client;
+use xorcast_phone::Phone;
+
+use super::*;
+
+/// Forwards connections to `target`, and closes them while `is_link_up` is `false`.
+async fn start_proxy(target: String, is_link_up: watch::Receiver<bool>) -> Result<SocketAddr> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?;
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (mut server, mut is_link_up) = (TcpStream::connect(&target).await.unwrap(), is_link_up.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = is_link_up.wait_for(|is_up| !is_up) => {}
+                    _ = tokio::io::copy_bidirectional(&mut client, &mut server) => {}
+                }
+            });
+        }
+    });
+    Ok(address)
+}
+
+/// Sends `METHOD URL` of each element at once, and returns the statuses. `REVALIDATE` is a conditional `GET`.
+async fn fetch_statuses(reads: &[(&str, &str)]) -> Result<Vec<u16>> {
+    let client = build_loopback_client();
+    let requests = reads.iter().map(|&(method, url)| match method {
+        "GET" => client.get(url).send(),
+        "HEAD" => client.head(url).send(),
+        _ => client.get(url).header("if-none-match", "*").send(),
+    });
+    Ok(try_join_all(requests).await?.iter().map(|response| response.status().as_u16()).collect())
+}
+
+#[tokio::test]
+async fn phone_that_missed_a_takedown_refuses_every_route_and_waits_for_its_connections() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(4).await?;
+    let (mut options, is_link_up) = (cluster.build_app_options(PHONE, 0), watch::Sender::new(true));
+    for replica in &mut options.cluster.coordinators {
+        replica.phone_address = start_proxy(replica.phone_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let phone = Phone::start(options.clone()).await?;
+    cluster.operator.start_match().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let [played_url, unread_url] = ["1", "2"].map(|clip_id| phone.get_catalog().find_clip(clip_id).unwrap().url);
+    let [open_url, stream_url, current_url] =
+        ["clips/0", "streams/0", "clips/3"].map(|path| format!("{}/{path}", phone.get_gateway_url()));
+    let _played_clip = phone.fetch_clip("1", TIMEOUT).await?;
+    cluster.pause_node(NodeId::Origin(0));
+    let client = build_loopback_client();
+    let (open_download, current_download) =
+        tokio::try_join!(client.get(&open_url).send(), client.get(&current_url).send())?;
+    let reads = [
+        ("GET", &*open_url),
+        ("HEAD", &open_url),
+        ("HEAD", &stream_url),
+        ("HEAD", &unread_url),
+        ("REVALIDATE", &unread_url),
+        ("GET", &current_url),
+        ("GET", &played_url),
+    ];
+    assert_eq!(fetch_statuses(&reads[..6]).await?, [200, 200, 200, 200, 304, 200]);
+
+    is_link_up.send_replace(false);
+    wait_until("the disconnection", TIMEOUT, async || Ok(phone.get_status().connected_replica_count == 0)).await?;
+    cluster.operator.api.take_down_clips(&["0", "1", "2"].map(str::to_owned)).await?;
+    assert_eq!(fetch_statuses(&reads).await?, [503; 7]);
+
+    let reconnect_phone = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        is_link_up.send_replace(true);
+        Ok(phone.update_credentials(options.cluster, options.token)?)
+    };
+    let (statuses, ()) = tokio::try_join!(fetch_statuses(&reads[..6]), reconnect_phone)?;
+    assert_eq!(statuses, [404, 404, 404, 404, 404, 200]);
+    assert_eq!(fetch_statuses(&reads[6..]).await?, [404]);
+
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    assert!(open_download.bytes().await? == generate_clip("0", 0).content);
+    assert!(current_download.bytes().await? == generate_clip("3", 3).content);
+    Ok(())
+}
+
+#[tokio::test]
+async fn completed_request_of_the_console_does_not_admit_the_listed_url() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(2).await?;
+    let mut phone = cluster.start_phone(PhoneOptions::new(PHONE, 0)).await?;
+    cluster.operator.start_match().await?;
+    for clip_id in ["0", "1"] {
+        phone.request_clip(clip_id).await?;
+    }
+    let (client, catalog_url) = (build_loopback_client(), format!("{}/catalog", phone.gateway_url.as_ref().unwrap()));
+    let listing: serde_json::Value = client.get(catalog_url).send().await?.json().await?;
+    let [replaced_url, current_url] = [0, 1].map(|index| listing["clips"][index]["url"].as_str().unwrap());
+    cluster.operator.publish_clips([generate_clip("0", 7)]).await?;
+    assert_eq!(client.get(replaced_url).send().await?.status(), 404);
+    for (url, seed) in [(current_url.to_owned(), 1), (replaced_url.replace("/catalog/", "/"), 0)] {
+        assert!(client.get(url).send().await?.error_for_status()?.bytes().await? == generate_clip("", seed).content);
+    }
+    Ok(())
+}
