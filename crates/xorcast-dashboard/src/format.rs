@@ -14,7 +14,16 @@ pub fn format_count(count: u64) -> String {
 
 /// Formats `part / total` as a percentage, or as a dash if `total` is 0.
 pub fn format_share(part: u64, total: u64) -> String {
-    if total == 0 { "–".to_owned() } else { format!("{:.1}%", 100.0 * part as f64 / total as f64) }
+    if total == 0 { "–".to_owned() } else { format_percentage(part as f64 / total as f64, 1) }
+}
+
+/// Formats `share` with `decimal_count` decimal places. Only none is 0%, and only all is 100%.
+pub fn format_percentage(share: f64, decimal_count: usize) -> String {
+    /// A sum of floating-point shares can miss 1 by this much.
+    const ROUNDING_ERROR: f64 = 1e-9;
+    let (percentage, step) = (100.0 * share, 0.1_f64.powi(decimal_count as i32));
+    let is_partial = share > 0.0 && share < 1.0 - ROUNDING_ERROR;
+    format!("{:.decimal_count$}%", if is_partial { percentage.clamp(step, 100.0 - step) } else { percentage })
 }
 
 /// Keeps two decimal places.

@@ -14,7 +14,7 @@ mod tables;
 mod view;
 
 pub use document::{get_content_security_policy, render_message_page};
-pub use format::{format_count, format_rate, format_share};
+pub use format::{format_count, format_percentage, format_rate, format_share};
 pub use history::*;
 pub use line_chart::*;
 pub use view::*;

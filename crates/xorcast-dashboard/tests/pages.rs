@@ -92,3 +92,9 @@ fn charts_draw_nothing_while_an_origin_is_down_or_samples_are_missing() {
     assert_eq!(count_points("Origin load", "<polygon"), [8, 18, 18]);
     assert_eq!(count_points("Sharers", "<polyline"), [19, 9, 19, 9]);
 }
+
+#[test]
+fn share_is_rounded_to_neither_none_nor_all() {
+    assert_eq!([0, 1, 99_999, 100_000].map(|part| format_share(part, 100_000)), ["0.0%", "0.1%", "99.9%", "100.0%"]);
+    assert_eq!([0.001, 0.5, 0.999, 1.0 - 1e-12].map(|share| format_percentage(share, 0)), ["1%", "50%", "99%", "100%"]);
+}

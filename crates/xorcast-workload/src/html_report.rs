@@ -199,7 +199,7 @@ fn describe_figures(figures: &Figures) -> Vec<Row> {
     let share_rows = shares.map(|(label, share)| {
         Row::new(
             label,
-            format!("{:.1}%", 100.0 * share),
+            xorcast_dashboard::format_percentage(share, 1),
             Indicator::Progress { part: (1000.0 * share) as u64, total: 1000 },
         )
     });

@@ -104,7 +104,7 @@ pub fn check_results(
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let figures = &self.figures;
-        let format_share = |share: f64| format!("{:.1}%", share * 100.0);
+        let format_share = |share: f64| xorcast_dashboard::format_percentage(share, 1);
         let format_quantiles = |p50_s, p99_s, max_s| format!("p50 {p50_s:.2} s, p99 {p99_s:.2} s, max {max_s:.2} s");
         let Figures { served_count, request_count, .. } = figures;
         let mut lines = vec![

@@ -93,9 +93,10 @@ fn describe_parameter(parameter: Parameter) -> (&'static str, &'static str) {
 fn format_sweep(plan: &CapacityPlan, sweep: &Sweep, label: &str, has_low_rendition: bool) -> String {
     let width = if has_low_rendition { 18 } else { 10 };
     let scheme_names: Vec<_> = plan.schemes.iter().map(|scheme| format!("{scheme:>width$}")).collect();
-    let format_shares = |(served, played): (&f64, &f64)| {
-        let played = if has_low_rendition { format!(" ({:.1}%)", played * 100.0) } else { String::new() };
-        format!("{:>width$}", format!("{:.1}%{played}", served * 100.0))
+    let format_shares = |(&served, &played): (&f64, &f64)| {
+        let [served, played] = [served, played].map(|share| xorcast_dashboard::format_percentage(share, 1));
+        let played = if has_low_rendition { format!(" ({played})") } else { String::new() };
+        format!("{:>width$}", format!("{served}{played}"))
     };
     let rows = sweep.rows.iter().map(|row| {
         let mark = if row.value == sweep.venue_value { " *" } else { "" };

@@ -51,8 +51,8 @@ fn format_cells(readiness: &Readiness) -> String {
     let [forecast_header, tolerated_header] = [readiness.forecast_refusal_share, readiness.tolerated_refusal_share]
         .map(|share| format!("REBUILDABLE AT {:.0}% REFUSING", 100.0 * share));
     let format_coverage = |coverage: &Coverage| {
-        let percentage = 100.0 * coverage.rebuildable_request_share;
-        format!("{} of {} clips, {percentage:.0}% of requests", coverage.rebuildable_clip_count, readiness.clip_count)
+        let percentage = xorcast_dashboard::format_percentage(coverage.rebuildable_request_share, 0);
+        format!("{} of {} clips, {percentage} of requests", coverage.rebuildable_clip_count, readiness.clip_count)
     };
     let format_row = |cell: &CellReadiness| {
         let [forecast, tolerated] = [&cell.at_forecast_refusals, &cell.at_tolerated_refusals].map(format_coverage);

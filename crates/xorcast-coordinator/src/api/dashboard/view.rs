@@ -3,7 +3,8 @@
 use xorcast_api::{CellReadiness, PlacementProgress, Readiness, Status};
 use xorcast_control::VenueState;
 use xorcast_dashboard::{
-    CellView, ClipView, Figure, Health, Indicator, ReadinessView, RequestCounts, Row, format_count, format_share,
+    CellView, ClipView, Figure, Health, Indicator, ReadinessView, RequestCounts, Row, format_count, format_percentage,
+    format_share,
 };
 
 use super::alerts::{CellFault, find_cell_fault};
@@ -78,9 +79,9 @@ pub fn describe_readiness(
     ];
     let describe_cell = |cell: &&CellReadiness| {
         let value = format!(
-            "{:.1}%; {:.1}% after the tolerated loss of sharers; {} phones",
-            100.0 * get_share(cell),
-            100.0 * cell.at_tolerated_refusals.rebuildable_request_share,
+            "{}; {} after the tolerated loss of sharers; {} phones",
+            format_percentage(get_share(cell), 1),
+            format_percentage(cell.at_tolerated_refusals.rebuildable_request_share, 1),
             format_count(cell.enrolled_phone_count as u64)
         );
         let health = if is_cell_ready(cell) { Health::Good } else { Health::Degraded };
