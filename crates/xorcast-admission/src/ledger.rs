@@ -69,6 +69,17 @@ impl OriginLedger {
         }
     }
 
+    pub fn has_load_after(&self, time: Timestamp) -> bool {
+        self.loads.values().any(|load| load.measured_at > time)
+    }
+
+    /// Moves the loads that were measured after `latest_time` to `now`. Each keeps its lifetime.
+    pub fn correct_times(&mut self, now: Timestamp, latest_time: Timestamp) {
+        for load in self.loads.values_mut().filter(|load| load.measured_at > latest_time) {
+            (load.measured_at, load.expires_at) = (now, now + (load.expires_at - load.measured_at));
+        }
+    }
+
     pub(crate) fn is_within_limits(&self, Booking { load, limits }: &Booking) -> bool {
         let others = self.loads.values().filter(|other| other.cell != load.cell && load.measured_at < other.expires_at);
         limits.iter().enumerate().all(|(index, limit)| {

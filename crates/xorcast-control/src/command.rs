@@ -110,6 +110,12 @@ pub enum Command {
         now: Timestamp,
         reports: Vec<AnonymousReport>,
     },
+    /// Moves the loads and the deadlines that a clock wrote before it was corrected backwards.
+    CorrectTimes {
+        now: Timestamp,
+        /// That of a request that is made at `now`.
+        deadline: Timestamp,
+    },
 }
 
 /// The optimizer's result, with what it assumed.

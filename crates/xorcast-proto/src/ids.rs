@@ -69,3 +69,17 @@ pub struct Epoch {
     pub counter: u64,
     pub replica: ReplicaIndex,
 }
+
+impl Epoch {
+    /// Counters follow the replicas' clocks. One that is this far ahead is invented, or from a clock that was wrong.
+    const MAX_LEAD: std::time::Duration = std::time::Duration::from_secs(3600);
+
+    /// Counting milliseconds keeps epochs increasing when all replicas restart, without a write to the log.
+    pub fn get_min_counter(replica_time: crate::Timestamp) -> u64 {
+        replica_time.0 / 1000
+    }
+
+    pub fn is_plausible_at(self, replica_time: crate::Timestamp) -> bool {
+        self.counter <= Self::get_min_counter(replica_time + Self::MAX_LEAD)
+    }
+}

@@ -41,8 +41,8 @@ const REPORTED_CLAIM_INTERVAL: Duration = Duration::from_secs(2);
 /// When takeovers do not end the reports, the network or all replicas are overloaded, and each takeover adds load.
 /// The time for which reports cannot replace a running planner then doubles up to this limit.
 const MAX_REPORT_BACKOFF: Duration = Duration::from_secs(8);
-/// Epoch counters follow the replicas' clocks, so a phone has invented one that is this far ahead.
-const MAX_EPOCH_LEAD: Duration = Duration::from_secs(3600);
+/// A standby with fewer than half of the last planner's phones waits this long for the phones to call another one.
+const INCOMPLETE_STANDBY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -83,6 +83,8 @@ struct Probe {
 pub(super) struct Ownership {
     replica: ReplicaIndex,
     stagger_delay: Duration,
+    /// Exceeds the `stagger_delay` of every replica.
+    last_stagger_delay: Duration,
     /// On a slow network every request causes reports, until its reply arrives after up to this long.
     expected_report_duration: Duration,
     report_backoff: Duration,
@@ -92,6 +94,10 @@ pub(super) struct Ownership {
     busy_hold_down: Duration,
     hold_down: Duration,
     view: OwnershipView,
+    /// That of the last peer planner, until this replica claims the cell.
+    peer_phone_count: usize,
+    /// When the last peer planner failed or began to leave.
+    peer_lost_at: Timestamp,
     own_epoch: Option<Epoch>,
     claimed_at: Option<Timestamp>,
     highest_counter: u64,
@@ -115,6 +121,7 @@ impl Ownership {
         Self {
             replica: config.replica,
             stagger_delay: STAGGER_DELAY * rank.saturating_sub(1) as u32,
+            last_stagger_delay: STAGGER_DELAY * u32::from(config.replica_count),
             expected_report_duration: config.parameters.control_rtt().saturating_sub(PLANNER_TIMEOUT / 2),
             report_backoff: Duration::ZERO,
             peer_claimed_at: now,
@@ -122,6 +129,8 @@ impl Ownership {
                 + MOVE_BACK_SPACING * (cell.0 / u32::from(config.replica_count)),
             hold_down: MIN_HOLD_DOWN,
             view: OwnershipView::default(),
+            peer_phone_count: 0,
+            peer_lost_at: now,
             own_epoch: None,
             claimed_at: None,
             highest_counter: 0,
@@ -147,6 +156,12 @@ impl Ownership {
 
     pub(super) fn set_view(&mut self, now: Timestamp, view: OwnershipView) {
         let previous = std::mem::replace(&mut self.view, view);
+        if let Some(planner) = view.peer_planner {
+            self.peer_phone_count = planner.phone_count as usize;
+        }
+        if previous.peer_planner.is_some_and(|planner| !planner.is_leaving) {
+            self.peer_lost_at = now;
+        }
         if previous.is_congested {
             self.congestion_ignored_until = now + self.stagger_delay;
         }
@@ -202,7 +217,7 @@ impl Ownership {
 
     /// Makes the next claim exceed an `epoch` that a phone reports. Returns false if no replica can have used it.
     fn observe_epoch(&mut self, now: Timestamp, epoch: Epoch) -> bool {
-        let is_plausible = epoch.counter <= to_epoch_counter(now + MAX_EPOCH_LEAD);
+        let is_plausible = epoch.counter <= self.highest_counter || epoch.is_plausible_at(now);
         if is_plausible {
             self.highest_counter = self.highest_counter.max(epoch.counter);
         }
@@ -224,7 +239,10 @@ impl Ownership {
             }
         }
         let is_congested = self.view.is_congested || now < self.congestion_ignored_until;
-        if self.view.is_available && !is_congested && self.accept_unresponsive_reports(now) {
+        // The other phones would get no orders. They have not noticed that a partition ended their connections.
+        let is_incomplete = phone_count > 0 && 2 * phone_count < self.peer_phone_count;
+        let stagger_delay = self.stagger_delay + if is_incomplete { self.last_stagger_delay } else { Duration::ZERO };
+        if self.view.is_available && !is_congested && self.accept_unresponsive_reports(now, stagger_delay) {
             return Some(self.claim_cell(now));
         }
         if self.own_epoch.is_some() || !self.view.is_preferred {
@@ -236,11 +254,12 @@ impl Ownership {
             Some(planner) if !planner.is_leaving && (phone_count == 0 || planner.phone_count > 0) => {
                 self.poll_move_back(now, planner)
             }
+            _ if is_incomplete && now - self.peer_lost_at < INCOMPLETE_STANDBY_DELAY => None,
             _ => (now >= self.view_distrusted_until).then(|| self.claim_cell(now)),
         }
     }
 
-    fn accept_unresponsive_reports(&mut self, now: Timestamp) -> bool {
+    fn accept_unresponsive_reports(&mut self, now: Timestamp, stagger_delay: Duration) -> bool {
         let intervals = self.unresponsive_reports.intervals.values();
         let (min_duration, min_age) = match self.view.peer_planner {
             Some(planner) if planner.is_answered => (SLOW_PLANNER_REPORT_DURATION, Duration::ZERO),
@@ -249,10 +268,9 @@ impl Ownership {
         };
         let mut intervals =
             intervals.filter(|&&(first, last)| last - first >= self.expected_report_duration + min_duration);
-        if !intervals.clone().any(|&(first, _)| now - first >= self.stagger_delay + min_duration + min_age)
+        if !intervals.clone().any(|&(first, _)| now - first >= stagger_delay + min_duration + min_age)
             || self.claimed_at.is_some_and(|claimed_at| now - claimed_at < REPORTED_CLAIM_INTERVAL)
-            || (self.view.peer_planner.is_some()
-                && now - self.peer_claimed_at < self.report_backoff + self.stagger_delay)
+            || (self.view.peer_planner.is_some() && now - self.peer_claimed_at < self.report_backoff + stagger_delay)
         {
             return false;
         }
@@ -260,7 +278,7 @@ impl Ownership {
         if !has_known_planner || intervals.clone().count() >= REPORTER_QUORUM {
             return true;
         }
-        let required_duration = MINORITY_REPORT_DURATION + self.stagger_delay;
+        let required_duration = MINORITY_REPORT_DURATION + stagger_delay;
         let is_accepted =
             now >= self.minority_ignored_until && intervals.any(|&(first, last)| last - first >= required_duration);
         if is_accepted {
@@ -289,9 +307,10 @@ impl Ownership {
     }
 
     fn claim_cell(&mut self, now: Timestamp) -> Decision {
-        self.highest_counter = (self.highest_counter + 1).max(to_epoch_counter(now));
+        self.highest_counter = (self.highest_counter + 1).max(Epoch::get_min_counter(now));
         let epoch = Epoch { counter: self.highest_counter, replica: self.replica };
         self.own_epoch = Some(epoch);
+        self.peer_phone_count = 0;
         self.claimed_at = Some(now);
         self.probe = None;
         self.unresponsive_reports = Reports::default();
@@ -306,9 +325,4 @@ impl Ownership {
         self.waiting_since = now;
         Decision::Resign
     }
-}
-
-/// Counting milliseconds keeps epochs increasing when all replicas restart, without a write to the log.
-fn to_epoch_counter(time: Timestamp) -> u64 {
-    time.0 / 1000
 }

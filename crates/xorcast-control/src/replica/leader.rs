@@ -31,6 +31,18 @@ pub(super) struct LeaderDuties {
 }
 
 impl LeaderDuties {
+    /// Call it before [`Self::handle_tick`], and only while this replica's clock agrees with the others.
+    pub(super) fn create_time_correction(
+        &self,
+        now: Timestamp,
+        parameters: &VenueParameters,
+        state: &VenueState,
+    ) -> Option<Command> {
+        let deadline = now + parameters.get_deadline();
+        (now >= self.next_check_at && state.has_future_times(now, deadline))
+            .then_some(Command::CorrectTimes { now, deadline })
+    }
+
     pub(super) fn handle_tick(
         &mut self,
         now: Timestamp,

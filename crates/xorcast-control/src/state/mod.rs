@@ -5,6 +5,7 @@
 
 mod allocation;
 mod catalog;
+mod clock_steps;
 mod configuration;
 mod demand;
 mod legacy;
@@ -169,6 +170,7 @@ impl VenueState {
                 self.totals.demand.follow_catalog(&self.catalog);
                 self.totals.record_reports(replica, now, reports);
             }
+            Command::CorrectTimes { now, deadline } => self.correct_times(now, deadline),
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref command } => {

@@ -1,6 +1,7 @@
 //! Tests of the coordinator's state machines on a virtual clock.
 
 mod catalog;
+mod clock_steps;
 mod cluster;
 mod consent;
 mod demand;

@@ -307,3 +307,45 @@ fn planner_without_cpu_time_stays_while_its_replica_sends_heartbeats() {
         assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], expected_count));
     }
 }
+
+/// Replica 1 has lost most of its connections in a partition, and the idle phones have not noticed.
+#[test]
+fn standby_that_lacks_most_phones_leaves_the_cell_to_the_next() {
+    let mut cluster = Cluster::start();
+    for phone in 4..PHONES_PER_CELL {
+        let session = cluster.nodes[1].sessions.remove(&phone).unwrap();
+        cluster.close_session(session, 1);
+    }
+    cluster.advance_ms(1000);
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(200);
+    report_unresponsive(&mut cluster, 3, 600);
+    assert_eq!(cluster.phones[0].epoch.unwrap().replica, ReplicaIndex(2));
+    cluster.advance_ms(10_000);
+    assert_eq!(cluster.phones[0].epoch.unwrap().replica, ReplicaIndex(2));
+
+    cluster.nodes[2].replica.set_available(false);
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.phones[0].epoch.unwrap().replica, ReplicaIndex(1));
+}
+
+/// The heartbeats have carried the epoch of a clock that has been corrected since.
+#[test]
+fn reports_about_a_known_epoch_count_although_it_is_ahead_of_the_clock() {
+    let mut cluster = Cluster::start();
+    let planner_time = cluster.now + std::time::Duration::from_secs(7200);
+    let epoch = Epoch { counter: planner_time.0 / 1000, replica: ReplicaIndex(0) };
+    let summary = xorcast_control::PlannerSummary {
+        epoch,
+        phone_count: 20,
+        has_open_requests: true,
+        is_answered: false,
+        is_leaving: false,
+    };
+    let view = xorcast_control::OwnershipView { is_available: true, peer_planner: Some(summary), ..Default::default() };
+    let input = xorcast_control::CellInput::Ownership(view);
+    cluster.nodes[1].cells[0].handle_input(cluster.now, &cluster.state, input, &mut Vec::new());
+    cluster.phones[..PHONES_PER_CELL].iter_mut().for_each(|phone| phone.epoch = Some(epoch));
+    report_unresponsive(&mut cluster, 3, 1000);
+    assert!(cluster.phones[0].epoch > Some(epoch));
+}

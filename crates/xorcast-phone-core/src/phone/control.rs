@@ -185,7 +185,12 @@ impl Phone {
         if cell != self.get_cell() {
             return false;
         }
-        if let Some(highest) = self.link.epoch.filter(|&highest| highest > epoch) {
+        // The replicas cannot exceed an epoch from before a large correction of their clocks.
+        let is_void = |highest: Epoch| {
+            lease_requested_at
+                .is_some_and(|sent_at| !highest.is_plausible_at(sent_at) && epoch.is_plausible_at(sent_at))
+        };
+        if let Some(highest) = self.link.epoch.filter(|&highest| highest > epoch && !is_void(highest)) {
             self.link.send_to_replica(replica, PhoneMessage::Superseded { cell, epoch: highest }, outputs);
             return false;
         }

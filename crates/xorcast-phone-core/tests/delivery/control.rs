@@ -163,3 +163,13 @@ fn overloaded_planner_gets_slow_reports_until_the_final_fetch_is_near() {
     };
     assert_eq!((count_reports(500, 2000), count_reports(15_300, 1000)), (4, 5));
 }
+
+#[test]
+fn epoch_of_a_clock_that_was_far_ahead_yields_to_the_corrected_one() {
+    let mut fixture = Fixture::new();
+    fixture.announce_epoch(CELL, Epoch { counter: 7_200_000, ..EPOCH });
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    assert_eq!(fixture.phone.get_epoch(), Some(NEXT_EPOCH));
+    fixture.announce_epoch(CELL, EPOCH);
+    assert_eq!(fixture.phone.get_epoch(), Some(NEXT_EPOCH));
+}

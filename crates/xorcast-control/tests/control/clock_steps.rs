@@ -1,0 +1,64 @@
+//! The servers' clocks are corrected backwards, and every replica restarts.
+
+use std::time::Duration;
+
+use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
+use xorcast_control::{Command, Response};
+use xorcast_proto::*;
+
+use crate::cluster::Cluster;
+
+const STEP: Duration = Duration::from_secs(300);
+
+fn step_clocks_back(cluster: &mut Cluster) {
+    cluster.advance_ms(100);
+    cluster.now = cluster.now - STEP;
+    cluster.nodes = (0..3).map(|index| cluster.create_node(index)).collect();
+    cluster.advance_ms(1000);
+}
+
+/// Books 60 of the origin's 100 units for `cell`.
+fn book_origin(cluster: &mut Cluster, cell: u32) -> Response {
+    let (deadline, scenarios) =
+        (cluster.now + Duration::from_secs(20), [ScenarioLoad { summed_rate: 60, peak_rate: 0 }; _]);
+    let load = CellLoad {
+        cell: CellId(cell),
+        measured_at: cluster.now,
+        expires_at: deadline,
+        scenarios,
+        ..CellLoad::default()
+    };
+    cluster.state.apply(&Command::Admit {
+        request: RequestId { phone: PhoneId(cell.into()), serial: RequestSerial(cluster.now.0) },
+        clip_id: "clip-0".to_owned(),
+        content: Some(ContentId(0)),
+        deadline,
+        booking: Some(Booking { load, limits: [Some(100); _] }),
+    })
+}
+
+#[test]
+fn origin_is_booked_once_after_the_step() {
+    let mut cluster = Cluster::start();
+    for cell in [0, 1] {
+        cluster.state.apply(&Command::RecordLoad(CellLoad {
+            cell: CellId(cell),
+            measured_at: cluster.now,
+            ..CellLoad::default()
+        }));
+    }
+    step_clocks_back(&mut cluster);
+    assert_eq!(book_origin(&mut cluster, 0), Response::Admitted);
+    assert_eq!(book_origin(&mut cluster, 1), Response::Refused(RefusalReason::Overloaded));
+}
+
+#[test]
+fn abandoned_request_and_its_booking_expire_in_their_usual_time() {
+    let mut cluster = Cluster::start();
+    assert_eq!(book_origin(&mut cluster, 7), Response::Admitted);
+    step_clocks_back(&mut cluster);
+    assert_eq!(book_origin(&mut cluster, 8), Response::Refused(RefusalReason::Overloaded));
+    cluster.advance_ms(41_000);
+    assert_eq!(cluster.state.count_requests_due_by(Timestamp(u64::MAX)), 0);
+    assert_eq!(book_origin(&mut cluster, 8), Response::Admitted);
+}
