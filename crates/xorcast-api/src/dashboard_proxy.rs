@@ -14,7 +14,7 @@ use axum::routing::get;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use xorcast_dashboard::{Alert, Severity, render_message_page};
-use xorcast_net::{generate_random_bytes, serve_http};
+use xorcast_net::{HttpListener, generate_random_bytes, serve_http};
 
 use crate::{ApiClient, Problem, merge_problems};
 
@@ -33,7 +33,10 @@ impl DashboardProxy {
         let path = format!("/{:032x}", u128::from_le_bytes(generate_random_bytes()));
         let url = format!("http://{}{path}", listener.local_addr()?);
         let router = Router::new().route(&path, get(forward_page)).with_state(client);
-        Ok(Self { url, _server: JoinSet::from_iter([serve_http(listener, router, drop, std::future::pending())]) })
+        Ok(Self {
+            url,
+            _server: JoinSet::from_iter([serve_http(HttpListener(listener), router, drop, std::future::pending())]),
+        })
     }
 
     pub fn get_url(&self) -> &str {

@@ -15,7 +15,8 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use xorcast_control::{Output, Session, SessionId};
 use xorcast_net::{
-    Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, accept_connection, get_timestamp,
+    AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, accept_client,
+    get_timestamp,
 };
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
@@ -33,8 +34,9 @@ const MAX_QUEUED_BYTES: usize = 1 << 20;
 const MAX_QUEUED_DATAGRAMS: usize = 16;
 /// Limit on the sum of [`get_message_cost`] over one second.
 const MAX_COST_PER_SECOND: usize = 2000;
-/// At this many handshakes in progress, further connections wait in the listen backlog.
-const MAX_PENDING_HANDSHAKES: usize = 2048;
+/// A connection is closed when its data has been unacknowledged for this long. TCP's backoff would otherwise stall it
+/// for up to two minutes after a partition, while the replica counts on the phone.
+const USER_TIMEOUT: Duration = Duration::from_secs(12);
 /// Connections whose token has expired or been revoked are closed at this interval.
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -60,11 +62,10 @@ pub async fn serve_phones(
     let catalog = Arc::new(CatalogFeed::new(&context.venue));
     let (feed, feed_context) = (catalog.clone(), context.clone());
     tokio::spawn(async move { feed.announce_changes(&feed_context).await });
-    let handshake_permits = Arc::new(Semaphore::new(MAX_PENDING_HANDSHAKES));
     let mut session: SessionId = 0;
     loop {
-        let permit = handshake_permits.clone().acquire_owned().await;
-        let (stream, _) = accept_connection(&listener).await;
+        let (stream, _) = accept_client(&listener, AcceptPolicy::PHONES).await;
+        stream.set_user_timeout(USER_TIMEOUT);
         session += 1;
         let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());
         let catalog = catalog.clone();
@@ -79,7 +80,6 @@ pub async fn serve_phones(
                     tracing::debug!(%error, "a phone's handshake failed");
                 }
             }
-            drop(permit);
         });
     }
 }

@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::serve::Listener;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use xorcast_net::{HttpsListener, TlsIdentity, serve_http};
+use xorcast_net::{ClientAddress, HttpListener, HttpsListener, TlsIdentity, serve_http};
 use xorcast_phone::Phone;
 
 const DOCUMENT: &str = include_str!("../../../examples/fan-page/index.html");
@@ -31,7 +31,7 @@ pub struct FanPage {
 impl FanPage {
     pub async fn start(phone: &Phone) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        Self::serve(phone, &format!("http://{}", listener.local_addr()?), listener)
+        Self::serve(phone, &format!("http://{}", listener.local_addr()?), HttpListener(listener))
     }
 
     /// Serves the page over HTTPS, as Android's web view does.
@@ -41,7 +41,7 @@ impl FanPage {
         Self::serve(phone, &origin, HttpsListener::new(listener, identity)?)
     }
 
-    fn serve(phone: &Phone, origin: &str, listener: impl Listener) -> Result<Self> {
+    fn serve(phone: &Phone, origin: &str, listener: impl Listener<Addr: ClientAddress>) -> Result<Self> {
         phone.allow_web_origin(origin)?;
         let mut router = Router::new().route("/", get(Html(DOCUMENT)));
         for (path, media_type, content) in ASSETS {

@@ -7,15 +7,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use tokio_rustls::{TlsConnector, client, server};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::delay::delay_stream;
 use crate::{
-    Address, Claims, ClusterConfig, ConfigError, MessageReader, MessageWriter, ReceiveError, ServerRole, TlsIdentity,
-    Token, TokenError, build_client_tls, build_server_tls, get_timestamp, is_other_authority, read_message,
-    split_stream, write_message,
+    AcceptedStream, Address, Claims, ClusterConfig, ConfigError, ConnectionClass, MessageReader, MessageWriter,
+    ReceiveError, ServerRole, ServerTls, TlsIdentity, Token, TokenError, build_client_tls, build_server_tls,
+    get_timestamp, is_other_authority, read_message, split_stream, write_message,
 };
 
 /// Both ends abandon a connection whose handshake takes longer.
@@ -127,20 +127,20 @@ impl Connector {
 /// Accepts connections of clients that present a token. Cheap to clone.
 #[derive(Clone)]
 pub struct Acceptor {
-    tls: TlsAcceptor,
+    tls: ServerTls,
     token_key: Arc<VerifyingKey>,
 }
 
 impl Acceptor {
     pub fn new(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
-        Ok(Self { tls: build_server_tls(identity, None)?.into(), token_key: Arc::new(config.trust.token_key) })
+        Ok(Self { tls: ServerTls::new(build_server_tls(identity, None)?), token_key: Arc::new(config.trust.token_key) })
     }
 
     /// Runs the server's side of the handshake. `authorize` gets the claims of an authentic, unexpired token;
-    /// it checks their scope and revocation.
+    /// it checks their scope and revocation. An accepted connection is [`ConnectionClass::Active`].
     pub async fn accept<T>(
         &self,
-        stream: TcpStream,
+        stream: impl Into<AcceptedStream>,
         max_message_bytes: usize,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
     ) -> Result<(T, MessageReader, MessageWriter), ConnectError> {
@@ -152,31 +152,31 @@ impl Acceptor {
     /// Like [`Self::accept`], but returns the TLS stream.
     pub async fn accept_stream<T>(
         &self,
-        stream: TcpStream,
+        stream: impl Into<AcceptedStream>,
         authorize: impl FnOnce(Claims) -> Result<T, TokenError>,
-    ) -> Result<(T, server::TlsStream<TcpStream>), ConnectError> {
+    ) -> Result<(T, server::TlsStream<AcceptedStream>), ConnectError> {
         let check_token = |token: Option<Token>| {
             authorize(token.ok_or(TokenError::Missing)?.verify(&self.token_key, get_timestamp())?)
         };
-        run_handshake(answer_hello(&self.tls, stream, check_token)).await
+        run_handshake(answer_hello(&self.tls, stream.into(), check_token)).await
     }
 }
 
 /// Accepts connections of other replicas, over mutual TLS. Cheap to clone.
 #[derive(Clone)]
-pub struct ReplicaAcceptor(TlsAcceptor);
+pub struct ReplicaAcceptor(ServerTls);
 
 impl ReplicaAcceptor {
     pub fn new(config: &ClusterConfig, identity: &TlsIdentity) -> Result<Self, ConfigError> {
-        Ok(Self(build_server_tls(identity, Some(&config.trust))?.into()))
+        Ok(Self(ServerTls::new(build_server_tls(identity, Some(&config.trust))?)))
     }
 
     pub async fn accept(
         &self,
-        stream: TcpStream,
+        stream: impl Into<AcceptedStream>,
         max_message_bytes: usize,
     ) -> Result<(MessageReader, MessageWriter), ConnectError> {
-        let ((), stream) = run_handshake(answer_hello(&self.0, stream, |_| Ok(()))).await?;
+        let ((), stream) = run_handshake(answer_hello(&self.0, stream.into(), |_| Ok(()))).await?;
         Ok(split_stream(stream, max_message_bytes))
     }
 }
@@ -189,17 +189,18 @@ fn run_handshake<T>(
 }
 
 async fn answer_hello<T>(
-    tls: &TlsAcceptor,
-    stream: TcpStream,
+    tls: &ServerTls,
+    stream: AcceptedStream,
     check_token: impl FnOnce(Option<Token>) -> Result<T, TokenError>,
-) -> Result<(T, server::TlsStream<TcpStream>), ConnectError> {
-    let mut stream = tls.accept(stream).await?;
+) -> Result<(T, server::TlsStream<AcceptedStream>), ConnectError> {
+    let connection = stream.get_connection();
+    let mut stream = tls.accept_tls(stream).await?;
     let hello: Hello = read_message(&mut stream, MAX_HANDSHAKE_BYTES).await?;
     let verdict = match hello.protocol_version {
         PROTOCOL_VERSION => check_token(hello.token).map_err(Rejection::Token),
         client_version => Err(Rejection::ProtocolVersion { client_version, server_version: PROTOCOL_VERSION }),
     };
-    let response = verdict.as_ref().map(|_| ());
+    let response = verdict.as_ref().map(|_| connection.set_class(ConnectionClass::Active));
     write_message(&mut stream, &response).await?;
     Ok((verdict.map_err(ConnectError::Rejected)?, stream))
 }

@@ -7,48 +7,59 @@ use std::sync::Mutex;
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::{
-    Claims, ClusterConfig, ConfigError, HANDSHAKE_TIMEOUT, InvalidSetting, ServerRole, TlsIdentity, Token, TokenError,
-    accept_connection, build_client_tls, build_server_tls, get_timestamp, install_default_provider,
+    AcceptPolicy, AcceptedStream, Claims, ClientAddress, ClusterConfig, ConfigError, ConnectionHandle,
+    HANDSHAKE_TIMEOUT, InvalidSetting, ServerRole, ServerTls, TlsIdentity, Token, TokenError, accept_client,
+    build_client_tls, build_server_tls, get_timestamp, install_default_provider,
 };
-
-/// At this many TLS handshakes in progress, further connections wait in the listen backlog.
-/// More would hold more files, and delay the open connections by the CPU time of all their handshakes.
-const MAX_PENDING_HANDSHAKES: usize = 512;
 
 /// A listener for [`crate::serve_http`] that runs TLS handshakes concurrently.
 pub struct HttpsListener {
     listener: TcpListener,
-    tls: TlsAcceptor,
-    handshakes: JoinSet<io::Result<(TlsStream<TcpStream>, HttpsEndpoint)>>,
+    tls: ServerTls,
+    policy: AcceptPolicy,
+    handshakes: JoinSet<io::Result<(TlsStream<AcceptedStream>, HttpsEndpoint)>>,
     revisions: watch::Receiver<u64>,
     /// The value of `revisions` when the listen backlog was last found empty.
     backlog_revision: u64,
 }
 
 /// One end of a connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct HttpsEndpoint {
     pub address: SocketAddr,
     /// A value of [`HttpsListener::with_revisions`] from before the client connected, or 0.
     pub prior_revision: u64,
+    /// `None` for the listener's own end.
+    connection: Option<ConnectionHandle>,
+}
+
+impl ClientAddress for HttpsEndpoint {
+    fn get_connection(&self) -> Option<ConnectionHandle> {
+        self.connection.clone()
+    }
 }
 
 impl HttpsListener {
     pub fn new(listener: TcpListener, identity: &TlsIdentity) -> Result<Self, ConfigError> {
         Ok(Self {
             listener,
-            tls: build_server_tls(identity, None)?.into(),
+            tls: ServerTls::new(build_server_tls(identity, None)?),
+            policy: AcceptPolicy::STAFF,
             handshakes: JoinSet::new(),
             revisions: watch::channel(0).1,
             backlog_revision: 0,
         })
+    }
+
+    /// Replaces [`AcceptPolicy::STAFF`].
+    pub fn with_policy(self, policy: AcceptPolicy) -> Self {
+        Self { policy, ..self }
     }
 
     /// Sets the source of [`HttpsEndpoint::prior_revision`].
@@ -63,7 +74,7 @@ impl HttpsListener {
 }
 
 impl axum::serve::Listener for HttpsListener {
-    type Io = TlsStream<TcpStream>;
+    type Io = TlsStream<AcceptedStream>;
     type Addr = HttpsEndpoint;
 
     async fn accept(&mut self) -> (Self::Io, HttpsEndpoint) {
@@ -74,13 +85,14 @@ impl axum::serve::Listener for HttpsListener {
             }
             tokio::select! {
                 Ok(()) = self.revisions.changed() => {}
-                (stream, address) = accept_connection(&self.listener), if self.handshakes.len() < MAX_PENDING_HANDSHAKES => {
+                (stream, address) = accept_client(&self.listener, self.policy) => {
                     // Ends the connection of a client that does not read its response.
-                    #[cfg(any(target_os = "linux", target_os = "android"))]
-                    drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(2 * crate::HTTP_BODY_TIMEOUT)));
-                    let peer = HttpsEndpoint { address, prior_revision: self.backlog_revision };
-                    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.tls.accept(stream));
-                    self.handshakes.spawn(async move { Ok((handshake.await??, peer)) });
+                    stream.set_user_timeout(2 * crate::HTTP_BODY_TIMEOUT);
+                    let (tls, connection) = (self.tls.clone(), Some(stream.get_connection()));
+                    let peer = HttpsEndpoint { address, prior_revision: self.backlog_revision, connection };
+                    self.handshakes.spawn(async move {
+                        Ok((tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept_tls(stream)).await??, peer))
+                    });
                 }
                 Some(result) = self.handshakes.join_next() => match result.map_err(io::Error::from).flatten() {
                     Ok(connection) => return connection,
@@ -91,7 +103,11 @@ impl axum::serve::Listener for HttpsListener {
     }
 
     fn local_addr(&self) -> io::Result<HttpsEndpoint> {
-        Ok(HttpsEndpoint { address: self.listener.local_addr()?, prior_revision: self.backlog_revision })
+        Ok(HttpsEndpoint {
+            address: self.listener.local_addr()?,
+            prior_revision: self.backlog_revision,
+            connection: None,
+        })
     }
 }
 

@@ -15,9 +15,10 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
 use tokio::task::JoinSet;
 use tower_http::timeout::TimeoutBody;
+
+use crate::ClientAddress;
 
 /// Limit on the wait for a request's headers, from the handshake or the previous response.
 pub const HTTP_HEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,8 +26,9 @@ pub const HTTP_HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 pub const HTTP_BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves `router` until `shutdown` completes and the open requests have ended. Dropping the future aborts them.
-/// Each request has the [`ConnectInfo`] that `describe_connection` returned for its connection.
-pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
+/// Each request has the [`ConnectInfo`] that `describe_connection` returned for its connection, and the
+/// extension that [`crate::classify_request`] needs.
+pub async fn serve_http<L: Listener<Addr: ClientAddress>, T: Clone + Send + Sync + 'static>(
     mut listener: L,
     router: Router,
     describe_connection: impl Fn(L::Addr) -> T,
@@ -37,17 +39,16 @@ pub async fn serve_http<L: Listener, T: Clone + Send + Sync + 'static>(
     builder.timer(TokioTimer::new()).header_read_timeout(HTTP_HEADER_TIMEOUT);
     // Converts the handlers to services once, instead of at each request.
     let router = TowerToHyperService::new(router.with_state(()));
-    // After a new clip, every phone calls one origin. Most of the file limit must remain for its other sockets.
-    let max_count = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 4);
     loop {
         let (stream, address) = tokio::select! {
-            connection = listener.accept(), if connections.len() < max_count => connection,
-            Some(_) = connections.join_next(), if connections.len() >= max_count => continue,
+            connection = listener.accept() => connection,
             () = &mut shutdown => break,
         };
+        let connection = address.get_connection();
         let (router, info) = (router.clone(), ConnectInfo(describe_connection(address)));
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(info.clone());
+            request.extensions_mut().insert(connection.clone());
             router.call(request.map(|body| Body::new(RequestBody::new(body))))
         });
         while connections.try_join_next().is_some() {}

@@ -1,5 +1,6 @@
 //! What every networked node shares: the cluster configuration, secrets, tokens, TLS and message framing.
 
+mod accept;
 mod address;
 mod backoff;
 mod certificates;
@@ -25,6 +26,7 @@ mod tls;
 mod token;
 mod validation;
 
+pub use accept::*;
 pub use address::*;
 pub use backoff::*;
 pub use config::*;

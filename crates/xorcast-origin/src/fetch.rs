@@ -3,16 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use xorcast_net::{Acceptor, ConnectError, accept_connection};
+use xorcast_net::{AcceptPolicy, AcceptedStream, Acceptor, ConnectError, ConnectionClass, accept_client};
 use xorcast_origin_client::protocol::MAX_REQUEST_BYTES;
 use xorcast_origin_core::{OriginOutput, verify_request};
 
 use crate::context::Context;
 use crate::pacer::Command;
 
+/// Leaves descriptors for the files of the open clips.
+pub const HTTP_ACCEPT_POLICY: AcceptPolicy = AcceptPolicy { reserved_file_count: 8192, ..AcceptPolicy::STAFF };
+/// A new connection can be that of an accepted request, so it also displaces fills and preemptible fetches.
+const FETCH_ACCEPT_POLICY: AcceptPolicy =
+    AcceptPolicy { max_evicted_class: ConnectionClass::Preemptible, ..HTTP_ACCEPT_POLICY };
 /// Further connections are closed at once.
 const MAX_CONNECTIONS: usize = 200_000;
 /// A connection is closed when it has had nothing to write, or has not completed a write, for this long.
@@ -21,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, acceptor: Acceptor) {
     let mut connections = JoinSet::new();
     loop {
-        let (stream, peer) = accept_connection(&listener).await;
+        let (stream, peer) = accept_client(&listener, FETCH_ACCEPT_POLICY).await;
         while connections.try_join_next().is_some() {}
         if connections.len() < MAX_CONNECTIONS {
             let (context, acceptor) = (context.clone(), acceptor.clone());
@@ -34,7 +39,7 @@ pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, accepto
     }
 }
 
-async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: TcpStream) -> Result<(), ConnectError> {
+async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: AcceptedStream) -> Result<(), ConnectError> {
     let authorize = |claims| Ok((claims, context.access.check_claims(claims)?.require_phone()?));
     let ((claims, phone), mut reader, mut writer) = acceptor.accept(stream, MAX_REQUEST_BYTES, authorize).await?;
     let mut connection = context.pacer.open_connection().await;

@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{Phase, REVOKED_TOKENS_PATH};
-use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, get_timestamp};
+use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
 
@@ -42,7 +42,12 @@ pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(from_fn_with_state(context.clone(), classify_connection))
         .with_state(context)
+}
+
+async fn classify_connection(State(context): State<Arc<Context>>, request: Request, next: Next) -> Response {
+    classify_request(context.access.authenticate_request(request.headers()).ok(), request, next).await
 }
 
 /// Ends an upload, a download or a fill when its token is revoked. A response body is then shorter than its length.

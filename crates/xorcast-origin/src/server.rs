@@ -87,6 +87,7 @@ impl OriginServer {
         let egress_log = egress_log.map(open_log).transpose()?;
         let (fetch_listener, acceptor) = (addresses.fetch_address.listen()?, Acceptor::new(&config, &secrets.tls)?);
         let http_listener = HttpsListener::new(addresses.http_address.listen()?, &secrets.tls)?;
+        let http_listener = http_listener.with_policy(fetch::HTTP_ACCEPT_POLICY);
         let coordinator_client = build_https_client(&config, ServerRole::Coordinator, Some(&secrets.token))?;
         let origin_client = create_https_client_builder(&config, ServerRole::Origin, Some(&secrets.token))?;
         let origin_client = origin_client.read_timeout(PEER_READ_TIMEOUT).build()?;

@@ -20,11 +20,11 @@ use std::io;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::routing::{delete, get, patch, post, put};
 use xorcast_api::MAX_BODY_BYTES;
-use xorcast_net::{HttpsListener, serve_http};
+use xorcast_net::{HttpsListener, classify_request, serve_http};
 
 use self::access::{Consistency, Permission, check_access};
 use self::committer::{BaseRevision, advance_base_revision};
@@ -37,6 +37,15 @@ pub async fn serve_api(context: Arc<Context>, listener: HttpsListener) -> io::Re
         result = dashboard::sample_cluster(&context) => return result,
     }
     Err(io::Error::other("the HTTP server has stopped"))
+}
+
+async fn classify_connection(
+    State(context): State<Arc<Context>>,
+    request: Request,
+    next: Next,
+) -> axum::response::Response {
+    let claims = context.verified_tokens.authenticate_request(request.headers(), &context.config);
+    classify_request(claims.ok().filter(|claims| context.check_revocation(claims).is_ok()), request, next).await
 }
 
 fn build_router(context: Arc<Context>) -> Router {
@@ -83,6 +92,7 @@ fn build_router(context: Arc<Context>) -> Router {
         router = router.route(path, handler.route_layer(access_layer));
     }
     router
+        .layer(from_fn_with_state(context.clone(), classify_connection))
         .layer(axum::middleware::from_fn(dashboard::accept_basic_authentication))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(error::convert_to_json))

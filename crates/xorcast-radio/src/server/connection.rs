@@ -7,7 +7,8 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc;
 use xorcast_net::{
-    Claims, ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Scope, split_stream,
+    AcceptedStream, Claims, ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Scope,
+    split_stream,
 };
 use xorcast_proto::{CellId, PhoneId};
 
@@ -26,7 +27,7 @@ enum Client {
     Phone(PhoneId, TcpStream),
 }
 
-pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) -> Result<(), ConnectError> {
+pub(super) async fn serve_connection(server: &ServerState, stream: AcceptedStream) -> Result<(), ConnectError> {
     let (phone, (reader, writer)) = match authenticate_client(server, stream).await? {
         Client::Phone(phone, stream) => (phone, stream.into_split()),
         Client::Operator(mut reader, mut writer) => loop {
@@ -44,13 +45,13 @@ pub(super) async fn serve_connection(server: &ServerState, stream: TcpStream) ->
     }
 }
 
-async fn authenticate_client(server: &ServerState, stream: TcpStream) -> Result<Client, ConnectError> {
+async fn authenticate_client(server: &ServerState, stream: AcceptedStream) -> Result<Client, ConnectError> {
     let authorize = |claims: Claims| match claims.scope {
         Scope::Phone(phone) => Ok(Some(phone)),
         _ => claims.require_scope(Scope::Operator).map(|()| None),
     };
     Ok(match server.acceptor.accept_stream(stream, authorize).await? {
-        (Some(phone), stream) => Client::Phone(phone, stream.into_inner().0),
+        (Some(phone), stream) => Client::Phone(phone, stream.into_inner().0.into_socket()),
         (None, stream) => {
             let (reader, writer) = split_stream(stream, MAX_MESSAGE_BYTES);
             Client::Operator(reader, writer)

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{Acceptor, ClusterConfig, RadioSecrets, RecordLog, accept_connection};
+use xorcast_net::{AcceptPolicy, Acceptor, ClusterConfig, RadioSecrets, RecordLog, accept_client};
 use xorcast_proto::{CellId, PhoneId};
 
 use self::cell::{Cell, Logs};
@@ -117,7 +117,8 @@ impl BusServer {
         }
         let accept_connections = async {
             loop {
-                let ((stream, peer), state) = (accept_connection(&self.listener).await, self.state.clone());
+                let ((stream, peer), state) =
+                    (accept_client(&self.listener, AcceptPolicy::STAFF).await, self.state.clone());
                 while tasks.try_join_next().is_some() {}
                 tasks.spawn(async move {
                     if let Err(error) = connection::serve_connection(&state, stream).await {

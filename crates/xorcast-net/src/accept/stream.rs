@@ -1,0 +1,105 @@
+//! A client's socket, which fails once its connection has been evicted.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use rustix::net::RecvFlags;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::{ConnectionClass, ConnectionHandle};
+
+pub struct AcceptedStream {
+    /// It is dropped first, so that the descriptor is free when the table learns of the closure.
+    socket: TcpStream,
+    registration: Registration,
+    pub(super) has_written: bool,
+}
+
+struct Registration(ConnectionHandle);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.0.record_closure();
+    }
+}
+
+impl From<TcpStream> for AcceptedStream {
+    fn from(socket: TcpStream) -> Self {
+        // A client that has waited in the backlog has sent its hello, and now waits for the server.
+        let has_data = rustix::net::recv(&socket, &mut [0], RecvFlags::PEEK).is_ok();
+        let class = if has_data { ConnectionClass::Queued } else { ConnectionClass::Silent };
+        Self { socket, registration: Registration(ConnectionHandle::register_connection(class)), has_written: false }
+    }
+}
+
+impl AcceptedStream {
+    pub fn get_connection(&self) -> ConnectionHandle {
+        self.registration.0.clone()
+    }
+
+    /// Makes the connection fail when its data has been unacknowledged for `timeout`. Only Linux supports that.
+    pub fn set_user_timeout(&self, _timeout: std::time::Duration) {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        drop(socket2::SockRef::from(&self.socket).set_tcp_user_timeout(Some(_timeout)));
+    }
+
+    /// The socket is not evicted any more.
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
+    fn check_eviction(&self, is_writer: bool, context: &Context) -> io::Result<()> {
+        if self.registration.0.poll_eviction(is_writer, context.waker()) {
+            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "evicted to admit another connection"));
+        }
+        Ok(())
+    }
+
+    /// Waits for the client's first byte, or for the end of the stream.
+    pub(super) async fn wait_until_readable(&self) -> io::Result<()> {
+        std::future::poll_fn(|context| {
+            self.check_eviction(false, context)?;
+            self.socket.poll_read_ready(context)
+        })
+        .await
+    }
+}
+
+impl AsyncRead for AcceptedStream {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.check_eviction(false, context)?;
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for AcceptedStream {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.check_eviction(true, context)?;
+        if !std::mem::replace(&mut self.has_written, true) {
+            self.registration.0.set_class(ConnectionClass::Anonymous);
+        }
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

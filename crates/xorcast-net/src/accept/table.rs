@@ -1,0 +1,128 @@
+//! The process's accepted connections, in the order in which they are evicted.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use futures_util::task::AtomicWaker;
+use tokio::sync::Notify;
+
+/// What a connection is good for, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ConnectionClass {
+    /// The client has sent nothing that the server could answer.
+    Silent,
+    /// The client has presented no valid token.
+    Anonymous,
+    /// The client has no open request.
+    Idle,
+    /// No deadline depends on the client's requests.
+    Preemptible,
+    /// The client waits for the server's part of the handshake. It is not evicted.
+    Queued,
+    /// It is not evicted.
+    Active,
+}
+
+impl ConnectionClass {
+    const EVICTABLE: [Self; 4] = [Self::Silent, Self::Anonymous, Self::Idle, Self::Preemptible];
+
+    /// Returns how long a connection in this class is safe from eviction: the time that a client needs for its next step.
+    fn get_grace_period(self) -> Duration {
+        match self {
+            Self::Silent | Self::Idle => Duration::from_millis(100),
+            Self::Preemptible => Duration::from_millis(200),
+            Self::Anonymous | Self::Queued | Self::Active => Duration::from_secs(2),
+        }
+    }
+}
+
+/// The time at which a connection entered its class, and its ID.
+type Key = (Instant, u64);
+
+/// Indexed by class. An active connection has no entry.
+static TABLE: Mutex<[BTreeMap<Key, ConnectionHandle>; ConnectionClass::Active as usize]> =
+    Mutex::new([const { BTreeMap::new() }; _]);
+static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the connection table panics")
+}
+
+/// Sets the class of one accepted connection. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct ConnectionHandle(Arc<Connection>);
+
+#[derive(Debug)]
+struct Connection {
+    /// `None` once the connection has closed. It is locked before [`TABLE`].
+    entry: Mutex<Option<(ConnectionClass, Key)>>,
+    is_evicted: AtomicBool,
+    /// Of the reader and the writer.
+    wakers: [AtomicWaker; 2],
+    closure: Notify,
+}
+
+impl ConnectionHandle {
+    pub(super) fn register_connection(class: ConnectionClass) -> Self {
+        let key = (Instant::now(), CONNECTION_COUNT.fetch_add(1, Ordering::Relaxed));
+        let connection = Self(Arc::new(Connection {
+            entry: Mutex::new(Some((class, key))),
+            is_evicted: AtomicBool::new(false),
+            wakers: Default::default(),
+            closure: Notify::new(),
+        }));
+        lock_mutex(&TABLE)[class as usize].insert(key, connection.clone());
+        connection
+    }
+
+    /// A change of the class starts its grace period.
+    pub fn set_class(&self, class: ConnectionClass) {
+        let mut entry = lock_mutex(&self.0.entry);
+        let Some((current_class, key)) = entry.as_mut().filter(|(current_class, _)| *current_class != class) else {
+            return;
+        };
+        let mut table = lock_mutex(&TABLE);
+        table.get_mut(*current_class as usize).map(|connections| connections.remove(key));
+        (*current_class, key.0) = (class, Instant::now());
+        table.get_mut(class as usize).map(|connections| connections.insert(*key, self.clone()));
+    }
+
+    /// Returns whether the connection has been evicted. If not, an eviction wakes `waker`.
+    pub(super) fn poll_eviction(&self, is_writer: bool, waker: &Waker) -> bool {
+        self.0.wakers[usize::from(is_writer)].register(waker);
+        self.0.is_evicted.load(Ordering::Acquire)
+    }
+
+    pub(super) fn record_closure(&self) {
+        if let Some((class, key)) = lock_mutex(&self.0.entry).take() {
+            lock_mutex(&TABLE).get_mut(class as usize).map(|connections| connections.remove(&key));
+        }
+        self.0.closure.notify_one();
+    }
+
+    pub(super) async fn wait_until_closed(&self) {
+        self.0.closure.notified().await
+    }
+}
+
+pub(super) fn count_anonymous_connections() -> usize {
+    let table = lock_mutex(&TABLE);
+    let classes = [ConnectionClass::Silent, ConnectionClass::Queued, ConnectionClass::Anonymous];
+    classes.into_iter().map(|class| table[class as usize].len()).sum()
+}
+
+/// Evicts the oldest connection of the least class, up to `max_class`, whose grace period has ended.
+pub(super) fn evict_connection(max_class: ConnectionClass) -> Option<ConnectionHandle> {
+    let mut table = lock_mutex(&TABLE);
+    let connection = ConnectionClass::EVICTABLE.into_iter().filter(|&class| class <= max_class).find_map(|class| {
+        let oldest = table[class as usize].first_entry()?;
+        (oldest.key().0.elapsed() >= class.get_grace_period()).then(|| oldest.remove())
+    })?;
+    drop(table);
+    connection.0.is_evicted.store(true, Ordering::Release);
+    connection.0.wakers.iter().for_each(AtomicWaker::wake);
+    Some(connection)
+}
