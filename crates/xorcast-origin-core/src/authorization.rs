@@ -52,6 +52,10 @@ pub(crate) struct Permission {
 }
 
 impl Permission {
+    pub fn get_phone(&self) -> PhoneId {
+        self.key.phone
+    }
+
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
     }

@@ -1,20 +1,23 @@
 //! The cap lease: at most one origin at a time sends under the venue's cap.
 //!
-//! An origin is a candidate unless an origin with a lower index has asked it for the lease within
-//! [`CAP_LEASE_DURATION`]. A candidate holds the lease while it has unexpired votes from all other origins, or from a
-//! majority of the coordinator replicas. The first rule works without a coordinator majority; the second
-//! distinguishes a crashed origin from a partition between the origins.
+//! An origin holds the lease while it has unexpired votes from all other origins, or from a majority of the coordinator
+//! replicas. The first rule works without a coordinator majority; the second distinguishes a crashed origin from a
+//! partition between the origins. An origin that votes for another discards the votes for its own earlier requests, and
+//! asks no replica for [`CAP_LEASE_DURATION`]. [`LeaseBid`] decides who gets a vote, which does not affect safety.
 //!
-//! Two origins never hold the lease together. If one has the votes of all others, none of those is a candidate.
-//! Otherwise both need a majority, and a replica votes for one origin at a time. A candidate times a vote from its
-//! request and a voter from the later receipt, so clock offsets do not matter. Votes are not stored: a restarted voter
-//! waits until any earlier vote has expired.
+//! Two origins never hold the lease together. If both had the votes of all others, each would have sent its request
+//! after its vote for the other's request, which is a cycle. If only one has them, the other has voted for it too recently
+//! to have a replica's vote. Otherwise both need a majority, and a replica votes for one origin at a time. A candidate
+//! times a vote from its request and a voter from the later receipt, so clock offsets do not matter. Votes are not stored:
+//! a restarted voter acts as if it had just voted.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{ReplicaIndex, Timestamp};
+use xorcast_proto::{Priority, ReplicaIndex, Timestamp};
 
+use crate::bid::{LEASE_TURN, LeaseBid, Turn};
 use crate::{OriginConfig, OriginOutput};
 
 /// A candidate asks every voter at this interval.
@@ -25,6 +28,12 @@ pub const CAP_LEASE_DURATION: Duration = Duration::from_millis(400);
 const CLOCK_DRIFT_MARGIN: Duration = Duration::from_millis(5);
 /// The replicas are asked once an origin's vote has less than this left, which is after one missed renewal.
 const MIN_REMAINING_VOTE: Duration = Duration::from_millis(320);
+/// A replica compares a request with the other origins' requests of this interval.
+const BID_LIFETIME: Duration = CAP_LEASE_RENEWAL_INTERVAL.saturating_mul(3);
+/// A holder whose lease has expired keeps its phones this long, in case a renewal is only late.
+const LATE_RENEWAL_WAIT: Duration = CAP_LEASE_RENEWAL_INTERVAL.saturating_mul(2);
+/// An origin whose vote for another has expired keeps its phones this long, while it asks the replicas.
+const TAKEOVER_WAIT: Duration = CAP_LEASE_RENEWAL_INTERVAL.saturating_mul(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Voter {
@@ -38,6 +47,14 @@ pub struct LeaseRequest {
     pub origin_index: u8,
     /// On the candidate's clock.
     pub sent_at: Timestamp,
+    #[serde(default)]
+    pub bid: LeaseBid,
+}
+
+impl LeaseRequest {
+    fn has_precedence(&self, other: &Self) -> Option<bool> {
+        self.bid.has_precedence(self.origin_index, other.bid, other.origin_index)
+    }
 }
 
 /// A coordinator replica's part in the cap lease. It is soft state, independent of Raft.
@@ -45,34 +62,48 @@ pub struct LeaseRequest {
 pub struct LeaseVoter {
     origin_index: Option<u8>,
     expires_at: Timestamp,
+    /// Each origin's latest request, with its arrival time.
+    requests: BTreeMap<u8, (Timestamp, LeaseRequest)>,
 }
 
 impl LeaseVoter {
     /// `now` is the start of the replica's process.
     pub fn new(now: Timestamp) -> Self {
-        Self { origin_index: None, expires_at: now + CAP_LEASE_DURATION }
+        Self { origin_index: None, expires_at: now + CAP_LEASE_DURATION, requests: BTreeMap::new() }
     }
 
-    /// Returns whether the replica votes for the candidate.
+    /// Returns whether the replica votes for the candidate. It renews a vote unless another origin is needed more.
     pub fn handle_request(&mut self, now: Timestamp, request: LeaseRequest) -> bool {
-        let is_granted = self.origin_index == Some(request.origin_index) || now >= self.expires_at;
+        self.requests.retain(|_, (received_at, _)| now - *received_at < BID_LIFETIME);
+        self.requests.insert(request.origin_index, (now, request));
+        let is_outbid = self.requests.values().any(|(_, other)| other.has_precedence(&request) == Some(true));
+        let is_granted = !is_outbid && (self.origin_index == Some(request.origin_index) || now >= self.expires_at);
         if is_granted {
-            let expires_at = self.expires_at.max(now + CAP_LEASE_DURATION);
-            *self = Self { origin_index: Some(request.origin_index), expires_at };
+            self.origin_index = Some(request.origin_index);
+            self.expires_at = self.expires_at.max(now + CAP_LEASE_DURATION);
         }
         is_granted
     }
 }
 
 /// An origin's part in the cap lease.
+///
+/// A `priority` parameter is that of the next transfer. Without the lease, only a transfer that waits for it counts.
 pub(crate) struct CapLease {
     origin_index: u8,
     /// Expiry of each voter's latest vote.
     origin_votes: Vec<Timestamp>,
     replica_votes: Vec<Timestamp>,
     expires_at: Timestamp,
+    /// Votes for earlier requests are discarded.
+    first_valid_request: Timestamp,
+    /// When this origin's latest vote for another expires.
+    own_vote_expiry: Timestamp,
     candidate_from: Timestamp,
     next_renewal: Timestamp,
+    acquired_at: Timestamp,
+    /// [`LeaseBid::is_needed`] of the request that has acquired the lease.
+    is_needed: bool,
 }
 
 impl CapLease {
@@ -84,42 +115,78 @@ impl CapLease {
             origin_votes,
             replica_votes: vec![Timestamp(0); config.replica_count.into()],
             expires_at: Timestamp(if config.origin_count == 1 { u64::MAX } else { 0 }),
+            first_valid_request: now,
+            own_vote_expiry: now + CAP_LEASE_DURATION,
             candidate_from: if config.origin_index == 0 { now } else { now + CAP_LEASE_DURATION },
             next_renewal: now,
+            acquired_at: now,
+            is_needed: false,
         }
     }
 
     pub fn is_held(&self, now: Timestamp) -> bool {
-        (self.candidate_from..self.expires_at).contains(&now)
+        now < self.expires_at
+    }
+
+    /// Returns whether a renewal, or a takeover from the origin that had this one's vote, would have succeeded by now.
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        !self.is_held(now) && now >= self.expires_at + LATE_RENEWAL_WAIT && now >= self.own_vote_expiry + TAKEOVER_WAIT
     }
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
-        (self.origin_votes.len() > 1).then(|| self.next_renewal.max(self.candidate_from))
+        let next_request = self.next_renewal.max(self.candidate_from).max(self.first_valid_request);
+        (self.origin_votes.len() > 1).then_some(next_request)
     }
 
-    pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
-        if self.next_timeout().is_none_or(|timeout| now < timeout) {
-            return;
-        }
+    fn create_request(&self, now: Timestamp, priority: Option<Priority>) -> LeaseRequest {
+        let (is_needed, turn) = match self.is_held(now) {
+            false => (priority.is_some(), Turn::Awaited),
+            true if priority.is_none() || now < self.acquired_at + LEASE_TURN => (self.is_needed, Turn::Current),
+            true => (self.is_needed, Turn::Expired),
+        };
+        LeaseRequest { origin_index: self.origin_index, sent_at: now, bid: LeaseBid { is_needed, priority, turn } }
+    }
+
+    pub fn is_request_due(&self, now: Timestamp) -> bool {
+        self.next_timeout().is_some_and(|timeout| now >= timeout)
+    }
+
+    /// Call when [`Self::is_request_due`].
+    pub fn request_votes(&mut self, now: Timestamp, priority: Option<Priority>, outputs: &mut Vec<OriginOutput>) {
         self.next_renewal = now + CAP_LEASE_RENEWAL_INTERVAL;
-        let request = LeaseRequest { origin_index: self.origin_index, sent_at: now };
+        let request = self.create_request(now, priority);
         let origins = (0..self.origin_votes.len() as u8).filter(|&index| index != self.origin_index).map(Voter::Origin);
         // While every origin votes, the lease needs no replica.
         let is_unanimous = self.origin_votes.iter().all(|&expiry| expiry >= now + MIN_REMAINING_VOTE);
-        let replica_count = if is_unanimous { 0 } else { self.replica_votes.len() as u8 };
+        let replica_count = if is_unanimous || now < self.own_vote_expiry { 0 } else { self.replica_votes.len() as u8 };
         let replicas = (0..replica_count).map(|index| Voter::Replica(ReplicaIndex(index)));
         outputs.extend(origins.chain(replicas).map(|voter| OriginOutput::RequestLease { voter, request }));
     }
 
-    pub fn handle_request(&mut self, now: Timestamp, request: LeaseRequest) -> bool {
-        let is_granted = request.origin_index < self.origin_index;
+    pub fn handle_request(&mut self, now: Timestamp, request: LeaseRequest, priority: Option<Priority>) -> bool {
+        let own_request = self.create_request(now, priority);
+        let is_granted = request.has_precedence(&own_request).unwrap_or(request.origin_index < self.origin_index)
+            && usize::from(request.origin_index) < self.origin_votes.len()
+            && request.origin_index != self.origin_index;
         if is_granted {
-            self.candidate_from = now + CAP_LEASE_DURATION;
+            self.origin_votes.fill(Timestamp(0));
+            self.origin_votes[usize::from(self.origin_index)] = Timestamp(u64::MAX);
+            self.replica_votes.fill(Timestamp(0));
+            (self.expires_at, self.first_valid_request) = (Timestamp(0), Timestamp(now.0 + 1));
+            (self.own_vote_expiry, self.candidate_from) = (now + CAP_LEASE_DURATION, now + CAP_LEASE_DURATION);
+        } else if own_request.bid.is_needed {
+            self.candidate_from = now;
         }
         is_granted
     }
 
-    pub fn handle_vote(&mut self, voter: Voter, request: LeaseRequest) {
+    pub fn handle_vote(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
+        if request.sent_at < self.first_valid_request {
+            return;
+        }
+        if !self.is_held(now) {
+            (self.acquired_at, self.is_needed) = (now, request.bid.is_needed);
+        }
         let vote = match voter {
             Voter::Origin(index) => &mut self.origin_votes[usize::from(index)],
             Voter::Replica(index) => &mut self.replica_votes[usize::from(index.0)],

@@ -6,12 +6,15 @@ use std::task::Poll;
 use std::time::Duration;
 
 use xorcast_proto::timing::ORIGIN_KEEPALIVE_INTERVAL;
-use xorcast_proto::{FetchRejection, Geometry, OriginResponse, Timestamp, VenueParameters, to_bytes_per_second};
+use xorcast_proto::{
+    FetchRejection, Geometry, OriginResponse, Priority, Timestamp, VenueParameters, to_bytes_per_second,
+};
 
 use crate::authorization::{Action, Allowances, AuthorizedFetch};
 use crate::lease::CapLease;
 use crate::limiter::RateLimiter;
 use crate::queue::{Entry, FetchKey, TransferQueue};
+use crate::redirect::Redirector;
 use crate::transfer::{KEEPALIVE_BYTES, MAX_READ_BYTES, Transfer, count_wire_bytes};
 use crate::{ClipPieces, ConnectionId, LeaseRequest, PieceSource, VerifiedFill, VerifiedRequest, Voter};
 
@@ -102,6 +105,7 @@ pub struct Origin<S: PieceSource> {
     is_rejection_next: bool,
     lease: CapLease,
     was_lease_held: bool,
+    redirector: Redirector,
     lease_limiter: RateLimiter,
     standby_limiter: RateLimiter,
     max_chunk_bytes: u64,
@@ -129,6 +133,7 @@ impl<S: PieceSource> Origin<S> {
             is_rejection_next: true,
             lease: CapLease::new(now, &config),
             was_lease_held: false,
+            redirector: Redirector::default(),
             lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
@@ -148,6 +153,11 @@ impl<S: PieceSource> Origin<S> {
         self.queue.entry_count()
     }
 
+    /// Returns the most urgent priority among the connection's open transfers.
+    pub fn get_highest_priority(&self, connection: ConnectionId) -> Option<Priority> {
+        self.queue.get_highest_priority(connection)
+    }
+
     /// Adds the bytes of a connection's handshake to the charge of the next chunks. Only the lease holder has chunks.
     pub fn handle_handshake(&mut self, now: Timestamp, byte_count: u64) {
         if self.lease.is_held(now) {
@@ -165,6 +175,9 @@ impl<S: PieceSource> Origin<S> {
     ) {
         let key = (connection, request.id);
         self.remove_transfer(key);
+        if let Action::Fetch(fetch) = &request.action {
+            self.redirector.record_fetch(now, connection, fetch.permission.get_phone(), self.lease.is_held(now));
+        }
         match request.action {
             Action::Cancel => {}
             Action::Reject => self.reject_fetch(key, FetchRejection::Unauthorized),
@@ -231,13 +244,13 @@ impl<S: PieceSource> Origin<S> {
         request: LeaseRequest,
         outputs: &mut Vec<OriginOutput>,
     ) -> bool {
-        let is_granted = self.lease.handle_request(now, request);
+        let is_yielding = self.lease.is_held(now) && request.bid.is_needed;
+        let is_granted = self.lease.handle_request(now, request, self.find_bid_priority(now));
         if is_granted {
-            for connection in self.queue.list_connections() {
-                for key in self.queue.list_keys(connection) {
-                    self.reject_fetch(key, FetchRejection::Unavailable);
-                }
+            if is_yielding {
+                self.redirector.record_yield(now);
             }
+            self.redirect_phones(now);
         }
         self.handle_timeout(now, outputs);
         is_granted
@@ -252,7 +265,7 @@ impl<S: PieceSource> Origin<S> {
         outputs: &mut Vec<OriginOutput>,
     ) {
         self.was_lease_held &= self.lease.is_held(now);
-        self.lease.handle_vote(voter, request);
+        self.lease.handle_vote(now, voter, request);
         self.handle_timeout(now, outputs);
     }
 
@@ -263,12 +276,15 @@ impl<S: PieceSource> Origin<S> {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
-        self.lease.handle_timeout(now, outputs);
+        if self.lease.is_request_due(now) {
+            self.lease.request_votes(now, self.find_bid_priority(now), outputs);
+        }
         let is_lease_held = self.lease.is_held(now);
         if is_lease_held && !self.was_lease_held {
             let max_payload_bytes = self.max_chunk_bytes.max(self.config.charged_geometry.piece_bytes());
             let chunk_bytes = count_wire_bytes(max_payload_bytes);
             self.lease_limiter.take_over(now, chunk_bytes + chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
+            self.redirector.record_acquisition();
         }
         self.was_lease_held = is_lease_held;
         if now >= self.next_source_poll {
@@ -284,9 +300,32 @@ impl<S: PieceSource> Origin<S> {
                 .list_expired_keys(now)
                 .into_iter()
                 .for_each(|key| self.reject_fetch(key, FetchRejection::Expired));
+            if self.lease.is_overdue(now) {
+                self.redirect_phones(now);
+            }
             self.schedule_keepalives(now);
         }
         self.next_send = self.send_messages(now, outputs).err();
+    }
+
+    fn find_bid_priority(&self, now: Timestamp) -> Option<Priority> {
+        let holds_lease = self.lease.is_held(now);
+        let is_selected = |connection| holds_lease || self.redirector.is_kept(now, connection);
+        (holds_lease || self.redirector.has_waits(now)).then(|| self.queue.find_first_priority(is_selected)).flatten()
+    }
+
+    /// Rejects the transfers that do not wait for the lease.
+    fn redirect_phones(&mut self, now: Timestamp) {
+        let mut connections = self.queue.list_connections();
+        connections.retain(|&connection| !self.redirector.is_kept(now, connection));
+        for connection in connections {
+            for key in self.queue.list_keys(connection) {
+                if let Some(phone) = self.queue.get_entry(key).and_then(|entry| entry.get_fetching_phone()) {
+                    self.redirector.record_redirect(now, phone);
+                }
+                self.reject_fetch(key, FetchRejection::Unavailable);
+            }
+        }
     }
 
     fn poll_loading_fetches(&mut self, now: Timestamp) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{FetchId, Priority, Timestamp};
+use xorcast_proto::{FetchId, PhoneId, Priority, Timestamp};
 
 use crate::ClipPieces;
 use crate::authorization::AuthorizedFetch;
@@ -27,6 +27,23 @@ pub(crate) enum Entry<C> {
     /// The source has not returned the clip yet.
     Loading(AuthorizedFetch),
     Ready(Transfer<C>),
+}
+
+impl<C: ClipPieces> Entry<C> {
+    fn get_priority(&self) -> Priority {
+        match self {
+            Self::Loading(fetch) => fetch.permission.priority,
+            Self::Ready(transfer) => transfer.permission.priority,
+        }
+    }
+
+    /// Returns `None` for a fill.
+    pub fn get_fetching_phone(&self) -> Option<PhoneId> {
+        match self {
+            Self::Loading(fetch) => Some(fetch.permission.get_phone()),
+            Self::Ready(transfer) => (!transfer.is_fill()).then(|| transfer.permission.get_phone()),
+        }
+    }
 }
 
 struct Connection<C> {
@@ -114,6 +131,15 @@ impl<C: ClipPieces> TransferQueue<C> {
         let key = *self.sendable.first_key_value()?.1;
         let Some(Entry::Ready(transfer)) = self.get_entry(key) else { unreachable!("{key:?} is sendable") };
         Some((key, transfer))
+    }
+
+    /// Returns the priority of the transfer to serve next among the connections that `is_selected` accepts.
+    pub fn find_first_priority(&self, is_selected: impl Fn(ConnectionId) -> bool) -> Option<Priority> {
+        self.sendable.iter().find(|(_, key)| is_selected(key.0)).map(|(rank, _)| rank.0)
+    }
+
+    pub fn get_highest_priority(&self, connection: ConnectionId) -> Option<Priority> {
+        self.connections.get(&connection)?.entries.values().map(|(_, entry)| entry.get_priority()).min()
     }
 
     pub fn list_connections(&self) -> Vec<ConnectionId> {

@@ -116,7 +116,7 @@ impl<C: ClipPieces> Transfer<C> {
         self.selection.as_ref().map_or(1, Selection::count_unit_read_bytes)
     }
 
-    /// Returns `None` if a piece of the chunk is damaged.
+    /// Returns `None` if a piece of the chunk is damaged. The chunk then counts as unsent.
     pub fn take_chunk(
         &mut self,
         connection: ConnectionId,
@@ -126,14 +126,15 @@ impl<C: ClipPieces> Transfer<C> {
     ) -> Option<OriginOutput> {
         let unit_count = self.count_chunk_units(max_chunk_bytes);
         let first_unit = self.unsent_units.start as usize;
-        self.unsent_units.start += unit_count;
-        match &self.selection {
-            None => Some(OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes }),
+        let chunk = match &self.selection {
+            None => OriginOutput::SendFill { connection, byte_count: unit_count, charged_bytes },
             Some(selection) => {
                 let offsets = first_unit..first_unit + unit_count as usize;
                 let response = selection.build_response(id, offsets).ok()?;
-                Some(OriginOutput::Send { connection, response, charged_bytes })
+                OriginOutput::Send { connection, response, charged_bytes }
             }
-        }
+        };
+        self.unsent_units.start += unit_count;
+        Some(chunk)
     }
 }

@@ -22,8 +22,8 @@ use crate::store_error::StoreError;
 use crate::{lock_mutex, run_blocking};
 
 const MAX_OPEN_CLIPS: u64 = 3000;
-/// A clip has two open files, and half of the process's limit is left to connections.
-const FILE_LIMIT_PER_CLIP: u64 = 4;
+/// A clip has two open files, which must fit the quarter of the process limit that connections leave free.
+const FILE_LIMIT_PER_CLIP: u64 = 10;
 /// Passes over less data than this, such as first segments, have their own permits, so they do not wait for long ones.
 const MAX_SHORT_PASS_BYTES: u64 = 12 << 20;
 const MAX_SHORT_PASSES: usize = 8;
@@ -74,6 +74,10 @@ impl Library {
             short_pass_permits: Arc::new(Semaphore::new(MAX_SHORT_PASSES)),
             long_pass_permits: Arc::new(Semaphore::new(MAX_LONG_PASSES)),
         }
+    }
+
+    pub fn has_peers(&self) -> bool {
+        !self.peers.is_empty()
     }
 
     fn get_slot(&self, encoding_hash: &Hash) -> Arc<Slot> {

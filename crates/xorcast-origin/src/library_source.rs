@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use xorcast_origin_core::PieceSource;
 use xorcast_proto::{FetchRejection, Hash, PieceIndex};
 
@@ -16,10 +16,13 @@ use crate::store_error::StoreError;
 
 /// Fetches of a clip are rejected for this long after it has failed to load.
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
+/// While a load has run for longer, its fetches are rejected if another origin exists. The load continues.
+const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Loads {
-    running: FxHashSet<(Hash, usize)>,
+    /// The start time of each load.
+    running: FxHashMap<(Hash, usize), Instant>,
     failures: FxHashMap<Hash, (Instant, FetchRejection)>,
 }
 
@@ -71,9 +74,14 @@ impl PieceSource for LibrarySource {
         {
             return Poll::Ready(Err(reason));
         }
-        for segment in segments.into_iter().filter(|&segment| loads.running.insert((encoding_hash, segment))) {
-            self.spawn_load(encoding_hash, segment, pieces.to_vec());
+        let mut is_late = false;
+        for segment in segments {
+            let started_at = loads.running.entry((encoding_hash, segment)).or_insert_with(|| {
+                self.spawn_load(encoding_hash, segment, pieces.to_vec());
+                Instant::now()
+            });
+            is_late |= started_at.elapsed() > MAX_LOAD_WAIT;
         }
-        Poll::Pending
+        if is_late && self.library.has_peers() { Poll::Ready(Err(FetchRejection::Unavailable)) } else { Poll::Pending }
     }
 }

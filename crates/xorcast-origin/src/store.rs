@@ -26,7 +26,7 @@ use crate::store_error::StoreError;
 /// Version 1 had no segmented clips, so an upgrade changes only the `format` file.
 const FORMAT_VERSION: u32 = 2;
 /// Limit on the data that stays in memory because the disk is full.
-const MAX_HEAP_CACHE_MIB: usize = 4096;
+const MAX_HEAP_CACHE_KIB: usize = 4 << 20;
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +39,7 @@ pub struct FileStamp {
 pub struct Store {
     clip_directory: PathBuf,
     temporary_directory: PathBuf,
-    heap_cache_mib: Arc<Semaphore>,
+    heap_cache_kib: Arc<Semaphore>,
     _lock_file: File,
 }
 
@@ -58,8 +58,8 @@ impl Store {
             fs::TryLockError::WouldBlock => StoreError::Locked(directory.to_owned()),
             fs::TryLockError::Error(cause) => StoreError::Io { path: lock_path, cause },
         })?;
-        let heap_cache_mib = Arc::new(Semaphore::new(MAX_HEAP_CACHE_MIB));
-        let store = Self { clip_directory, temporary_directory, heap_cache_mib, _lock_file: lock_file };
+        let heap_cache_kib = Arc::new(Semaphore::new(MAX_HEAP_CACHE_KIB));
+        let store = Self { clip_directory, temporary_directory, heap_cache_kib, _lock_file: lock_file };
         for subdirectory in [&store.clip_directory, &store.temporary_directory] {
             fs::create_dir_all(subdirectory).map_err(StoreError::from_io(subdirectory))?;
         }
@@ -168,7 +168,7 @@ impl Store {
         };
         allocate_on_disk().or_else(|cause: io::Error| {
             tracing::warn!(%cause, byte_count, "cannot allocate a temporary file");
-            match self.heap_cache_mib.clone().try_acquire_many_owned(byte_count.div_ceil(1 << 20) as u32) {
+            match self.heap_cache_kib.clone().try_acquire_many_owned(byte_count.div_ceil(1 << 10) as u32) {
                 Ok(permit) => Ok(Region::allocate_heap(byte_count as usize, permit)),
                 Err(_) => Err(StoreError::Io { path: self.temporary_directory.clone(), cause }),
             }

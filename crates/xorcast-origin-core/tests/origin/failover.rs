@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use xorcast_origin_core::*;
-use xorcast_proto::{Priority, ReplicaIndex, Timestamp};
+use xorcast_proto::{OriginResponse, Priority, ReplicaIndex, Timestamp};
 
 use crate::fixture::*;
 
-const STEP: Duration = Duration::from_millis(2);
+pub const STEP: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 struct Message {
@@ -19,25 +19,29 @@ struct Message {
 }
 
 /// Nodes 0 to 2 are the replicas; the origins follow.
-struct Cluster {
-    now: Timestamp,
+pub struct Cluster {
+    pub now: Timestamp,
     replicas: [LeaseVoter; 3],
-    origins: Vec<Origin<MemorySource>>,
-    paused_nodes: BTreeSet<usize>,
+    pub origins: Vec<Origin<MemorySource>>,
+    pub paused_nodes: BTreeSet<usize>,
     /// Directed.
-    cut_links: BTreeSet<(usize, usize)>,
+    pub cut_links: BTreeSet<(usize, usize)>,
     /// Messages in flight, by receiver.
     messages: BTreeMap<usize, Vec<(Timestamp, Message)>>,
-    max_delay_ms: u64,
+    pub max_delay_ms: u64,
     rng: fastrand::Rng,
     fetch_count: u64,
-    charges: Vec<(Timestamp, u64)>,
+    pub charges: Vec<(Timestamp, u64)>,
+    /// The lease holder gets a new fetch whenever it has fewer than two.
+    pub has_backlog: bool,
+    /// With the sender's origin index.
+    pub responses: Vec<(usize, ConnectionId, OriginResponse)>,
 }
 
-const FIRST_ORIGIN: usize = 3;
+pub const FIRST_ORIGIN: usize = 3;
 
 impl Cluster {
-    fn new(origin_count: u8, seed: u64) -> Self {
+    pub fn new(origin_count: u8, seed: u64) -> Self {
         Self {
             now: START,
             replicas: std::array::from_fn(|_| LeaseVoter::new(START)),
@@ -49,10 +53,12 @@ impl Cluster {
             rng: fastrand::Rng::with_seed(seed),
             fetch_count: 0,
             charges: Vec::new(),
+            has_backlog: true,
+            responses: Vec::new(),
         }
     }
 
-    fn restart_node(&mut self, node: usize) {
+    pub fn restart_node(&mut self, node: usize) {
         self.messages.remove(&node);
         self.paused_nodes.remove(&node);
         match node.checked_sub(FIRST_ORIGIN) {
@@ -90,15 +96,22 @@ impl Cluster {
         }
         let Some(origin) = node.checked_sub(FIRST_ORIGIN).map(|index| &mut self.origins[index]) else { return };
         origin.handle_timeout(now, &mut outputs);
-        if origin.holds_lease(now) && origin.count_open_transfers() < 2 {
+        if self.has_backlog && origin.holds_lease(now) && origin.count_open_transfers() < 2 {
             self.fetch_count += 1;
             let grant = sign_grant(create_grant(self.fetch_count, 5000, Priority::Rescue, now));
             let request = verify_fetch(self.fetch_count, grant, query_pieces(0..5000));
             origin.handle_request(now, ConnectionId(self.fetch_count), request, &mut outputs);
         }
+        self.deliver_outputs(node, outputs);
+    }
+
+    pub fn deliver_outputs(&mut self, node: usize, outputs: Vec<OriginOutput>) {
         for output in outputs {
             let OriginOutput::RequestLease { voter, request } = output else {
-                self.charges.push((now, output.charged_bytes()));
+                self.charges.push((self.now, output.charged_bytes()));
+                if let OriginOutput::Send { connection, response, .. } = output {
+                    self.responses.push((node - FIRST_ORIGIN, connection, response));
+                }
                 continue;
             };
             let receiver = match voter {
@@ -109,11 +122,11 @@ impl Cluster {
         }
     }
 
-    fn list_holders(&self) -> Vec<usize> {
+    pub fn list_holders(&self) -> Vec<usize> {
         (0..self.origins.len()).filter(|&index| self.origins[index].holds_lease(self.now)).collect()
     }
 
-    fn run_until(&mut self, elapsed_ms: u64) {
+    pub fn run_until(&mut self, elapsed_ms: u64) {
         while self.now < get_time(elapsed_ms) {
             self.now += STEP;
             for node in &BTreeSet::from_iter(0..FIRST_ORIGIN + self.origins.len()) - &self.paused_nodes {

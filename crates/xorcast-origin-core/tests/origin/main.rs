@@ -2,4 +2,5 @@
 
 mod failover;
 mod fixture;
+mod handover;
 mod scheduling;

@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod delivery;
+mod handover;
 mod health;
 mod partitions;
 mod publishing;

@@ -1,0 +1,39 @@
+//! Which origin should have the cap lease. The safety of the lease does not depend on this order.
+//!
+//! The lowest index has precedence until an origin is *needed*: it has a fetch of a phone that the holder has failed
+//! (see [`crate::redirect`]). The origin with the most urgent priority then has precedence. Origins with equal priorities
+//! take turns of [`LEASE_TURN`], and a holder keeps the lease while no other origin has a fetch waiting.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::Priority;
+
+/// A handover idles the cap for about 50 ms, so a phone that provokes handovers can take at most a tenth of it.
+pub(crate) const LEASE_TURN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Turn {
+    /// The origin has acquired the lease within [`LEASE_TURN`], or holds it and has nothing to send.
+    Current,
+    #[default]
+    Awaited,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseBid {
+    /// The origin keeps a fetch waiting for the lease, or has held the lease since it did.
+    pub(crate) is_needed: bool,
+    /// Of the transfer that the origin would send next.
+    pub(crate) priority: Option<Priority>,
+    pub(crate) turn: Turn,
+}
+
+impl LeaseBid {
+    /// Returns `None` if neither origin is needed.
+    pub(crate) fn has_precedence(self, origin_index: u8, other: Self, other_index: u8) -> Option<bool> {
+        let get_rank = |bid: Self, index: u8| (bid.priority.is_none(), bid.priority, bid.turn, index);
+        (self.is_needed || other.is_needed).then(|| get_rank(self, origin_index) < get_rank(other, other_index))
+    }
+}

@@ -1,0 +1,202 @@
+//! Phones that the lease holder cannot serve.
+
+use std::time::Duration;
+
+use xorcast_origin_core::*;
+use xorcast_proto::timing::ORIGIN_TIMEOUT;
+use xorcast_proto::{GrantSerial, OriginResponse, Priority, Timestamp};
+
+use crate::failover::{Cluster, FIRST_ORIGIN, STEP};
+use crate::fixture::*;
+
+const RETRY_DELAY: Duration = Duration::from_millis(40);
+/// Above the IDs of the cluster's backlog.
+const FIRST_PHONE: u64 = 1 << 32;
+
+/// Fetches one piece after another. It leaves an origin after a rejection or a silence.
+struct Phone {
+    id: u64,
+    /// One bit per origin.
+    reachable_origins: u8,
+    origin: usize,
+    /// Between two fetches.
+    pause: Duration,
+    /// The start of the current fetch.
+    started_at: Timestamp,
+    is_waiting: bool,
+    timeout_at: Timestamp,
+    max_latency: Duration,
+}
+
+struct Venue {
+    cluster: Cluster,
+    phones: Vec<Phone>,
+    grant_count: u64,
+}
+
+impl Venue {
+    fn new(origin_count: u8, seed: u64) -> Self {
+        let mut cluster = Cluster::new(origin_count, seed);
+        (cluster.has_backlog, cluster.max_delay_ms) = (false, 2);
+        cluster.run_until(1000);
+        Self { cluster, phones: Vec::new(), grant_count: 0 }
+    }
+
+    fn add_phone(&mut self, reachable_origins: u8, origin: usize, pause: Duration) {
+        let (id, now, max_latency) = (FIRST_PHONE + self.phones.len() as u64, self.cluster.now, Duration::ZERO);
+        let (started_at, is_waiting, timeout_at) = (now, false, now);
+        self.phones.push(Phone {
+            id,
+            reachable_origins,
+            origin,
+            pause,
+            started_at,
+            is_waiting,
+            timeout_at,
+            max_latency,
+        });
+    }
+
+    fn cut_links(&mut self, origin_index: usize, nodes: impl IntoIterator<Item = usize>) {
+        let origin = FIRST_ORIGIN + origin_index;
+        self.cluster.cut_links.extend(nodes.into_iter().flat_map(|node| [(origin, node), (node, origin)]));
+    }
+
+    fn step_phone(&mut self, index: usize, responses: &[(usize, ConnectionId, OriginResponse)]) {
+        let (now, phone) = (self.cluster.now, &mut self.phones[index]);
+        let sender = (phone.origin, ConnectionId(phone.id));
+        for (.., response) in responses.iter().filter(|&&(origin, connection, _)| (origin, connection) == sender) {
+            match response {
+                _ if !phone.is_waiting => {}
+                OriginResponse::Keepalive => phone.timeout_at = now + ORIGIN_TIMEOUT,
+                OriginResponse::Rejected { .. } => phone.timeout_at = now,
+                _ => {
+                    (phone.is_waiting, phone.started_at, phone.timeout_at) =
+                        (false, now + phone.pause, now + phone.pause)
+                }
+            }
+        }
+        phone.max_latency = phone.max_latency.max(now - phone.started_at);
+        if now < phone.timeout_at {
+            return;
+        }
+        if std::mem::take(&mut phone.is_waiting) {
+            phone.origin = (phone.origin + 1) % self.cluster.origins.len();
+            phone.timeout_at = now + RETRY_DELAY;
+            return;
+        }
+        (phone.is_waiting, phone.timeout_at) = (true, now + ORIGIN_TIMEOUT);
+        let node = FIRST_ORIGIN + phone.origin;
+        if phone.reachable_origins & (1 << phone.origin) != 0 && !self.cluster.paused_nodes.contains(&node) {
+            self.grant_count += 1;
+            let mut grant = create_grant(phone.id, 1, Priority::Rescue, START);
+            grant.serial = GrantSerial(self.grant_count);
+            let (request, mut outputs) = (verify_fetch(phone.id, sign_grant(grant), query_pieces(0..1)), Vec::new());
+            self.cluster.origins[phone.origin].handle_request(now, ConnectionId(phone.id), request, &mut outputs);
+            self.cluster.deliver_outputs(node, outputs);
+        }
+    }
+
+    fn run_until(&mut self, elapsed_ms: u64) {
+        while self.cluster.now < get_time(elapsed_ms) {
+            self.cluster.run_until((self.cluster.now + STEP - START).as_millis() as u64);
+            let responses = std::mem::take(&mut self.cluster.responses);
+            (0..self.phones.len()).for_each(|index| self.step_phone(index, &responses));
+        }
+    }
+
+    fn assert_latency(&mut self, elapsed_ms: u64, limit_ms: u128) {
+        self.run_until(elapsed_ms);
+        let latencies_ms = Vec::from_iter(self.phones.iter().map(|phone| phone.max_latency.as_millis()));
+        assert!(latencies_ms.iter().all(|&latency_ms| latency_ms <= limit_ms), "latencies are {latencies_ms:?} ms");
+        assert!(find_peak_bytes(&self.cluster.charges) <= CAP_BYTES_PER_SECOND);
+    }
+
+    fn reset_latencies(&mut self) {
+        for phone in &mut self.phones {
+            (phone.max_latency, phone.started_at) = (Duration::ZERO, phone.started_at.max(self.cluster.now));
+        }
+    }
+}
+
+#[test]
+fn holder_that_is_cut_off_from_the_servers_releases_its_phones() {
+    let mut venue = Venue::new(2, 1);
+    venue.add_phone(0b11, 0, Duration::from_millis(100));
+    venue.cut_links(0, [0, 1, 2, FIRST_ORIGIN + 1]);
+    venue.assert_latency(10_000, 700);
+}
+
+#[test]
+fn lease_leaves_an_origin_that_no_phone_reaches_and_stays_away() {
+    for cut_nodes in [vec![], vec![0, 1, 2], vec![FIRST_ORIGIN + 1]] {
+        let mut venue = Venue::new(2, 1);
+        venue.add_phone(0b10, 0, Duration::from_millis(700));
+        venue.cut_links(0, cut_nodes);
+        venue.assert_latency(4000, 1700);
+        venue.reset_latencies();
+        venue.assert_latency(30_000, 20);
+    }
+}
+
+#[test]
+fn busy_origins_take_turns_for_phones_that_reach_only_one() {
+    for cut_nodes in [vec![], vec![FIRST_ORIGIN + 1]] {
+        let mut venue = Venue::new(2, 1);
+        venue.cluster.has_backlog = true;
+        venue.add_phone(0b01, 0, Duration::from_millis(300));
+        venue.add_phone(0b10, 0, Duration::from_millis(300));
+        venue.cut_links(0, cut_nodes);
+        venue.assert_latency(30_000, 2500);
+    }
+}
+
+#[test]
+fn phone_that_provokes_handovers_takes_little_of_the_cap() {
+    let mut venue = Venue::new(2, 1);
+    venue.cluster.has_backlog = true;
+    venue.run_until(2000);
+    venue.cluster.charges.clear();
+    for elapsed_ms in (2000..22_000).step_by(50) {
+        // The phone always asks the origin without the lease.
+        venue.phones.clear();
+        venue.add_phone(0b11, usize::from(venue.cluster.list_holders() == [0]), Duration::ZERO);
+        venue.run_until(elapsed_ms + 50);
+    }
+    let sent_bytes: u64 = venue.cluster.charges.iter().map(|(_, byte_count)| byte_count).sum();
+    assert!(sent_bytes > 20 * CAP_BYTES_PER_SECOND * 88 / 100, "{sent_bytes} bytes in 20 s");
+    assert!(find_peak_bytes(&venue.cluster.charges) <= CAP_BYTES_PER_SECOND);
+}
+
+/// `Cluster::run_until` asserts that at most one origin holds the lease.
+#[test]
+fn random_faults_and_bids_never_exceed_the_cap() {
+    for seed in 0..100 {
+        println!("seed {seed}");
+        let (origin_count, mut rng) = (2 + (seed % 2) as usize, fastrand::Rng::with_seed(seed));
+        let mut venue = Venue::new(origin_count as u8, seed);
+        (0..origin_count)
+            .for_each(|origin| venue.add_phone(1 << origin, origin, Duration::from_millis(rng.u64(50..900))));
+        for elapsed_ms in (1100..20_000).step_by(100) {
+            venue.run_until(elapsed_ms);
+            let [node, other_node] = [(); 2].map(|()| rng.usize(..FIRST_ORIGIN + origin_count));
+            let cluster = &mut venue.cluster;
+            match rng.u8(..16) {
+                0 => _ = cluster.paused_nodes.insert(node),
+                1 | 2 => cluster.paused_nodes.clear(),
+                3 => cluster.restart_node(node),
+                4 | 5 => cluster.cut_links.retain(|_| rng.bool()),
+                6 => cluster.max_delay_ms = rng.choice([1, 20, 200, 600]).unwrap(),
+                7 => cluster.has_backlog = rng.bool(),
+                8..12 => _ = cluster.cut_links.insert((node, other_node)),
+                _ => {}
+            }
+        }
+        let cluster = &mut venue.cluster;
+        (cluster.paused_nodes, cluster.cut_links, cluster.max_delay_ms) = (Default::default(), Default::default(), 2);
+        cluster.has_backlog = false;
+        venue.run_until(22_000);
+        venue.reset_latencies();
+        venue.assert_latency(28_000, 2500);
+    }
+}

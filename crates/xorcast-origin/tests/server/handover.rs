@@ -1,0 +1,44 @@
+//! A lease holder that cannot serve a clip which the other origin has.
+
+use std::fs;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use xorcast_net::Address;
+
+use crate::cluster::*;
+
+/// Tries the origins in turn, as a phone does.
+async fn assert_some_origin_serves(cluster: &Cluster, clip: &TestClip) {
+    let fetch = async {
+        for origin_index in (0..2).cycle() {
+            match cluster.fetch_pieces(origin_index, clip, &[0, 50]).await {
+                Ok(data) => return assert!(data == clip.encode_pieces(&[0, 50])),
+                Err(_) => sleep(Duration::from_millis(40)).await,
+            }
+        }
+    };
+    timeout(Duration::from_secs(10), fetch).await.expect("no origin has served the fetch");
+}
+
+#[tokio::test]
+async fn origins_that_cannot_copy_from_each_other_serve_their_own_clips() {
+    let mut cluster = Cluster::start(2).await;
+    let clips = [cluster.upload_clip(10_000).await, cluster.upload_clip(20_000).await];
+    // It accepts connections, and never answers.
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_address: Address = silent_listener.local_addr().unwrap().to_string().parse().unwrap();
+    for (index, clip) in clips.iter().enumerate() {
+        cluster.stop_origin(index).await;
+        fs::remove_file(cluster.get_clip_path(index, clip)).unwrap();
+    }
+    let _origins = [0, 1].map(|index| {
+        let mut options = cluster.build_options(index);
+        options.config.origins[1 - index].http_address = silent_address.clone();
+        xorcast_origin::OriginServer::start(options).unwrap()
+    });
+    for clip in clips.iter().cycle().take(4) {
+        assert_some_origin_serves(&cluster, clip).await;
+    }
+}
