@@ -58,5 +58,3 @@ holders or a second above the cap (`cargo test -p xorcast-origin-core`).
 ## Open
 
 Symbol hashes are computed in the sending task. A query for a whole 150 MB clip delays later transfers by about 0.1 s.
-
-A holder that reaches the servers but no phone keeps the lease. Detecting that needs reports from phones.
