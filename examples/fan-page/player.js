@@ -23,7 +23,7 @@ const UNSUPPORTED_FORMAT = { message: "This phone cannot play this clip.", retry
 /** @type {[delayMs: number, message: string][]} */
 const STALL_MESSAGES = [
   [2000, "The network is slow. The clip will continue by itself."],
-  [8000, "Nothing is arriving. Check that you are on the stadium's Wi-Fi."],
+  [8000, "Nothing is arriving from the stadium's servers. The clip will continue when they answer."],
 ];
 
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));

@@ -40,10 +40,14 @@ pub async fn serve_fetches(context: Arc<Context>, listener: TcpListener, accepto
 }
 
 async fn serve_connection(context: &Context, acceptor: &Acceptor, stream: AcceptedStream) -> Result<(), ConnectError> {
+    let handle = stream.get_connection();
     let authorize = |claims| Ok((claims, context.access.check_claims(claims)?.require_phone()?));
     let ((claims, phone), mut reader, mut writer) = acceptor.accept(stream, MAX_REQUEST_BYTES, authorize).await?;
+    // The first request takes a round trip, like a step of the handshake.
+    handle.set_class(ConnectionClass::Anonymous);
     let mut connection = context.pacer.open_connection().await;
     let connection_id = connection.id;
+    context.pacer.send_command(Command::Classify(connection_id, handle)).await;
     context.pacer.send_command(Command::Handshake { byte_count: context.handshake_bytes }).await;
     let read_requests = async {
         loop {

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
-use xorcast_net::{Address, get_timestamp, sleep_until};
+use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput, VerifiedFill, VerifiedRequest, Voter,
 };
-use xorcast_proto::{OriginResponse, Timestamp};
+use xorcast_proto::{OriginResponse, Priority, Timestamp};
 
 use crate::egress_log::EgressLog;
 use crate::library_source::LibrarySource;
@@ -29,10 +29,22 @@ const MAX_QUEUED_COMMANDS: usize = 1024;
 
 pub enum Command {
     Connect(ConnectionId, mpsc::Sender<OriginOutput>),
-    Handshake { byte_count: u64 },
+    /// From now on, the connection's class follows its open fetches.
+    Classify(ConnectionId, ConnectionHandle),
+    Handshake {
+        byte_count: u64,
+    },
     Request(ConnectionId, VerifiedRequest),
-    Fill { connection: ConnectionId, fill: VerifiedFill, byte_count: u64, header_bytes: u64 },
-    Flush { connection: ConnectionId, charged_bytes: u64 },
+    Fill {
+        connection: ConnectionId,
+        fill: VerifiedFill,
+        byte_count: u64,
+        header_bytes: u64,
+    },
+    Flush {
+        connection: ConnectionId,
+        charged_bytes: u64,
+    },
     LeaseRequest(LeaseRequest, oneshot::Sender<bool>),
     LeaseVote(Voter, LeaseRequest),
 }
@@ -85,6 +97,7 @@ pub struct Pacer {
     commands: mpsc::Receiver<Command>,
     disconnects: mpsc::UnboundedReceiver<ConnectionId>,
     connections: FxHashMap<ConnectionId, mpsc::Sender<OriginOutput>>,
+    fetch_connections: FxHashMap<ConnectionId, ConnectionHandle>,
     voters: FxHashMap<Voter, watch::Sender<Option<LeaseRequest>>>,
     egress_log: Option<EgressLog>,
     metrics: Metrics,
@@ -106,6 +119,7 @@ impl Pacer {
             commands,
             disconnects,
             connections: FxHashMap::default(),
+            fetch_connections: FxHashMap::default(),
             voters: FxHashMap::default(),
             egress_log,
             metrics,
@@ -160,21 +174,38 @@ impl Pacer {
         match command {
             // A disconnect can overtake the connection's commands.
             Command::Connect(_, sender) if sender.is_closed() => {}
-            Command::Request(connection, _) | Command::Fill { connection, .. }
+            Command::Request(connection, _) | Command::Classify(connection, _) | Command::Fill { connection, .. }
                 if !self.connections.contains_key(&connection) => {}
             Command::Connect(connection, sender) => _ = self.connections.insert(connection, sender),
+            Command::Classify(connection, handle) => _ = self.fetch_connections.insert(connection, handle),
             Command::Handshake { byte_count } => self.origin.handle_handshake(now, byte_count),
-            Command::Request(connection, request) => self.origin.handle_request(now, connection, request, outputs),
+            Command::Request(connection, request) => {
+                self.origin.handle_request(now, connection, request, outputs);
+                // This restarts the grace period, also if the fetch has been answered at once.
+                self.fetch_connections.get(&connection).inspect(|handle| handle.set_class(ConnectionClass::Active));
+                self.update_class(connection);
+            }
             Command::Fill { connection, fill, byte_count, header_bytes } => {
                 self.origin.handle_fill(now, connection, fill, byte_count, header_bytes, outputs);
             }
             Command::Flush { connection, charged_bytes } => {
-                self.origin.handle_flush(now, connection, charged_bytes, outputs)
+                self.origin.handle_flush(now, connection, charged_bytes, outputs);
+                self.update_class(connection);
             }
             Command::LeaseRequest(request, reply) => {
                 _ = reply.send(self.origin.handle_lease_request(now, request, outputs))
             }
             Command::LeaseVote(voter, request) => self.origin.handle_lease_vote(now, voter, request, outputs),
+        }
+    }
+
+    fn update_class(&self, connection: ConnectionId) {
+        if let Some(handle) = self.fetch_connections.get(&connection) {
+            handle.set_class(match self.origin.get_highest_priority(connection) {
+                Some(Priority::Rescue) => ConnectionClass::Active,
+                Some(_) => ConnectionClass::Preemptible,
+                None => ConnectionClass::Idle,
+            });
         }
     }
 
@@ -207,6 +238,7 @@ impl Pacer {
 
     fn close_connection(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
+        self.fetch_connections.remove(&connection);
         self.origin.handle_disconnect(connection);
     }
 }

@@ -291,7 +291,7 @@ pub enum RefusalReason {
     Overloaded,
     #[error("the phone's open requests are at their limit in count or in bytes")]
     TooManyRequests,
-    #[error("no coordinator majority is reachable, or an operator has paused admission")]
+    #[error("no coordinator majority or no origin with the clip is reachable, or an operator has paused admission")]
     Unavailable,
     #[error("the match is closed")]
     Closed,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use xorcast_planner::{Activation, Refusal, RequestSpec};
+use xorcast_planner::{Activation, PlacementView, Refusal, RequestSpec};
 use xorcast_proto::timing::{COMMIT_TIMEOUT, PROGRESS_INTERVAL};
 use xorcast_proto::{
     Acceptance, Accepted, CoordinatorMessage, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE,
@@ -210,9 +210,13 @@ impl OpenRequests {
         version: Option<ClipVersion>,
         refusal: Refusal,
     ) {
+        let has_origin = version.as_ref().is_none_or(|version| context.state.has_origin(version.content));
         match version.and_then(|version| self.find_low_rendition(context, id, &version)) {
             Some(low) if refusal.reason == RefusalReason::Overloaded => {
                 self.admit_version(context, id, Some(low.clone()))
+            }
+            _ if refusal.reason == RefusalReason::Overloaded && !has_origin => {
+                self.refuse_with_jitter(context, id, RefusalReason::Unavailable)
             }
             _ => self.refuse_request(context, id, refusal),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, wait_until};
 use xorcast_phone::console::{ClientEvent, Event};
-use xorcast_proto::{PhoneId, VenueParameters};
+use xorcast_proto::{PhoneId, RefusalReason, VenueParameters};
 
 use crate::{XORCAST, acquire_cluster_permit};
 
@@ -33,7 +33,8 @@ async fn request_that_no_origin_can_complete_is_refused_and_the_status_names_the
     let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 0)).await?;
     phone.wait_for_fill().await?;
     cluster.operator.start_match().await?;
-    let is_refusal = |event| matches!(event, ClientEvent::Phone(Event::Refused { .. }));
+    let is_refusal =
+        |event| matches!(event, ClientEvent::Phone(Event::Refused { reason: RefusalReason::Unavailable, .. }));
 
     cluster.kill_node(NodeId::Origin(0)).await;
     wait_for_problems(&cluster, &["Origin 0 is down"]).await?;

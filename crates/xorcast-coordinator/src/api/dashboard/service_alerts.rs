@@ -45,7 +45,9 @@ fn get_refusal_remedy(reason: RefusalReason) -> &'static str {
              `xorcast clip update ID --low-rendition FILE`."
         }
         RefusalReason::Closed => "If fans should watch now, run `xorcast phase live`.",
-        RefusalReason::Unavailable => "Run `xorcast status`, and check the network from the phones to the replicas.",
+        RefusalReason::Unavailable => {
+            "Run `xorcast status`, and check the origins and the network from the phones to the replicas."
+        }
         RefusalReason::UnknownClip => "Compare the app's clip IDs with `xorcast clip list`.",
         _ => "The app requests too much at once. It should cancel the clips that it no longer shows.",
     }
