@@ -13,7 +13,7 @@ pub enum PhoneError {
     /// The data directory is full, in use or inaccessible.
     #[error("{detail}")]
     Storage { detail: String },
-    /// The gateway or the radio cannot open its socket, or a poster cannot be fetched.
+    /// The gateway or the radio cannot open its socket, a poster cannot be fetched, or no origin has the accepted version.
     #[error("{detail}")]
     Network { detail: String },
     /// The request was never accepted. Without `retry_after`, a retry is useless.
@@ -60,6 +60,7 @@ impl From<RequestError> for PhoneError {
             RequestError::Refused { reason, .. } => Self::Refused { reason, retry_after: error.get_retry_delay() },
             RequestError::Cancelled => Self::Cancelled,
             RequestError::Failed(DownloadError::Storage(_)) => Self::Storage { detail: error.to_string() },
+            RequestError::Failed(DownloadError::ClipLost) => Self::Network { detail: error.to_string() },
             RequestError::Unauthorized(_) => Self::Unauthorized { detail: error.to_string() },
             RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
             RequestError::Stopped => Self::Stopped,

@@ -18,6 +18,8 @@ use crate::surveyor::Catalog;
 
 /// A longer interval between two catalogs restarts every retention time.
 const MAX_CATALOG_GAP: Duration = Duration::from_secs(600);
+/// A file with less retention time left is not copied, so that origins do not restore each other's deletions.
+const MIN_COPY_LIFETIME: Duration = Duration::from_secs(900);
 
 pub struct GarbageCollector {
     retention: Duration,
@@ -57,6 +59,23 @@ impl GarbageCollector {
     /// Restarts the clip's retention time. Call before writing the clip.
     pub fn record_upload(&self, encoding_hash: &Hash) {
         lock_mutex(&self.absences).unreferenced_since.insert(*encoding_hash, Instant::now());
+    }
+
+    /// Returns the part of the clip's retention time that has passed.
+    pub fn get_absence(&self, encoding_hash: &Hash) -> Duration {
+        let absences = lock_mutex(&self.absences);
+        let times = absences.last_requested_at.zip(absences.unreferenced_since.get(encoding_hash));
+        times.map_or(Duration::ZERO, |(last_requested_at, &since)| last_requested_at - since)
+    }
+
+    pub fn is_worth_copying(&self, absence: Duration) -> bool {
+        absence.saturating_add(MIN_COPY_LIFETIME) < self.retention
+    }
+
+    /// Continues the retention time of the origin from which the clip has been copied.
+    pub fn record_copy(&self, encoding_hash: &Hash, absence: Duration) {
+        let now = Instant::now();
+        lock_mutex(&self.absences).unreferenced_since.insert(*encoding_hash, now.checked_sub(absence).unwrap_or(now));
     }
 
     /// Returns the number of clips that were stored before.

@@ -7,6 +7,7 @@ use xorcast_net::ClusterConfig;
 
 use crate::access::AccessControl;
 use crate::collector::GarbageCollector;
+use crate::disk_monitor::DiskMonitor;
 use crate::library::Library;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
@@ -19,6 +20,7 @@ pub struct Context {
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
     pub surveyor: Surveyor,
+    pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,
     /// Upper bound on the bytes that this origin sends to open a fetch connection.
     pub handshake_bytes: u64,

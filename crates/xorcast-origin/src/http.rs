@@ -19,6 +19,7 @@ use xorcast_origin_core::LeaseRequest;
 use crate::context::Context;
 use crate::http_error::HttpError;
 use crate::pacer::{Command, LEASE_PATH};
+use crate::retained_clips::{STORED_FILES_PATH, list_stored_files};
 use crate::{fill, upload};
 
 const MAX_JSON_BYTES: usize = 1024;
@@ -28,13 +29,14 @@ pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let report = NodeReport::new(state.config.revision, &state.config, started_at);
-        Json(NodeReport { is_ready: get_readiness(state).await.is_ok(), token_id, ..report })
+        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, ..report })
     };
     Router::new()
         .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
+        .route(STORED_FILES_PATH, get(list_stored_files))
         .route(LEASE_PATH, post(answer_lease_request))
         .route(NODE_REPORT_PATH, get(get_node_report))
         .route(REVOKED_TOKENS_PATH, get(list_revoked_tokens))
@@ -81,9 +83,15 @@ async fn answer_lease_request(
 }
 
 async fn get_readiness(State(context): State<Arc<Context>>) -> Result<Json<Phase>, HttpError> {
+    let phase = check_service(&context)?;
+    context.disk_monitor.get_fault().map_or(Ok(Json(phase)), |fault| Err(fault.into()))
+}
+
+/// Succeeds if the origin can serve every clip, which is all that a rolling change needs.
+fn check_service(context: &Context) -> Result<Phase, HttpError> {
     let phase = context.access.get_phase().ok_or_else(HttpError::for_unknown_phase)?;
     context.surveyor.check_completeness().map_err(|cause| HttpError::new(StatusCode::SERVICE_UNAVAILABLE, cause))?;
-    Ok(Json(phase))
+    Ok(phase)
 }
 
 async fn list_revoked_tokens(

@@ -10,6 +10,7 @@ use xorcast_coding::{ManifestError, parse_hash};
 use xorcast_net::TokenError;
 use xorcast_proto::{FetchRejection, Hash};
 
+use crate::disk_monitor::DiskFault;
 use crate::ingest::ReceiveError;
 use crate::store_error::StoreError;
 
@@ -42,6 +43,12 @@ impl IntoResponse for HttpError {
 impl From<TokenError> for HttpError {
     fn from(error: TokenError) -> Self {
         Self::new(error.get_http_status(), error)
+    }
+}
+
+impl From<DiskFault> for HttpError {
+    fn from(fault: DiskFault) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("the origin cannot store clips: {fault}"))
     }
 }
 

@@ -66,7 +66,7 @@ impl Library {
         Self {
             store,
             inventory: Arc::default(),
-            max_open_clips: MAX_OPEN_CLIPS.min(xorcast_net::raise_file_limit() / FILE_LIMIT_PER_CLIP) as usize,
+            max_open_clips: MAX_OPEN_CLIPS.min(xorcast_net::raise_file_limit() / FILE_LIMIT_PER_CLIP).max(1) as usize,
             geometry,
             http_client,
             peers,
@@ -80,12 +80,18 @@ impl Library {
         !self.peers.is_empty()
     }
 
+    /// A slot without a clip displaces no open one, because any phone can name any hash.
     fn get_slot(&self, encoding_hash: &Hash) -> Arc<Slot> {
         let (mut slots, now) = (lock_mutex(&self.slots), Instant::now());
-        if slots.len() > self.max_open_clips
-            && let Some((&oldest_hash, _)) = slots.iter().min_by_key(|(_, (used_at, _))| *used_at)
-        {
-            slots.remove(&oldest_hash);
+        if slots.len() > self.max_open_clips && !slots.contains_key(encoding_hash) {
+            let is_open = |slot: &Slot| lock_mutex(&slot.clip).is_some();
+            slots.retain(|_, (_, slot)| is_open(slot) || Arc::strong_count(slot) > 1);
+            let open_slots = slots.iter().filter(|(_, (_, slot))| is_open(slot));
+            let mut uses = Vec::from_iter(open_slots.map(|(&hash, &(used_at, _))| (used_at, hash)));
+            if let Some(excess_count @ 1..) = uses.len().checked_sub(self.max_open_clips) {
+                let (oldest_uses, ..) = uses.select_nth_unstable(excess_count);
+                oldest_uses.iter().for_each(|(_, hash)| _ = slots.remove(hash));
+            }
         }
         let (used_at, slot) = slots.entry(*encoding_hash).or_insert_with(|| (now, Arc::default()));
         *used_at = now;

@@ -18,6 +18,8 @@ use crate::store_error::StoreError;
 const FAILURE_LIFETIME: Duration = Duration::from_millis(200);
 /// While a load has run for longer, its fetches are rejected if another origin exists. The load continues.
 const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
+/// A damaged clip that no other origin has replaced within this time counts as absent, so that its requests can end.
+const MAX_REPAIR_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Loads {
@@ -45,6 +47,9 @@ impl LibrarySource {
             let reason = match result {
                 Ok(_) => return,
                 Err(StoreError::Missing(_)) => FetchRejection::UnknownClip,
+                Err(_) if library.inventory.get_damage_age(&encoding_hash) > Some(MAX_REPAIR_TIME) => {
+                    FetchRejection::UnknownClip
+                }
                 Err(_) => FetchRejection::Unavailable,
             };
             loads.failures.retain(|_, (failed_at, _)| failed_at.elapsed() < FAILURE_LIFETIME);

@@ -17,16 +17,19 @@ use xorcast_proto::ReplicaIndex;
 use crate::access::AccessControl;
 use crate::collector::GarbageCollector;
 use crate::context::Context;
+use crate::disk_monitor::{DiskMonitor, monitor_disk};
 use crate::egress_log::EgressLog;
 use crate::library::Library;
 use crate::library_source::LibrarySource;
 use crate::maintenance::{prepare_clips, repair_store};
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
+use crate::retained_clips::copy_retained_clips;
 use crate::store::Store;
 use crate::store_error::StoreError;
 use crate::survey::{follow_catalog, report_to_replica, survey_store};
 use crate::surveyor::Surveyor;
+use crate::verification_mark::{read_mark, store_marks};
 use crate::{fetch, http};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_hours(24);
@@ -94,8 +97,9 @@ impl OriginServer {
 
         let (config, metrics, mut tasks) = (Arc::new(config), Metrics::default(), JoinSet::new());
         let peers = (0..origin_count).zip(&config.origins).filter(|&(index, _)| usize::from(index) != origin_index);
-        let peer_addresses = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
-        let library = Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses));
+        let peer_addresses: Vec<_> = peers.clone().map(|(_, peer)| peer.http_address.clone()).collect();
+        let library =
+            Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses.clone()));
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
@@ -126,6 +130,7 @@ impl OriginServer {
         let context = Arc::new(Context {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
+            disk_monitor: DiskMonitor::default(),
             collector: GarbageCollector::new(retention),
             pacer: pacer.handle.clone(),
             config,
@@ -143,7 +148,10 @@ impl OriginServer {
             ));
         }
         tasks.spawn(follow_catalog(context.clone(), create_api_client(base_urls)));
-        tasks.spawn(survey_store(context.clone()));
+        tasks.spawn(survey_store(context.clone(), read_mark(&data_directory)));
+        tasks.spawn(store_marks(context.clone(), data_directory.clone()));
+        tasks.spawn(monitor_disk(context.clone()));
+        tasks.spawn(copy_retained_clips(context.clone(), origin_client, peer_addresses));
         tasks.spawn(repair_store(context.clone()));
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));

@@ -12,7 +12,8 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
@@ -20,6 +21,7 @@ use xorcast_coding::{format_hash, hash_encoding, parse_hash};
 use xorcast_proto::{Geometry, Hash, Manifest};
 
 use crate::clip_file::{ClipFile, count_file_bytes};
+use crate::lock_mutex;
 use crate::region::Region;
 use crate::store_error::StoreError;
 
@@ -27,51 +29,95 @@ use crate::store_error::StoreError;
 const FORMAT_VERSION: u32 = 2;
 /// Limit on the data that stays in memory because the disk is full.
 const MAX_HEAP_CACHE_KIB: usize = 4 << 20;
+/// The disk counts as full if it cannot take a file of this size.
+const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FileStamp {
     inode: u64,
-    size_bytes: u64,
-    change_time: (i64, i64),
+    pub size_bytes: u64,
+    pub change_time_ns: i128,
 }
 
 pub struct Store {
+    directory: PathBuf,
+    geometry: Geometry,
     clip_directory: PathBuf,
     temporary_directory: PathBuf,
     heap_cache_kib: Arc<Semaphore>,
-    _lock_file: File,
+    lock_file: Mutex<Arc<File>>,
+}
+
+fn lock_directory(directory: &Path) -> Result<File, StoreError> {
+    fs::create_dir_all(directory).map_err(StoreError::from_io(directory))?;
+    let path = directory.join("lock");
+    let file = File::options().create(true).append(true).open(&path).map_err(StoreError::from_io(&path))?;
+    file.try_lock().map_err(|error| match error {
+        fs::TryLockError::WouldBlock => StoreError::Locked(directory.to_owned()),
+        fs::TryLockError::Error(cause) => StoreError::Io { path, cause },
+    })?;
+    Ok(file)
+}
+
+/// Returns whether `path` is absent, or is a directory in which `is_valid` accepts every name.
+fn has_only_names(path: &Path, is_valid: impl Fn(&str) -> bool) -> bool {
+    let is_valid_entry =
+        |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|entry| is_valid(&entry.file_name().to_string_lossy()));
+    !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.all(is_valid_entry))
 }
 
 impl Store {
     /// Opens the store in `directory`, or creates it.
     pub fn open(directory: &Path, geometry: Geometry) -> Result<Self, StoreError> {
-        let (lock_path, temporary_directory) = (directory.join("lock"), directory.join("temporary"));
-        let clip_directory = directory.join("clips");
-        if !lock_path.exists() && (temporary_directory.exists() || clip_directory.exists()) {
+        let (clip_directory, temporary_directory) = (directory.join("clips"), directory.join("temporary"));
+        // A backup has no `lock`. Another program's `temporary` must not be emptied.
+        let is_store = directory.join("lock").exists()
+            || has_only_names(&temporary_directory, |name| name.starts_with(".tmp"))
+                && (directory.join("format").exists()
+                    || has_only_names(&clip_directory, |name| parse_hash(name).is_some()));
+        if !is_store {
             return Err(StoreError::NotAStore(directory.to_owned()));
         }
-        fs::create_dir_all(directory).map_err(StoreError::from_io(directory))?;
-        let lock_file =
-            File::options().create(true).append(true).open(&lock_path).map_err(StoreError::from_io(&lock_path))?;
-        lock_file.try_lock().map_err(|error| match error {
-            fs::TryLockError::WouldBlock => StoreError::Locked(directory.to_owned()),
-            fs::TryLockError::Error(cause) => StoreError::Io { path: lock_path, cause },
-        })?;
-        let heap_cache_kib = Arc::new(Semaphore::new(MAX_HEAP_CACHE_KIB));
-        let store = Self { clip_directory, temporary_directory, heap_cache_kib, _lock_file: lock_file };
+        let store = Self {
+            lock_file: Mutex::new(lock_directory(directory)?.into()),
+            heap_cache_kib: Arc::new(Semaphore::new(MAX_HEAP_CACHE_KIB)),
+            directory: directory.to_owned(),
+            geometry,
+            clip_directory,
+            temporary_directory,
+        };
         for subdirectory in [&store.clip_directory, &store.temporary_directory] {
             fs::create_dir_all(subdirectory).map_err(StoreError::from_io(subdirectory))?;
         }
-        store.check_format(directory.join("format"), geometry)?;
+        store.check_format()?;
         fs::read_dir(&store.temporary_directory)
             .and_then(|mut entries| entries.try_for_each(|entry| fs::remove_file(entry?.path())))
             .map_err(StoreError::from_io(&store.temporary_directory))?;
         Ok(store)
     }
 
-    fn check_format(&self, path: PathBuf, geometry: Geometry) -> Result<(), StoreError> {
-        let Geometry { symbol_bytes, stripe_count } = geometry;
+    /// Writes `lock` and `format` again if they have been deleted while the origin runs.
+    fn repair_directory(&self) -> Result<(), StoreError> {
+        if !self.directory.join("lock").exists() {
+            let mut lock_file = lock_mutex(&self.lock_file);
+            if !self.directory.join("lock").exists() {
+                *lock_file = lock_directory(&self.directory)?.into();
+            }
+        }
+        if self.directory.join("format").exists() { Ok(()) } else { self.check_format() }
+    }
+
+    /// Syncs a change to the disk, and fails if the disk is full. It blocks while the disk stalls.
+    pub fn probe_disk(&self) -> Result<(), StoreError> {
+        let lock_file = lock_mutex(&self.lock_file).clone();
+        let result = lock_file.set_modified(SystemTime::now()).and_then(|()| lock_file.sync_all());
+        result.map_err(StoreError::from_io(&self.directory))?;
+        if self.count_free_bytes() < MIN_FREE_BYTES { self.check_free_space(MIN_FREE_BYTES) } else { Ok(()) }
+    }
+
+    fn check_format(&self) -> Result<(), StoreError> {
+        let (path, Geometry { symbol_bytes, stripe_count }) = (self.directory.join("format"), self.geometry);
         let format_text =
             |version| format!("xorcast origin store {version}, {stripe_count} stripes of {symbol_bytes} bytes\n");
         let expected = format_text(FORMAT_VERSION);
@@ -112,6 +158,7 @@ impl Store {
 
     /// Stores the published file in `content`. `draft` is its manifest without the stripe hashes.
     pub fn write_clip(&self, draft: Manifest, content: &Region) -> Result<ClipFile, StoreError> {
+        self.repair_directory()?;
         self.write_atomically(&self.get_clip_path(&hash_encoding(&draft)), |file| {
             let output = Region::from_file(file.try_clone()?);
             output.reserve_bytes(count_file_bytes(&draft))?;
@@ -134,7 +181,7 @@ impl Store {
         Some(FileStamp {
             inode: status.ino(),
             size_bytes: status.len(),
-            change_time: (status.ctime(), status.ctime_nsec()),
+            change_time_ns: i128::from(status.ctime()) * 1_000_000_000 + i128::from(status.ctime_nsec()),
         })
     }
 

@@ -54,14 +54,17 @@ async fn read_catalogs(Context { surveyor, library, .. }: &Context, api: ApiClie
     }
 }
 
-pub async fn survey_store(context: Arc<Context>) {
+/// Files that changed after `mark_ns` are suspect until the verification at the start has reached them.
+pub async fn survey_store(context: Arc<Context>, mark_ns: i128) {
     let Context { surveyor, library, metrics, .. } = &*context;
     loop {
         _ = timeout(SURVEY_INTERVAL, library.inventory.change_signal.notified()).await;
         let Some(catalog) = surveyor.catalog.borrow().clone() else { continue };
         let (library, previous) = (library.clone(), surveyor.get_survey());
-        let mut survey = run_blocking(move || inspect_files(&library, catalog.clips)).await;
-        survey.is_start_complete |= previous.as_ref().is_some_and(|previous| previous.is_start_complete);
+        let is_start_complete = previous.as_ref().is_some_and(|previous| previous.is_start_complete);
+        let mark_ns = if is_start_complete { i128::MAX } else { mark_ns };
+        let mut survey = run_blocking(move || inspect_files(&library, catalog.clips, mark_ns)).await;
+        survey.is_start_complete |= is_start_complete;
         metrics.missing_clips.set(survey.missing.len() as i64);
         metrics.unverified_clips.set(survey.unverified.len() as i64);
         if previous.as_deref() != Some(&survey) {
@@ -71,16 +74,29 @@ pub async fn survey_store(context: Arc<Context>) {
     }
 }
 
-fn inspect_files(Library { store, inventory, .. }: &Library, catalog: Arc<[OriginClip]>) -> Survey {
-    let (mut missing, mut unverified) = (Vec::new(), Vec::new());
+fn inspect_files(Library { store, inventory, .. }: &Library, catalog: Arc<[OriginClip]>, mark_ns: i128) -> Survey {
+    let (mut missing, mut suspect, mut unverified, mut latest_change_ns) = (Vec::new(), Vec::new(), Vec::new(), None);
     for clip in catalog.iter() {
         match store.get_stamp(&clip.encoding_hash).filter(|_| !inventory.is_damaged(&clip.encoding_hash)) {
             None => missing.push(clip.clone()),
-            Some(stamp) if !inventory.is_verified(&clip.encoding_hash, stamp) => unverified.push(clip.clone()),
-            Some(_) => {}
+            Some(stamp) if inventory.is_verified(&clip.encoding_hash, stamp) => {
+                latest_change_ns = latest_change_ns.max(Some(stamp.change_time_ns));
+            }
+            Some(stamp) if stamp.change_time_ns > mark_ns => suspect.push(clip.clone()),
+            Some(_) => unverified.push(clip.clone()),
         }
     }
-    Survey { catalog, missing, is_start_complete: unverified.is_empty(), unverified }
+    let suspect_contents = suspect.iter().map(|clip| clip.content).collect();
+    let unverified = [suspect, unverified].concat();
+    let verified_until_ns = latest_change_ns.filter(|_| missing.is_empty() && unverified.is_empty());
+    Survey {
+        catalog,
+        missing,
+        is_start_complete: unverified.is_empty(),
+        unverified,
+        suspect_contents,
+        verified_until_ns,
+    }
 }
 
 /// Reports to one replica forever. `api` has only that replica's address.
@@ -94,7 +110,8 @@ pub async fn report_to_replica(context: Arc<Context>, origin_index: u8, api: Api
         ticks.tick().await;
         let can_serve = metrics.holds_lease.get() == 1 || access.get_phase().is_some();
         let Some(survey) = surveyor.get_survey().filter(|_| can_serve) else { continue };
-        let missing_contents = survey.missing.iter().map(|clip| clip.content).collect();
+        let missing_contents =
+            survey.missing.iter().map(|clip| clip.content).chain(survey.suspect_contents.iter().copied()).collect();
         match api.send_origin_report(&OriginReport { origin_index, missing_contents }).await {
             Ok(answer) if next_content.replace(answer) != Some(answer) => surveyor.publication_signal.notify_one(),
             Ok(_) => {}

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use tokio::sync::{Notify, watch};
 use xorcast_api::OriginClip;
+use xorcast_proto::ContentId;
 
 /// The answer to a linearizable read.
 #[derive(Clone)]
@@ -20,10 +21,14 @@ pub struct Survey {
     pub catalog: Arc<[OriginClip]>,
     /// Absent or damaged.
     pub missing: Vec<OriginClip>,
-    /// Files that have changed since their verification, or have had none.
+    /// Files that have changed since their verification, or have had none. The suspect ones come first.
     pub unverified: Vec<OriginClip>,
     /// Every file that the origin had at its start has been verified.
     pub is_start_complete: bool,
+    /// Until then, the unverified files that have changed since the previous process's last verification.
+    pub suspect_contents: Vec<ContentId>,
+    /// The latest change time of the catalog's files, if all are intact and verified.
+    pub verified_until_ns: Option<i128>,
 }
 
 #[derive(Default)]
@@ -33,6 +38,8 @@ pub struct Surveyor {
     /// The first read of the catalog has failed, or every missing clip has been copied or tried.
     pub is_caught_up: watch::Sender<bool>,
     pub catalog: watch::Sender<Option<Catalog>>,
+    /// The files outside the catalog that only other origins hold. `None` until those have been asked.
+    pub missing_retained_count: watch::Sender<Option<usize>>,
     pub publication_signal: Notify,
 }
 
@@ -53,7 +60,13 @@ impl Surveyor {
             (_, count) if !survey.is_start_complete => {
                 Err(format!("{count} of the catalog's files await verification"))
             }
-            _ => Ok(()),
+            _ => match *self.missing_retained_count.borrow() {
+                None => Err("the origin has not compared its store with the other origins yet".to_owned()),
+                Some(0) => Ok(()),
+                Some(count) => {
+                    Err(format!("{count} replaced or removed versions await their copy from another origin"))
+                }
+            },
         }
     }
 }

@@ -11,10 +11,11 @@ use futures_util::stream::{self, StreamExt};
 use xorcast_coding::{ManifestError, hash_encoding};
 use xorcast_net::Scope;
 use xorcast_origin_client::protocol::{format_playback_header, parse_playback_header};
-use xorcast_proto::{Manifest, Signed};
+use xorcast_proto::{Hash, Manifest, Playback, Signed};
 
 use crate::clip_file::{ContentReader, draft_manifest};
 use crate::context::Context;
+use crate::disk_monitor::DiskFault;
 use crate::http_error::{HttpError, parse_path_hash};
 use crate::ingest::receive_content;
 use crate::run_blocking;
@@ -31,7 +32,19 @@ pub async fn put_clip(
     let playback = parse_playback_header(&headers);
     check_editor(State(context.clone()), headers).await?;
     let playback = playback.map_err(|message| HttpError::new(StatusCode::BAD_REQUEST, message))?;
-    let (clip_hash, library) = (parse_path_hash(&clip_hash)?, &context.library);
+    tokio::select! {
+        result = store_upload(&context, parse_path_hash(&clip_hash)?, playback, body) => result.map(Json),
+        fault = context.disk_monitor.wait_for_stall() => Err(fault.into()),
+    }
+}
+
+async fn store_upload(
+    context: &Context,
+    clip_hash: Hash,
+    playback: Option<Playback>,
+    body: Body,
+) -> Result<Signed<Manifest>, HttpError> {
+    let library = &context.library;
     let size_bytes = (body.size_hint().exact())
         .ok_or_else(|| HttpError::new(StatusCode::LENGTH_REQUIRED, "the upload has no Content-Length"))?;
     let mut draft = draft_manifest(context.config.venue.geometry, size_bytes, playback)?;
@@ -42,12 +55,18 @@ pub async fn put_clip(
     }
     context.collector.record_upload(&hash_encoding(&draft));
     let file = library.store_clip(draft, content).await?;
-    Ok(Json(context.signing_key.sign(file.manifest)))
+    context.disk_monitor.record_stored_clip();
+    Ok(context.signing_key.sign(file.manifest))
 }
 
-/// Succeeds if the token may upload. A client that is refused in the middle of an upload can miss the reason.
+/// Succeeds if the token may upload, and the disk has not stalled. A client that is refused in the middle of an upload can miss the reason.
 pub async fn check_editor(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<(), HttpError> {
-    Ok(context.access.authenticate_request(&headers)?.require_scope(Scope::Editor)?)
+    context.access.authenticate_request(&headers)?.require_scope(Scope::Editor)?;
+    context
+        .disk_monitor
+        .get_fault()
+        .filter(|fault| *fault == DiskFault::Stalled)
+        .map_or(Ok(()), |fault| Err(fault.into()))
 }
 
 /// Sends the published file. Damage in the first chunk becomes a status code; later damage aborts the body.

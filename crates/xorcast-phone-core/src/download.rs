@@ -16,6 +16,7 @@ use xorcast_proto::{
 use crate::audit::Auditor;
 use crate::codeword::Codeword;
 use crate::job::{DownloadId, SegmentTask, Task};
+use crate::lost_clip::LossDetector;
 use crate::playback_clock::PlaybackClock;
 use crate::seek::SeekState;
 use crate::segment_download::SegmentDownload;
@@ -57,6 +58,7 @@ pub(crate) struct Download {
     pub is_verified: bool,
     /// A fetch with the acceptance has failed. The next one waits for the next progress report.
     pub is_fetch_delayed: bool,
+    pub loss_detector: LossDetector,
     /// Delays this phone's fetch of an overdue segment, so that phones without a planner do not start together.
     pub fetch_jitter: Duration,
     pub granted_pieces: PieceSet,
@@ -100,6 +102,7 @@ impl Download {
             is_job_running: false,
             is_verified: false,
             is_fetch_delayed: false,
+            loss_detector: LossDetector::default(),
             fetch_jitter: Duration::ZERO,
             granted_pieces: PieceSet::default(),
             restart_count: 0,

@@ -151,6 +151,8 @@ pub enum DownloadError {
     Storage(Arc<io::Error>),
     #[error("verified symbols did not give the published hash in {attempt_count} attempts; the storage is faulty")]
     RepeatedHashMismatch { attempt_count: u32 },
+    #[error("no origin has this version of the clip any more, and no peer sends it")]
+    ClipLost,
 }
 
 impl From<io::Error> for DownloadError {

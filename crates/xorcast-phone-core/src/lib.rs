@@ -11,6 +11,7 @@ mod download;
 mod fetcher;
 mod interface;
 mod job;
+mod lost_clip;
 mod offered_clip;
 mod phone;
 pub mod placement;

@@ -11,7 +11,7 @@ fn format_parts_path(parts: &[FillPart]) -> String {
     format_resource_path(parts, FillResource::Pieces)
 }
 
-fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
+pub fn format_fill_path(encoding_hash: &Hash, pieces: &[PieceIndex]) -> String {
     format_parts_path(&[FillPart { encoding_hash, pieces }])
 }
 

@@ -7,6 +7,7 @@ mod handover;
 mod health;
 mod partitions;
 mod publishing;
+mod recovery;
 mod revocation;
 mod segments;
 mod storage;

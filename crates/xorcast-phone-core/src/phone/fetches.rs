@@ -2,15 +2,15 @@
 
 use bytes::Bytes;
 use xorcast_proto::{
-    FetchAuthorization, FetchQuery, FetchRejection, Grant, Hash, OriginResponse, PerSegment, PhoneMessage, PieceIndex,
-    PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term, Timestamp,
+    ContentId, FetchAuthorization, FetchQuery, FetchRejection, Grant, Hash, OriginResponse, PerSegment, PhoneMessage,
+    PieceIndex, PieceSet, Priority, ReplicaIndex, Signed, SymbolHash, Term, Timestamp,
 };
 
 use super::Phone;
 use super::seeks::SEEK_RETRY_DELAY;
 use crate::download::Download;
 use crate::fetcher::{Fetch, Purpose};
-use crate::{OriginIndex, Output};
+use crate::{DownloadError, OriginIndex, Output};
 
 /// A grant that arrives while this many fetches are open ends at once, with no pieces.
 const MAX_OPEN_FETCHES: usize = 256;
@@ -25,6 +25,12 @@ impl Phone {
     ) {
         let Some(index) = self.fetcher.record_response(now, origin, &response, outputs) else { return };
         let &Fetch { content, purpose, .. } = self.fetcher.get_fetch(index);
+        if let (OriginResponse::Rejected { reason: FetchRejection::UnknownClip, .. }, Purpose::Own) =
+            (&response, purpose)
+            && self.record_absence(now, origin, content)
+        {
+            return self.fail_requests(now, content, DownloadError::ClipLost, outputs);
+        }
         let is_origin_usable = match response {
             OriginResponse::Symbols { offset, data, .. } => self.receive_symbols(now, index, offset, data, outputs),
             OriginResponse::SymbolHashes { offset, hashes, .. } => self.receive_hashes(index, offset, hashes),
@@ -50,6 +56,14 @@ impl Phone {
             self.end_fetches(now, ended, outputs);
         }
         self.advance_downloads(now, outputs);
+    }
+
+    /// Returns whether the download of `content` cannot complete.
+    fn record_absence(&mut self, now: Timestamp, origin: OriginIndex, content: ContentId) -> bool {
+        self.downloads.iter_mut().find(|download| download.content == content).is_some_and(|download| {
+            let deficit = download.list_deficits().into_iter().sum();
+            download.loss_detector.record_absence(now, origin, self.fetcher.origin_count, deficit)
+        })
     }
 
     /// The connection to `origin` has closed or could not be established.

@@ -3,6 +3,7 @@
 mod control;
 mod fetches;
 mod fixture;
+mod lost_clips;
 mod prefetch;
 mod receive;
 mod repair;
