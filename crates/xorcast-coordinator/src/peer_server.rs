@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use xorcast_control::Heartbeat;
-use xorcast_net::{ReplicaAcceptor, accept_connection};
+use xorcast_net::{AcceptPolicy, AcceptedStream, ReplicaAcceptor, accept_client};
 use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 
 use crate::context::Context;
@@ -40,7 +40,7 @@ pub async fn serve_peers(
     }
     let server = Arc::new(PeerServer { context, acceptor, raft_runtime, heartbeats, last_refusal: Mutex::default() });
     loop {
-        let (server, (stream, address)) = (server.clone(), accept_connection(&listener).await);
+        let (server, (stream, address)) = (server.clone(), accept_client(&listener, AcceptPolicy::STAFF).await);
         tokio::spawn(async move {
             let Err(error) = server.serve_connection(stream).await;
             tracing::debug!(%address, %error, "closing a replica's connection");
@@ -58,7 +58,7 @@ struct PeerServer {
 }
 
 impl PeerServer {
-    async fn serve_connection(&self, stream: TcpStream) -> io::Result<Infallible> {
+    async fn serve_connection(&self, stream: AcceptedStream) -> io::Result<Infallible> {
         let (mut reader, writer) =
             self.acceptor.accept(stream, MAX_PEER_MESSAGE_BYTES).await.map_err(io::Error::other)?;
         let greeting: Greeting = receive_from_peer(&mut reader).await?;
@@ -76,7 +76,7 @@ impl PeerServer {
                     tokio::select! {
                         biased;
                         error = wait_until_moved => Err(error),
-                        result = context.raft.serve_connection(reader, writer) => result,
+                        result = context.raft.serve_connection(greeting.source, reader, writer) => result,
                     }
                 };
                 self.raft_runtime.spawn(serve_raft).await?

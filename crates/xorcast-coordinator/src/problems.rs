@@ -24,6 +24,15 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         ),
     };
     let mut problems: Vec<_> = context.raft.list_awaited_replicas().into_iter().map(describe_wait).collect();
+    problems.extend(context.raft.list_abandoned_paths().map(|path| Problem {
+        summary: format!(
+            "Replica {own_index} started on a data directory of another history, and has set that state aside"
+        ),
+        remedy: format!(
+            "If the cluster has the expected state, delete the data directory {} on replica {own_index}",
+            path.display()
+        ),
+    }));
 
     let (survey, config) = (context.get_survey(), context.get_latest_config());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {

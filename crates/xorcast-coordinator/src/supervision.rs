@@ -31,6 +31,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
         Err(error) = control_admission(&context) => Err(error),
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = wait_for_config_restart(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
+        () = context.raft.restart_signal.notified() => Ok(Stop::Restart { clock_step_s: 0.0 }),
         clock_step_s = check_clock(&context) => Ok(Stop::Restart { clock_step_s }),
     }
 }

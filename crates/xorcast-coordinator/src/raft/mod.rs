@@ -2,10 +2,12 @@
 
 mod appender;
 mod backup;
+mod lineage;
 mod network;
 mod node;
 mod proposer;
 mod recovery;
+mod recovery_plan;
 mod restore_marker;
 mod server;
 mod storage;

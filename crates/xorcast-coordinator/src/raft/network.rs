@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::BatchOffer;
+use super::lineage::Incarnations;
+use super::storage::LogStore;
 use super::types::{Snapshot, SnapshotMeta, TypeConfig, Vote, count_payload_bytes};
 use crate::peers::{Channel, Connection, Peers};
 
@@ -26,14 +28,28 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The slowest transfer that does not time out.
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
 
+/// Precedes each request in its message.
+#[derive(Serialize, Deserialize)]
+pub struct RequestHeader {
+    pub history_id: u64,
+    pub incarnations: Incarnations,
+}
+
 /// The response is a `Result<T, String>`, where `T` depends on the variant.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    GetPosition,
+    /// With `is_recovering`, the sender has not started Raft, and may be waiting for the receiver to begin a history.
+    GetPosition {
+        is_recovering: bool,
+    },
     Append(AppendEntriesRequest<TypeConfig>),
     PreVote(VoteRequest<TypeConfig>),
     Vote(VoteRequest<TypeConfig>),
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, data: Bytes },
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        data: Bytes,
+    },
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     Propose(BatchOffer),
 }
@@ -52,18 +68,28 @@ impl Request {
     }
 }
 
+#[derive(Clone)]
+pub struct RaftNetwork {
+    pub peers: Peers,
+    /// Supplies the headers.
+    pub log_store: LogStore,
+}
+
+impl RaftNetwork {
+    pub fn create_client(&self, target: ReplicaIndex) -> PeerClient {
+        PeerClient { peers: self.peers.clone(), log_store: self.log_store.clone(), target }
+    }
+}
+
 /// Sends requests to one replica over pooled connections.
 #[derive(Clone)]
 pub struct PeerClient {
     peers: Peers,
-    pub target: ReplicaIndex,
+    log_store: LogStore,
+    target: ReplicaIndex,
 }
 
 impl PeerClient {
-    pub fn new(peers: &Peers, target: ReplicaIndex) -> Self {
-        Self { peers: peers.clone(), target }
-    }
-
     /// The exchange runs in its own task, so a caller that abandons it does not cost a new TLS handshake.
     pub async fn send_request<T: DeserializeOwned + Send + 'static>(&self, request: Request) -> io::Result<T> {
         let client = self.clone();
@@ -95,7 +121,10 @@ impl PeerClient {
         (mut reader, mut writer): Connection,
         request: &Request,
     ) -> io::Result<T> {
-        writer.send(request).await?;
+        let lineage = self.log_store.get_lineage();
+        writer
+            .send(&(RequestHeader { history_id: lineage.history.id, incarnations: lineage.incarnations }, request))
+            .await?;
         let response = reader.receive().await.map_err(io::Error::other)?;
         self.peers.lock_idle_connections(self.target).push((reader, writer));
         Ok(response)
@@ -109,11 +138,11 @@ impl PeerClient {
     }
 }
 
-impl RaftNetworkFactory<TypeConfig> for Peers {
+impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
     type Network = PeerClient;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> PeerClient {
-        PeerClient::new(self, ReplicaIndex(target as u8))
+        self.create_client(ReplicaIndex(target as u8))
     }
 }
 

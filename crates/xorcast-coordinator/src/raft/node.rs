@@ -1,29 +1,27 @@
 //! One replica's part in Raft, from its recovery to its failure.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::storage::RaftLogStorage;
-use openraft::{Config, EmptyNode, SnapshotPolicy};
+use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::Appender;
+use super::network::RaftNetwork;
 use super::proposer::ProposalQueue;
-use super::recovery;
 use super::restore_marker::RestoreMarkerFile;
-use super::storage::{ClusterIdentity, LogStore, Raft, StateMachine};
-use super::types::{Application, LogId, Vote};
+use super::storage::{ClusterIdentity, LogStore, PendingBackup, Raft, StateMachine, list_abandoned_states};
+use super::types::{Application, LogId};
 use crate::peers::Peers;
 
-/// A replica whose disk is known to be current applies the log floor for at most this long. The floor can include
-/// uncommitted entries of a replica that has failed since.
-const OPTIONAL_FLOOR_TIMEOUT: Duration = Duration::from_secs(2);
 const LEADER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
@@ -34,57 +32,56 @@ pub struct RaftStatus {
 }
 
 pub struct RaftNode<A: Application> {
-    peers: Peers,
-    directory: PathBuf,
+    pub(super) network: RaftNetwork,
+    pub(super) directory: PathBuf,
     pub(super) log_store: LogStore,
     pub(super) appender: Appender,
-    /// Set once the floors of [`recovery`] are known.
+    /// Set once the floors of [`super::recovery`] are known.
     pub(super) raft: OnceLock<Raft<A>>,
     /// Present until this replica's log has reached it.
     pub(super) log_floor: Mutex<Option<LogId>>,
-    awaited_replicas: Mutex<BTreeSet<ReplicaIndex>>,
+    /// Those that did not answer the latest poll of [`super::recovery`].
+    pub(super) absent_replicas: Mutex<BTreeSet<ReplicaIndex>>,
+    /// Another replica is recovering, or follows another history.
+    pub(super) is_poll_due: AtomicBool,
+    pub(super) pending_backup: PendingBackup,
+    /// Notified when the replica must restart within its process.
+    pub restart_signal: Notify,
+    /// The subdirectories with abandoned state at the start.
+    abandoned_paths: Vec<PathBuf>,
     pub restore_marker: RestoreMarkerFile,
 }
 
 impl<A: Application> RaftNode<A> {
     pub fn open(directory: &Path, identity: ClusterIdentity, peers: Peers) -> io::Result<Self> {
+        let pending_backup = PendingBackup::open(directory)?;
         let log_store = LogStore::open(directory, identity)?;
         Ok(Self {
-            peers,
+            network: RaftNetwork { peers, log_store: log_store.clone() },
             directory: directory.to_owned(),
             appender: Appender::new(log_store.clone()),
             log_store,
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
-            awaited_replicas: Mutex::default(),
+            absent_replicas: Mutex::default(),
+            is_poll_due: AtomicBool::default(),
+            pending_backup,
+            restart_signal: Notify::new(),
+            abandoned_paths: list_abandoned_states(directory),
             restore_marker: RestoreMarkerFile::open(directory)?,
         })
     }
 
     /// Takes part in the cluster until storage fails.
     pub async fn run(&self, application: Arc<A>, proposals: ProposalQueue<A>) -> io::Result<Infallible> {
-        let (machine, (floor, markers)) = tokio::try_join!(StateMachine::open(&self.directory, application), async {
-            Ok(recovery::find_floor(&self.peers, &self.log_store, &self.awaited_replicas).await)
-        })?;
-        self.restore_marker.resolve_markers(markers, floor.last_log_id)?;
-        // The vote is adopted as uncommitted: a committed vote for this replica would state that it leads.
-        let vote_floor = floor.vote.map(|vote| Vote { committed: false, ..vote });
-        if floor.last_log_id.is_none() {
-            self.log_store.clone().save_vote(&Vote::new(0, self.get_node_id())).await?;
-        } else if let Some(vote) = vote_floor.filter(|_| vote_floor > self.log_store.get_position().vote) {
-            self.log_store.clone().save_vote(&vote).await?;
+        let mut machine = StateMachine::open(&self.directory, application).await?;
+        if !self.enter_history(&mut machine).await? {
+            return self.request_restart().await;
         }
-        *self.log_floor.lock() = floor.last_log_id;
-
         let (response_slot, snapshot_due) = (machine.response_slot.clone(), machine.snapshot_due.clone());
-        let raft = Raft::new(self.get_node_id(), build_config(), self.peers.clone(), self.log_store.clone(), machine);
+        let node_id = self.get_own_index() as u64;
+        let raft = Raft::new(node_id, build_config(), self.network.clone(), self.log_store.clone(), machine);
         let raft = raft.await.map_err(io::Error::other)?;
-        if floor.last_log_id.is_none() {
-            tracing::info!("every replica has an empty log; initializing the cluster");
-            let members: BTreeMap<_, _> =
-                (0..self.peers.count_replicas() as u64).map(|id| (id, EmptyNode {})).collect();
-            raft.initialize(members).await.map_err(io::Error::other)?;
-        }
         let raft = self.raft.get_or_init(|| raft);
 
         let trigger_snapshots = async {
@@ -95,8 +92,8 @@ impl<A: Application> RaftNode<A> {
         };
         tokio::select! {
             error = wait_for_failure(raft) => Err(error),
-            Err(error) = self.finish_recovery(raft, floor.last_log_id) => Err(error),
-            () = proposals.commit_batches(&self.peers, &self.appender, raft, response_slot) => Err(io::Error::other("the proposer has stopped")),
+            result = async { self.monitor_history(raft).await?; self.request_restart().await } => result,
+            () = proposals.commit_batches(&self.network, &self.appender, raft, response_slot) => Err(io::Error::other("the proposer has stopped")),
             result = trigger_snapshots => result,
             error = self.purge_large_entries(raft) => Err(error),
         }
@@ -114,9 +111,14 @@ impl<A: Application> RaftNode<A> {
         })
     }
 
-    /// Lists the replicas without whose answer [`recovery`] cannot continue.
+    /// Lists the replicas without whose answer [`super::recovery`] cannot continue.
     pub fn list_awaited_replicas(&self) -> BTreeSet<ReplicaIndex> {
-        self.awaited_replicas.lock().clone()
+        if self.log_store.is_current() { BTreeSet::new() } else { self.absent_replicas.lock().clone() }
+    }
+
+    /// Lists the subdirectories with the state of a history that the cluster has left.
+    pub fn list_abandoned_paths(&self) -> impl Iterator<Item = &PathBuf> {
+        self.abandoned_paths.iter().filter(|path| path.exists())
     }
 
     /// If this replica leads, asks `successor` to take over and waits briefly for a new leader.
@@ -124,7 +126,7 @@ impl<A: Application> RaftNode<A> {
         let Some(raft) = self.raft.get().filter(|raft| raft.is_leader()) else { return };
         tracing::info!(%successor, "transferring the leadership");
         _ = raft.trigger().transfer_leader(successor.0.into()).await;
-        let (waiter, node_id) = (raft.wait(Some(LEADER_TRANSFER_TIMEOUT)), self.get_node_id());
+        let (waiter, node_id) = (raft.wait(Some(LEADER_TRANSFER_TIMEOUT)), self.get_own_index() as u64);
         _ = waiter.metrics(|metrics| metrics.current_leader.is_some_and(|id| id != node_id), "new leader").await;
     }
 
@@ -142,20 +144,13 @@ impl<A: Application> RaftNode<A> {
         }
     }
 
-    /// Enables campaigning once the log has reached `log_floor`.
-    async fn finish_recovery(&self, raft: &Raft<A>, log_floor: Option<LogId>) -> io::Result<()> {
-        let waiter = raft.wait(self.log_store.was_current.then_some(OPTIONAL_FLOOR_TIMEOUT));
-        let result = waiter.metrics(|_| self.log_store.get_position().last_log_id >= log_floor, "log floor").await;
-        if result.is_ok() || self.log_store.was_current {
-            self.log_store.mark_current().await?;
-            *self.log_floor.lock() = None;
-            raft.runtime_config().elect(true);
-        }
-        Ok(())
+    async fn request_restart(&self) -> io::Result<Infallible> {
+        self.restart_signal.notify_one();
+        std::future::pending().await
     }
 
-    fn get_node_id(&self) -> u64 {
-        self.peers.own_index.0.into()
+    pub(super) fn get_own_index(&self) -> usize {
+        self.network.peers.own_index.0.into()
     }
 }
 

@@ -17,10 +17,9 @@ use xorcast_proto::ReplicaIndex;
 use xorcast_proto::wire::encode_message;
 
 use super::appender::{Appender, BatchOffer};
-use super::network::{PeerClient, Request};
+use super::network::{RaftNetwork, Request};
 use super::storage::{FORMAT_VERSION, Raft, ResponseSlot};
 use super::types::{Application, Batch};
-use crate::peers::Peers;
 
 /// A batch ends with the command that exceeds this size.
 const MAX_BATCH_BYTES: usize = 240 << 10;
@@ -87,7 +86,7 @@ impl<A: Application> Proposer<A> {
 impl<A: Application> ProposalQueue<A> {
     pub(super) async fn commit_batches(
         mut self,
-        peers: &Peers,
+        network: &RaftNetwork,
         appender: &Appender,
         raft: &Raft<A>,
         response_slot: ResponseSlot<A::Response>,
@@ -120,7 +119,7 @@ impl<A: Application> ProposalQueue<A> {
             let (sender, receiver) = oneshot::channel();
             *response_slot.lock() = Some(((proposer_id, serial), sender));
             let responses = tokio::select! {
-                never = replicate_batch(peers, appender, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
+                never = replicate_batch(network, appender, raft, BatchOffer { batch, expires_at, applied_index }) => match never {},
                 responses = receiver => responses,
             };
             let mut responses = responses.unwrap_or_default().into_iter();
@@ -133,7 +132,7 @@ impl<A: Application> ProposalQueue<A> {
 /// Offers the batch to each leader until that has it, and never returns. A new leader abandons the attempt in progress,
 /// so a paused one delays the batch only until the election.
 async fn replicate_batch<A: Application>(
-    peers: &Peers,
+    network: &RaftNetwork,
     appender: &Appender,
     raft: &Raft<A>,
     offer: BatchOffer,
@@ -146,7 +145,7 @@ async fn replicate_batch<A: Application>(
         };
         let offer_to_leader = async {
             if let Some(leader) = leader.map(|node_id| ReplicaIndex(node_id as u8)) {
-                while send_offer(peers, appender, raft, leader, offer.clone()).await.is_err() {
+                while send_offer(network, appender, raft, leader, offer.clone()).await.is_err() {
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
             }
@@ -170,15 +169,15 @@ async fn replicate_batch<A: Application>(
 }
 
 async fn send_offer<A: Application>(
-    peers: &Peers,
+    network: &RaftNetwork,
     appender: &Appender,
     raft: &Raft<A>,
     leader: ReplicaIndex,
     offer: BatchOffer,
 ) -> io::Result<()> {
-    if leader == peers.own_index {
+    if leader == network.peers.own_index {
         appender.append_batch(raft, offer).await
     } else {
-        PeerClient::new(peers, leader).send_request(Request::Propose(offer)).await
+        network.create_client(leader).send_request(Request::Propose(offer)).await
     }
 }

@@ -1,7 +1,7 @@
 //! Tells every replica that the cluster's state has come from a backup, before any of them serves.
 //!
-//! The state cannot carry this itself: if another replica has a newer log, that log continues the unchanged backup.
-//! So a file in the restored data directory does, and replicas exchange it with their log positions.
+//! The backup's state can have an earlier format, so only a command can change it. Until that has been committed, a
+//! file says so, and replicas exchange it with their log positions.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,14 +11,13 @@ use serde::{Deserialize, Serialize};
 use xorcast_net::{get_timestamp, replace_file};
 use xorcast_proto::Timestamp;
 
+use super::storage::RESTORE_MARKER_FILE;
 use super::types::LogId;
-
-const MARKER_FILE: &str = "restored";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct RestoreMarker {
     pub restored_at: Timestamp,
-    /// The backup's last entry. `None` once no replica has been found to have a later one.
+    /// The backup's last entry, in a directory of format version 3 or earlier that has not been started since its restore.
     pub backup_log_id: Option<LogId>,
 }
 
@@ -30,7 +29,7 @@ pub struct RestoreMarkerFile {
 impl RestoreMarkerFile {
     /// A file that cannot be parsed counts as a restore that has just taken effect.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join(MARKER_FILE);
+        let path = directory.join(RESTORE_MARKER_FILE);
         let default = RestoreMarker { restored_at: get_timestamp(), backup_log_id: None };
         let bytes = path.try_exists()?.then(|| std::fs::read(&path)).transpose()?;
         Ok(Self { marker: Mutex::new(bytes.map(|bytes| serde_json::from_slice(&bytes).unwrap_or(default))), path })

@@ -3,12 +3,14 @@
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
+use std::sync::atomic::Ordering;
 
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
 use xorcast_net::{MessageReader, MessageWriter};
+use xorcast_proto::ReplicaIndex;
 
-use super::network::Request;
+use super::network::{Request, RequestHeader};
 use super::node::RaftNode;
 use super::types::{Application, Snapshot};
 use crate::peers::receive_from_peer;
@@ -17,23 +19,41 @@ impl<A: Application> RaftNode<A> {
     /// Serves one connection until it fails.
     pub async fn serve_connection(
         &self,
+        source: ReplicaIndex,
         mut reader: MessageReader,
         mut writer: MessageWriter,
     ) -> io::Result<Infallible> {
         loop {
-            let request = receive_from_peer(&mut reader).await?;
-            self.answer_request(request, &mut writer).await;
+            let (header, request): (RequestHeader, _) = receive_from_peer(&mut reader).await?;
+            self.record_incarnations(&header.incarnations).await?;
+            match self.check_header(source, &header) {
+                Err(reason) if !matches!(request, Request::GetPosition { .. }) => enqueue_refusal(&mut writer, reason),
+                _ => self.answer_request(request, &mut writer).await,
+            }
             writer.flush().await?;
         }
     }
 
+    fn check_header(&self, source: ReplicaIndex, header: &RequestHeader) -> Result<(), &'static str> {
+        let lineage = self.log_store.get_lineage();
+        if header.history_id != lineage.history.id {
+            self.is_poll_due.store(true, Ordering::Relaxed);
+            Err("the replica follows another history")
+        } else if self.is_superseded() || lineage.incarnations.is_superseded(source.0.into(), header.incarnations.own) {
+            Err("the sender or the receiver runs on an earlier data directory")
+        } else {
+            Ok(())
+        }
+    }
+
     async fn answer_request(&self, request: Request, writer: &mut MessageWriter) {
-        let log_floor = *self.log_floor.lock();
-        match (request, self.raft.get()) {
-            (Request::GetPosition, _) => enqueue_response(
-                writer,
-                Ok::<_, String>((self.log_store.get_position(), self.restore_marker.get_marker())),
-            ),
+        // The floor is set before Raft starts, so it is read after it.
+        let (raft, log_floor) = (self.raft.get(), *self.log_floor.lock());
+        match (request, raft) {
+            (Request::GetPosition { is_recovering }, _) => {
+                self.is_poll_due.fetch_or(is_recovering, Ordering::Relaxed);
+                enqueue_response(writer, Ok::<_, String>(self.get_position()));
+            }
             (_, None) => enqueue_refusal(writer, "the replica is waiting for the positions of the other replicas"),
             (Request::Vote(VoteRequest { last_log_id, .. }) | Request::PreVote(VoteRequest { last_log_id, .. }), _)
                 if last_log_id < log_floor =>

@@ -44,7 +44,12 @@ pub fn run(Arguments { api }: Arguments) -> anyhow::Result<()> {
         "{} of {replica_count} replicas are ready, which is no majority",
         serving.len()
     );
+    anyhow::ensure!(has_leader(&reports), "the replicas have had no leader for {ELECTION_TIMEOUT:?}");
     Ok(())
+}
+
+fn has_leader(reports: &[ReplicaReport]) -> bool {
+    reports.iter().filter_map(get_serving_status).any(|status| status.leader == Some(status.replica))
 }
 
 /// Repeats the query for up to [`ELECTION_TIMEOUT`] while a majority serves without a serving leader.
@@ -52,9 +57,8 @@ async fn fetch_settled_reports(client: ApiClient, replica_count: usize) -> Resul
     let deadline = Instant::now() + ELECTION_TIMEOUT;
     loop {
         let reports = fetch_reports(client.clone(), replica_count).await?;
-        let mut serving = reports.iter().filter_map(get_serving_status);
-        let has_majority = serving.clone().count() > replica_count / 2;
-        if !has_majority || serving.any(|status| status.leader == Some(status.replica)) || Instant::now() >= deadline {
+        let has_majority = reports.iter().filter_map(get_serving_status).count() > replica_count / 2;
+        if !has_majority || has_leader(&reports) || Instant::now() >= deadline {
             return Ok(reports);
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -91,13 +95,9 @@ fn get_status(report: &ReplicaReport) -> Option<&Status> {
     if let ReplicaReport::Status(status) = report { Some(status) } else { None }
 }
 
-/// Shows the replicas that nobody reaches, the problems that `newest` knows, and those of replicas that do not serve.
+/// Shows the replicas that nobody reaches, and the problems that each replica knows, those of `newest` first.
 fn format_problems(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
-    let problems = xorcast_api::merge_problems(
-        newest
-            .into_iter()
-            .chain(reports.iter().filter(|report| get_serving_status(report).is_none()).filter_map(get_status)),
-    );
+    let problems = xorcast_api::merge_problems(newest.into_iter().chain(reports.iter().filter_map(get_status)));
     let statuses = reports.iter().filter_map(get_status);
     let replicas = statuses.flat_map(|status| &status.replicas);
     let is_reached = |index| replicas.clone().any(|replica| replica.replica == index && replica.is_reachable);

@@ -14,6 +14,7 @@ use xorcast_proto::wire::{decode_message, encode_message};
 
 use super::continuity::ContinuityTracker;
 use super::format::{DATABASE_FILE, FORMAT_VERSION, check_format_version, describe_error};
+use crate::raft::lineage::Lineage;
 use crate::raft::types::{Entry, LogId, Vote};
 
 pub const METADATA_TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("metadata");
@@ -21,6 +22,7 @@ pub const ENTRY_TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("entri
 pub const FORMAT_VERSION_KEY: &str = "format_version";
 const IDENTITY_KEY: &str = "cluster_identity";
 const CONTINUITY_KEY: &str = "continuity";
+const LINEAGE_KEY: &str = "lineage";
 const VOTE_KEY: &str = "vote";
 const LAST_PURGED_KEY: &str = "last_purged";
 /// The database is read only at the start, so its cache needs to hold little more than the branch pages.
@@ -52,6 +54,9 @@ impl ClusterIdentity {
 
 #[derive(Default)]
 pub struct LogContent {
+    pub lineage: Lineage,
+    /// The log is known to have every write that this replica ever acknowledged.
+    pub is_current: bool,
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
@@ -64,14 +69,15 @@ pub enum Mutation {
     Truncate(u64),
     /// Removes the entries up to and including this one.
     Purge(LogId),
-    /// Records that the log has every write that this replica ever acknowledged.
-    MarkCurrent,
+    /// Records whether the log has every write that this replica ever acknowledged.
+    SetCurrent(bool),
+    SaveLineage(Lineage),
 }
 
 pub struct LogDatabase {
     path: PathBuf,
     database: redb::Database,
-    pub continuity: ContinuityTracker,
+    continuity: ContinuityTracker,
 }
 
 impl LogDatabase {
@@ -98,7 +104,11 @@ impl LogDatabase {
         write_value(&mut metadata, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         write_value(&mut metadata, IDENTITY_KEY, &identity)?;
 
+        let continuity =
+            ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
         let mut content = LogContent {
+            lineage: read_value(&metadata, LINEAGE_KEY)?.unwrap_or_default(),
+            is_current: continuity.is_current(),
             vote: read_value(&metadata, VOTE_KEY)?,
             last_purged: read_value(&metadata, LAST_PURGED_KEY)?,
             entries: BTreeMap::new(),
@@ -118,8 +128,6 @@ impl LogDatabase {
                 "migrating the log from format version {format_version}"
             );
         }
-        let continuity =
-            ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
         drop((metadata, entry_table));
         transaction.commit()?;
         for synced_directory in [directory, &directory.join("..")] {
@@ -145,7 +153,8 @@ impl LogDatabase {
                     entry_table.retain_in(..=log_id.index, |_, _| false)?;
                     write_value(&mut metadata, LAST_PURGED_KEY, &log_id)?;
                 }
-                Mutation::MarkCurrent => self.continuity.mark_current(),
+                Mutation::SetCurrent(is_current) => self.continuity.set_current(is_current),
+                Mutation::SaveLineage(lineage) => write_value(&mut metadata, LINEAGE_KEY, &lineage)?,
             }
         }
         write_value(&mut metadata, CONTINUITY_KEY, self.continuity.begin_commit())?;

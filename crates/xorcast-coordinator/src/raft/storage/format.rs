@@ -4,6 +4,8 @@ use std::io;
 use std::path::Path;
 
 pub const DATABASE_FILE: &str = "log.redb";
+pub const SNAPSHOT_FILE: &str = "snapshot";
+pub const RESTORE_MARKER_FILE: &str = "restored";
 /// Version of the data directory and of backups. It covers the encoding of commands and of the replicated state.
 pub const FORMAT_VERSION: u32 = 4;
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::database::{ClusterIdentity, LogContent, LogDatabase, Mutation};
+use crate::raft::lineage::Lineage;
 use crate::raft::types::{Entry, LogId, TypeConfig, Vote, count_payload_bytes};
 use crate::threads::JoinOnDrop;
 
@@ -39,8 +40,8 @@ pub struct LogPosition {
 pub struct LogStore {
     content: Arc<Mutex<LogContent>>,
     mutations: mpsc::Sender<(Mutation, Completion)>,
-    /// At the start, there was local evidence that the directory is not an earlier copy.
-    pub was_current: bool,
+    /// Held until a change of the lineage is durable.
+    lineage_lock: Arc<tokio::sync::Mutex<()>>,
     /// Declared after `mutations`, whose drop ends the thread.
     _writer: Arc<JoinOnDrop>,
 }
@@ -48,10 +49,14 @@ pub struct LogStore {
 impl LogStore {
     pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<Self> {
         let (database, content) = LogDatabase::open(directory, identity)?;
-        let was_current = database.continuity.is_current();
         let (mutations, receiver) = mpsc::channel(MAX_QUEUED_MUTATIONS);
         let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver))?;
-        Ok(Self { content: Arc::new(Mutex::new(content)), mutations, was_current, _writer: Arc::new(writer) })
+        Ok(Self {
+            content: Arc::new(Mutex::new(content)),
+            mutations,
+            lineage_lock: Arc::default(),
+            _writer: Arc::new(writer),
+        })
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -78,7 +83,33 @@ impl LogStore {
 
     /// Records that the log has every write that this replica ever acknowledged.
     pub async fn mark_current(&self) -> io::Result<()> {
-        self.commit_mutation(Mutation::MarkCurrent).await
+        self.commit_mutation(Mutation::SetCurrent(true)).await
+    }
+
+    pub async fn clear_current(&self) -> io::Result<()> {
+        self.commit_mutation(Mutation::SetCurrent(false)).await
+    }
+
+    /// After [`Self::open`], returns whether there is local evidence that the directory is not an earlier copy.
+    pub fn is_current(&self) -> bool {
+        self.content.lock().is_current
+    }
+
+    pub fn get_lineage(&self) -> Lineage {
+        self.content.lock().lineage.clone()
+    }
+
+    /// Returns when the result of `update` is durable. It writes nothing if that is unchanged.
+    pub async fn update_lineage(&self, update: impl FnOnce(&mut Lineage)) -> io::Result<()> {
+        let _guard = self.lineage_lock.lock().await;
+        let mut lineage = self.get_lineage();
+        update(&mut lineage);
+        if lineage == self.get_lineage() { Ok(()) } else { self.commit_mutation(Mutation::SaveLineage(lineage)).await }
+    }
+
+    /// Appends `entry` before Raft has started.
+    pub async fn commit_entry(&self, entry: Entry) -> io::Result<()> {
+        self.commit_mutation(Mutation::Append(vec![entry])).await
     }
 
     async fn enqueue_mutation(&self, mutation: Mutation, completion: Completion) -> io::Result<()> {
@@ -104,7 +135,8 @@ fn apply_mutation(content: &mut LogContent, mutation: &Mutation) {
             content.entries = content.entries.split_off(&(log_id.index + 1));
             content.last_purged = Some(*log_id);
         }
-        Mutation::MarkCurrent => {}
+        Mutation::SetCurrent(is_current) => content.is_current = *is_current,
+        Mutation::SaveLineage(lineage) => content.lineage.clone_from(lineage),
     }
 }
 

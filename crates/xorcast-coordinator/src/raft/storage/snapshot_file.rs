@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use xorcast_coding::hash_bytes;
 use xorcast_proto::wire::{decode_message, encode_message};
 
-use super::format::{FORMAT_VERSION, check_format_version, describe_error};
+use super::format::{FORMAT_VERSION, SNAPSHOT_FILE, check_format_version, describe_error};
 use crate::raft::types::{LogId, Snapshot};
 
 const MAGIC: &[u8] = b"XCSNAPSH";
@@ -56,14 +56,15 @@ pub struct SnapshotFile {
 
 impl SnapshotFile {
     pub fn new(directory: &Path) -> Self {
-        Self { path: directory.join("snapshot"), last_log_id: Mutex::default() }
+        Self { path: directory.join(SNAPSHOT_FILE), last_log_id: Mutex::default() }
     }
 
     /// Replaces the file atomically and durably.
     pub fn write_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
         let mut last_log_id = self.last_log_id.lock();
         if snapshot.meta.last_log_id >= *last_log_id {
-            self.replace_file(snapshot).map_err(describe_error("write", &self.path))?;
+            replace_file(&self.path, [&encode_prefix(snapshot), &snapshot.snapshot])
+                .map_err(describe_error("write", &self.path))?;
             *last_log_id = snapshot.meta.last_log_id;
             let log_index = last_log_id.map(|log_id| log_id.index);
             tracing::info!(byte_count = snapshot.snapshot.len(), log_index, "saved a snapshot");
@@ -77,15 +78,20 @@ impl SnapshotFile {
             result => result.map(Some).map_err(describe_error("read", &self.path)),
         }
     }
+}
 
-    fn replace_file(&self, snapshot: &Snapshot) -> io::Result<()> {
-        let temporary_path = self.path.with_extension("partial");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&encode_prefix(snapshot))
-            .and_then(|()| file.write_all(&snapshot.snapshot))
-            .and_then(|()| file.sync_all())
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-        fs::rename(&temporary_path, &self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()
-    }
+/// Returns the path at which [`replace_file`] assembles the file.
+pub fn get_partial_path(path: &Path) -> PathBuf {
+    path.with_extension("partial")
+}
+
+/// Replaces the file at `path` by `parts`, atomically and durably.
+pub fn replace_file(path: &Path, parts: [&[u8]; 2]) -> io::Result<()> {
+    let temporary_path = get_partial_path(path);
+    let mut file = File::create(&temporary_path)?;
+    (parts.iter().try_for_each(|part| file.write_all(part)))
+        .and_then(|()| file.sync_all())
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    fs::rename(&temporary_path, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -68,6 +68,15 @@ impl<A: Application> StateMachine<A> {
         Ok(machine)
     }
 
+    pub fn capture_snapshot(&self) -> SnapshotBuilder {
+        SnapshotBuilder {
+            meta: self.applied.clone(),
+            applied_serials: self.applied_serials.clone(),
+            encode_state: Arc::new(self.application.capture_state()),
+            file: self.snapshot_file.clone(),
+        }
+    }
+
     async fn restore_snapshot(&mut self, snapshot: Snapshot) -> io::Result<()> {
         let application = self.application.clone();
         let restore_state = move || restore_application(&*application, &snapshot.snapshot);
@@ -170,12 +179,7 @@ impl<A: Application> RaftStateMachine<TypeConfig> for StateMachine<A> {
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         self.bytes_since_snapshot = 0;
-        SnapshotBuilder {
-            meta: self.applied.clone(),
-            applied_serials: self.applied_serials.clone(),
-            encode_state: Arc::new(self.application.capture_state()),
-            file: self.snapshot_file.clone(),
-        }
+        self.capture_snapshot()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
@@ -200,16 +204,23 @@ pub struct SnapshotBuilder {
     file: Arc<SnapshotFile>,
 }
 
+impl SnapshotBuilder {
+    /// Returns the snapshot without storing it. It blocks.
+    pub fn encode_state(&self) -> Snapshot {
+        let (format_version, state) = (self.encode_state)();
+        let data = encode_message(&(&self.applied_serials, Bytes::from(state), format_version));
+        Snapshot { meta: self.meta.clone(), snapshot: data.into() }
+    }
+}
+
 impl RaftSnapshotBuilder<TypeConfig> for SnapshotBuilder {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Self { meta, applied_serials, encode_state, file } = self.clone();
+        let builder = self.clone();
         spawn_blocking(move || {
-            let (format_version, state) = encode_state();
-            let data = encode_message(&(applied_serials, Bytes::from(state), format_version));
-            let snapshot = Snapshot { meta, snapshot: data.into() };
-            file.write_snapshot(&snapshot).map(|()| snapshot)
+            let snapshot = builder.encode_state();
+            builder.file.write_snapshot(&snapshot).map(|()| snapshot)
         })
         .await?
     }

@@ -162,10 +162,10 @@ fn database_in_use_or_of_another_cluster_or_version_is_refused() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn earlier_copy_of_the_directory_is_not_current() {
-    for restored_files in [&[][..], &[DATABASE_FILE], &[DATABASE_FILE, "commit-count", "start-marker"]] {
+    for restored_files in [&[][..], &[DATABASE_FILE], &[DATABASE_FILE, "start-marker"]] {
         let directory = tempdir().unwrap();
         let mut log_store = open_log(&directory);
-        assert!(!log_store.was_current);
+        assert!(!log_store.is_current());
         log_store.mark_current().await.unwrap();
         let paths = restored_files.iter().map(|name| directory.path().join(name));
         let copies: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
@@ -177,7 +177,7 @@ async fn earlier_copy_of_the_directory_is_not_current() {
         copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         for _ in 0..3 {
             let mut log_store = open_log(&directory);
-            assert_eq!(log_store.was_current, restored_files.is_empty(), "{restored_files:?}");
+            assert_eq!(log_store.is_current(), restored_files.is_empty(), "{restored_files:?}");
             log_store.save_vote(&Vote::new(6, 2)).await.unwrap();
         }
     }

@@ -1,6 +1,7 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
 mod access;
+mod histories;
 mod renewal;
 mod repeated_commands;
 mod safe_changes;

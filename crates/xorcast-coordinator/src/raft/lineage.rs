@@ -1,0 +1,90 @@
+//! Tells a data directory that belongs to the running cluster from one that has been superseded.
+//!
+//! Raft assumes that what was committed stays committed. A restore, a first start on empty directories, and a start
+//! without a majority of current disks can each drop committed entries. Each therefore begins a new [`History`], and
+//! replicas exchange Raft messages only within one history.
+//!
+//! A replica takes a new *incarnation* whenever it starts without evidence that its disk is current, and every other
+//! replica stores it before the first vote. Any majority therefore includes a replica that recognizes an earlier
+//! directory of that replica, on whichever host it returns.
+
+use serde::{Deserialize, Serialize};
+
+use super::types::LogId;
+
+/// A directory from before this many histories is set aside, although its log may be compatible.
+const MAX_ANCESTOR_COUNT: usize = 16;
+
+/// The default is the history of a directory from before format version 4.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The Raft term that precedes the history's first election: the Unix time of its creation, in milliseconds.
+    pub id: u64,
+    /// The histories that this one continues, newest first, each with the last entry that it took over.
+    ancestors: Vec<(u64, LogId)>,
+}
+
+impl History {
+    /// Returns a history that continues no other.
+    pub fn new(id: u64) -> Self {
+        Self { id, ancestors: Vec::new() }
+    }
+
+    /// Returns a history that continues this one after `last_log_id`.
+    pub fn create_successor(&self, id: u64, last_log_id: LogId) -> Self {
+        let ancestors = std::iter::once((self.id, last_log_id)).chain(self.ancestors.iter().copied());
+        Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect() }
+    }
+
+    /// Returns whether a log of `other` that ends at `last_log_id` has committed nothing that this history lacks.
+    pub fn contains_log(&self, other: &Self, last_log_id: LogId) -> bool {
+        self.list_ids(last_log_id).any(|id| other.list_ids(last_log_id).any(|other_id| other_id == id))
+    }
+
+    /// Lists this history, and the ancestors whose log it shares up to `log_id`.
+    fn list_ids(&self, log_id: LogId) -> impl Iterator<Item = u64> {
+        let ancestors = self.ancestors.iter().filter(move |&&(_, last_log_id)| log_id <= last_log_id);
+        std::iter::once(self.id).chain(ancestors.map(|&(id, _)| id))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Incarnations {
+    /// That of this data directory.
+    pub own: u64,
+    /// The highest known one of each replica, by index. Absent ones are 0.
+    known: Vec<u64>,
+}
+
+impl Incarnations {
+    /// Returns whether replica `index` has had a later incarnation than `incarnation`.
+    pub fn is_superseded(&self, index: usize, incarnation: u64) -> bool {
+        self.get_known(index) > incarnation
+    }
+
+    /// Gives replica `own_index` an incarnation of at least `min_incarnation` that supersedes every known one.
+    pub fn advance_own(&mut self, own_index: usize, min_incarnation: u64) {
+        self.own = min_incarnation.max(self.get_known(own_index) + 1);
+        self.record_incarnation(own_index, self.own);
+    }
+
+    pub fn merge_known(&mut self, other: &Self) {
+        other.known.iter().enumerate().for_each(|(index, &incarnation)| self.record_incarnation(index, incarnation));
+    }
+
+    fn get_known(&self, index: usize) -> u64 {
+        self.known.get(index).copied().unwrap_or_default()
+    }
+
+    fn record_incarnation(&mut self, index: usize, incarnation: u64) {
+        self.known.resize(self.known.len().max(index + 1), 0);
+        self.known[index] = self.known[index].max(incarnation);
+    }
+}
+
+/// Stored with the log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub history: History,
+    pub incarnations: Incarnations,
+}

@@ -1,0 +1,127 @@
+//! Decides from the positions of all replicas which history the cluster follows, or which replica begins a new one.
+//!
+//! Every replica derives the same plan from the same positions, so only one creates a history. A history's terms start
+//! at the time of its creation, so log IDs order the logs and backups of different histories by their last election.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::Timestamp;
+
+use super::lineage::{History, Lineage};
+use super::restore_marker::RestoreMarker;
+use super::storage::LogPosition;
+use super::types::LogId;
+
+/// The response to `GetPosition`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ReplicaPosition {
+    pub log: LogPosition,
+    pub lineage: Lineage,
+    /// The replica takes part in Raft, or can do so without the answers of the others.
+    pub is_active: bool,
+    /// The last entry of a backup that `xorcast restore` has put into the directory, and the time of that command.
+    pub backup: Option<(LogId, Timestamp)>,
+    pub marker: Option<RestoreMarker>,
+}
+
+impl ReplicaPosition {
+    /// Returns whether the replica's vote, log and marker count in `history`.
+    pub fn belongs_to(&self, history: &History) -> bool {
+        let own_history = &self.lineage.history;
+        self.log.last_log_id.map_or(own_history.id == history.id, |log_id| history.contains_log(own_history, log_id))
+    }
+
+    fn get_backup_log_id(&self) -> Option<LogId> {
+        self.backup.map(|(log_id, _)| log_id)
+    }
+
+    fn is_active_in(&self, history: &History) -> bool {
+        self.is_active && self.lineage.history.id == history.id
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum RecoveryPlan {
+    Join(History),
+    /// The replica with index `creator` begins a history, and the others wait for it.
+    Create {
+        creator: usize,
+        source: HistorySource,
+    },
+}
+
+#[derive(Debug, PartialEq)]
+pub enum HistorySource {
+    Empty,
+    Backup,
+    /// The creator's log, which ends with this entry.
+    Log(LogId),
+}
+
+/// `positions` is indexed by replica.
+pub fn select_plan(positions: &[ReplicaPosition]) -> RecoveryPlan {
+    let histories = positions.iter().map(|position| &position.lineage.history);
+    let count_active = |history| positions.iter().filter(|position| position.is_active_in(history)).count();
+    // An active majority can be acknowledging writes, so neither a backup nor a returned directory displaces it.
+    let can_commit = |&history: &_| {
+        count_active(history) > positions.len() / 2 && find_floor(positions, history).last_log_id.is_some()
+    };
+    if let Some(history) = histories.clone().find(can_commit) {
+        return RecoveryPlan::Join(history.clone());
+    }
+
+    let newest_log = find_newest(positions, |position| position.log.last_log_id);
+    if let Some((backup_log_id, creator)) = find_newest(positions, ReplicaPosition::get_backup_log_id)
+        && newest_log.is_none_or(|(log_id, _)| log_id <= backup_log_id)
+    {
+        return RecoveryPlan::Create { creator, source: HistorySource::Backup };
+    }
+    let Some((log_id, creator)) = newest_log else {
+        return RecoveryPlan::Create { creator: 0, source: HistorySource::Empty };
+    };
+    // A history that awaits its first election has committed nothing that a later one could drop.
+    let is_new = |&history: &_| {
+        positions[creator].belongs_to(history) && log_id.leader_id.term <= history.id && count_active(history) > 0
+    };
+    match histories.filter(is_new).max_by_key(|history| history.id) {
+        Some(history) => RecoveryPlan::Join(history.clone()),
+        None => RecoveryPlan::Create { creator, source: HistorySource::Log(log_id) },
+    }
+}
+
+/// Returns the highest vote and the highest last log ID among the `positions` that belong to `history`.
+pub fn find_floor(positions: &[ReplicaPosition], history: &History) -> LogPosition {
+    let logs = positions.iter().filter(|position| position.belongs_to(history)).map(|position| position.log);
+    logs.fold(LogPosition::default(), |floor, log| LogPosition {
+        vote: if log.vote > floor.vote { log.vote } else { floor.vote },
+        last_log_id: floor.last_log_id.max(log.last_log_id),
+    })
+}
+
+/// Returns the time of a restore that a log has overridden, if `history` can lack acknowledged writes all the same.
+/// Only a majority of logs is certain to have them.
+pub fn find_overridden_restore(positions: &[ReplicaPosition], history: &History) -> Option<Timestamp> {
+    let logs = positions.iter().filter(|position| position.log.last_log_id.is_some() && position.belongs_to(history));
+    let restore_times = positions.iter().filter_map(|position| Some(position.backup?.1));
+    restore_times.max().filter(|_| logs.count() <= positions.len() / 2)
+}
+
+/// Returns the ID of a history that begins at `unix_time_ms`. It exceeds every term in `positions`, whatever the clock.
+pub fn select_history_id(positions: &[ReplicaPosition], unix_time_ms: u64) -> u64 {
+    let terms = positions.iter().flat_map(|position| {
+        let log_ids = [position.log.last_log_id, position.get_backup_log_id()].into_iter().flatten();
+        let leader_ids = log_ids.map(|log_id| log_id.leader_id).chain(position.log.vote.map(|vote| vote.leader_id));
+        leader_ids.map(|leader_id| leader_id.term).chain([position.lineage.history.id])
+    });
+    terms.map(|term| term + 1).fold(unix_time_ms, u64::max)
+}
+
+/// Returns the highest log ID, and the lowest index of a replica that has it.
+fn find_newest(
+    positions: &[ReplicaPosition],
+    get_log_id: fn(&ReplicaPosition) -> Option<LogId>,
+) -> Option<(LogId, usize)> {
+    let candidates = positions.iter().enumerate().filter_map(|(index, position)| Some((get_log_id(position)?, index)));
+    candidates.max_by_key(|&(log_id, index)| (log_id, Reverse(index)))
+}
