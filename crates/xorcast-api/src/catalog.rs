@@ -4,6 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Manifest, MediaType, Signed};
 
+/// Part of the error message, with status 409, for a wrong [`Publication::expected_version`].
+pub const VERSION_CONFLICT_TEXT: &str = "has been published, replaced or taken down meanwhile";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Publication {
@@ -15,6 +18,9 @@ pub struct Publication {
     pub forecast_weight: Option<f64>,
     #[serde(default)]
     pub details: ClipDetails,
+    /// The publication is refused unless this is the current version. 0 stands for a clip that is not in the catalog.
+    #[serde(default)]
+    pub expected_version: Option<u32>,
 }
 
 /// A change to a stored version.

@@ -5,6 +5,8 @@ use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role};
 
 /// Limit on a request body. The largest is the publication of a whole catalog.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// A write that repeats this header's value, the token and the body of an earlier one takes no second effect.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 
 /// The phase of the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -90,9 +90,11 @@ pub enum Command {
     RecordLoad(CellLoad),
     /// Adds a cell's requests to the history from which planners derive their prices.
     RecordArrivals(ArrivalReport),
-    /// Applies `command` unless an API write after `base_revision` has named one of its clips or settings.
+    /// Applies `command` if `conditions` hold, unless an API write after `base_revision` has named one of its clips or
+    /// settings.
     ApiWrite {
         base_revision: u64,
+        conditions: Box<crate::WriteConditions>,
         command: Box<Command>,
     },
     /// Replaces an earlier revision of the cluster configuration.
@@ -208,4 +210,10 @@ pub enum CommandError {
     OpenRequests(usize),
     #[error("the issuer's token has been revoked")]
     RevokedIssuer,
+    #[error("clip {clip_id:?} {}: its version is {actual}, not {expected}", xorcast_api::VERSION_CONFLICT_TEXT)]
+    UnexpectedVersion { clip_id: String, expected: u32, actual: u32 },
+    #[error("an earlier attempt of this request has taken effect, and its versions have since been purged")]
+    SupersededWrite,
+    #[error("the match is live, and phones would lose their pieces; change the segments in another phase")]
+    MatchIsLive,
 }

@@ -57,6 +57,11 @@ impl Batch {
         replaced.map(|clip| clip.clip_id.as_str()).collect()
     }
 
+    /// Lists the clips that were in the catalog at the check.
+    pub fn list_stored_ids(&self) -> BTreeSet<String> {
+        self.clips.iter().filter(|clip| clip.current.is_some()).map(|clip| clip.clip_id.clone()).collect()
+    }
+
     pub fn count_upload_bytes(&self) -> u64 {
         self.clips.iter().flat_map(CheckedClip::list_files).map(|file| file.summary.size_bytes).sum()
     }

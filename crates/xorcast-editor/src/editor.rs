@@ -74,7 +74,7 @@ impl Editor {
     }
 
     /// Uploads all files, and then commits the clips: all or none, if they fit in `max_body_bytes`.
-    /// `on_upload` gets each uploaded file's size in bytes.
+    /// It fails if a clip no longer has the version against which it was checked. `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
         let indexes: HashMap<_, _> = batch.clips.iter().map(|clip| clip.clip_id.clone()).zip(0..).collect();
         let uploads = stream::iter(batch.clips).map(async |mut clip| {
@@ -85,7 +85,10 @@ impl Editor {
         for (clip, manifest) in uploads.buffered(MAX_CONCURRENT_UPLOADS).try_collect::<Vec<_>>().await? {
             let CheckedClip { clip_id, current, forecast_weight, details, .. } = clip;
             match manifest {
-                Some(manifest) => publications.push(Publication { clip_id, manifest, forecast_weight, details }),
+                Some(manifest) => {
+                    let expected_version = Some(current.map_or(0, |current| current.version));
+                    publications.push(Publication { clip_id, manifest, forecast_weight, details, expected_version });
+                }
                 None => updates.extend(current.map(|current| build_update(&current, None, details))),
             }
         }

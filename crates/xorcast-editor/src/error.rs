@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use xorcast_api::ApiError;
+use xorcast_api::{ApiError, VERSION_CONFLICT_TEXT};
 use xorcast_coding::ManifestError;
 use xorcast_csv::CsvError;
 use xorcast_media::MediaError;
@@ -81,6 +81,11 @@ pub enum DraftError {
 }
 
 impl EditorError {
+    /// Returns whether a commit changed nothing because another editor had changed one of its clips since the check.
+    pub fn is_version_conflict(&self) -> bool {
+        matches!(self, Self::Api(ApiError::Rejected { status: 409, message }) if message.contains(VERSION_CONFLICT_TEXT))
+    }
+
     /// Returns a function that adds `clip_id` to an error.
     pub(crate) fn for_clip<E: Into<DraftError>>(clip_id: &str) -> impl Fn(E) -> Self {
         move |cause| Self::Clip { clip_id: clip_id.to_owned(), cause: Box::new(cause.into()) }

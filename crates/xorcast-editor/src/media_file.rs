@@ -10,14 +10,14 @@ use xorcast_api::Clip;
 use xorcast_coding::validate_clip_size;
 use xorcast_media::{Edit, Media, MediaError, probe_media};
 use xorcast_origin_client::{ClipContent, Publisher};
-use xorcast_proto::{Geometry, Hash, Manifest, MediaKind, MediaType, Playback, Signed, validate_low_rendition};
+use xorcast_proto::{
+    Geometry, Hash, Manifest, MediaKind, MediaType, Playback, Signed, validate_low_duration, validate_low_rendition,
+};
 
 use crate::DraftError;
 use crate::content::Concatenation;
 use crate::hls::{PlaylistFile, build_archive};
 
-/// Encoders pad the audio and round to whole frames, so renditions differ by up to this share of the duration plus 1 s.
-const DURATION_TOLERANCE_SHARE: f64 = 0.02;
 /// An index changes the file's hash, so it is added only if it divides the first segment by this much.
 const MIN_INDEX_GAIN: u32 = 2;
 const COPY_BUFFER_BYTES: usize = 1 << 20;
@@ -156,11 +156,13 @@ impl MediaFile {
         if !low.has_kind_of(original) {
             return Err(DraftError::LowRenditionType { path, original: original.media_type, low: low.media_type });
         }
-        match [original, low].map(|file| file.duration.as_ref().map(Duration::as_secs_f64)) {
-            [Some(original_s), Some(low_s)]
-                if (original_s - low_s).abs() > 1.0 + DURATION_TOLERANCE_SHARE * original_s =>
-            {
-                Err(DraftError::LowRenditionDuration { path, original_s, low_s })
+        match (original.duration, low.duration) {
+            (Some(original), Some(low)) if validate_low_duration(low, original).is_err() => {
+                Err(DraftError::LowRenditionDuration {
+                    path,
+                    original_s: original.as_secs_f64(),
+                    low_s: low.as_secs_f64(),
+                })
             }
             _ => Ok(()),
         }

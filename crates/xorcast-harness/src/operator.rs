@@ -74,7 +74,13 @@ impl Operator {
     pub async fn upload_clip(&self, clip: ClipContent) -> Result<Publication> {
         let ClipContent { clip_id, content, forecast_weight } = clip;
         let manifest = self.upload_file(&clip_id, content, None).await?;
-        Ok(Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details: Default::default() })
+        Ok(Publication {
+            clip_id,
+            manifest,
+            forecast_weight: Some(forecast_weight),
+            details: Default::default(),
+            expected_version: None,
+        })
     }
 
     /// Publishes `clips` in one commit, and waits until the allocation includes them.

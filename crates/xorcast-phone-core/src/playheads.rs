@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use xorcast_proto::{Manifest, Timestamp};
+use xorcast_proto::{MAX_PLAYBACK_TIME, Manifest, Timestamp};
 
 /// Bytes are due this long before a player needs them: 1 s that it buffers, and 1 s for a busy origin.
 const LEAD_TIME: Duration = Duration::from_secs(2);
@@ -35,7 +35,10 @@ impl Timeline {
         let segments = version.list_segments().into_iter().enumerate();
         let starts = segments.map(|(index, segment)| (version.get_segment_range(index).start, segment.start_time));
         let points = starts.chain([(version.size_bytes, duration)]);
-        Self { points: points.map(|(offset, time)| (offset as f64, time.as_secs_f64())).collect() }
+        // Release 0.3.0 stored any time, and the largest have no `Duration` after a conversion to seconds.
+        Self {
+            points: points.map(|(offset, time)| (offset as f64, time.min(MAX_PLAYBACK_TIME).as_secs_f64())).collect(),
+        }
     }
 
     pub fn get_time(&self, offset: u64) -> Duration {
@@ -148,5 +151,24 @@ impl Playheads {
             playhead.range.start..playhead.range.end.min(due_end)
         };
         self.reported.iter().chain(self.readers.iter().rev()).map(get_due_range).filter(|range| !range.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::{Geometry, Playback, Segment};
+
+    use super::*;
+
+    #[test]
+    fn seek_in_a_clip_with_the_largest_playback_time_is_due() {
+        let segments = [Duration::ZERO, Duration::MAX].map(|start_time| Segment { source_piece_count: 5, start_time });
+        let (extents, segments) = (std::iter::once(0..640).collect(), segments.into_iter().collect());
+        let playback = Playback { duration: Duration::MAX, extents, segments };
+        let geometry = Geometry { symbol_bytes: 64, stripe_count: 1 };
+        let manifest = xorcast_coding::build_manifest(&[0; 640], geometry, Some(playback)).unwrap();
+        let mut playheads = Playheads::new(Timeline::new(&manifest, Duration::ZERO));
+        playheads.record_read(Timestamp(0), 400..500, &RangeSet::new(), true);
+        assert_eq!(playheads.list_due_ranges(Timestamp(0)).next(), Some(400..500));
     }
 }

@@ -1,8 +1,10 @@
 //! Limits on what an editor publishes. The command line checks them before it uploads, and the coordinator again.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_CLIP_ID_BYTES;
+use crate::{MAX_CLIP_ID_BYTES, Playback};
 
 /// Limit on the clips in the catalog. Low renditions and posters do not count.
 pub const MAX_CLIP_COUNT: usize = 10_000;
@@ -12,6 +14,10 @@ pub const MAX_TITLE_BYTES: usize = 500;
 pub const MAX_POSTER_BYTES: usize = 64 << 10;
 /// Limit on the sum of all posters, which every replica and every phone stores.
 pub const MAX_TOTAL_POSTER_BYTES: usize = 40_000_000;
+/// Limit on a clip's duration, and on the start times of its segments.
+pub const MAX_PLAYBACK_TIME: Duration = Duration::from_hours(1000);
+/// Encoders pad the audio and round to whole frames, so renditions differ by up to this share of the duration plus 1 s.
+const DURATION_TOLERANCE_SHARE: f64 = 0.02;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum ClipError {
@@ -33,6 +39,10 @@ pub enum ClipError {
     VersionChanged { expected: u32, actual: u32 },
     #[error("the manifest describes another file than the clip's current version")]
     OtherFile,
+    #[error("the manifest has a playback time of {} s; the limit is {} s", .0.as_secs(), MAX_PLAYBACK_TIME.as_secs())]
+    PlaybackTooLong(Duration),
+    #[error("the low rendition lasts {:.1} s, but the original lasts {:.1} s", low.as_secs_f64(), original.as_secs_f64())]
+    OtherDuration { low: Duration, original: Duration },
 }
 
 pub fn validate_clip_id(clip_id: &str) -> Result<(), ClipError> {
@@ -58,6 +68,17 @@ pub fn validate_low_rendition(low_bytes: u64, original_bytes: u64) -> Result<(),
     } else {
         Err(ClipError::LowRenditionTooLarge { low_bytes, original_bytes })
     }
+}
+
+pub fn validate_low_duration(low: Duration, original: Duration) -> Result<(), ClipError> {
+    let is_valid = low.abs_diff(original).as_secs_f64() <= 1.0 + DURATION_TOLERANCE_SHARE * original.as_secs_f64();
+    if is_valid { Ok(()) } else { Err(ClipError::OtherDuration { low, original }) }
+}
+
+pub fn validate_playback_times(playback: &Playback) -> Result<(), ClipError> {
+    let start_times = playback.segments.iter().map(|segment| segment.start_time);
+    let last_time = start_times.fold(playback.duration, Duration::max);
+    if last_time <= MAX_PLAYBACK_TIME { Ok(()) } else { Err(ClipError::PlaybackTooLong(last_time)) }
 }
 
 /// Returns the error message for `clip_ids`, which are not in the catalog.

@@ -1,7 +1,7 @@
 //! A client that fails over between replicas.
 //!
-//! Any ready replica answers any request, and every request is idempotent, so the client repeats a request at the
-//! next replica after a transport error, a timeout or a status of 503. After a caller has cancelled a request, the next
+//! Any ready replica answers any request, and all attempts of a write have one idempotency key. So the client repeats a
+//! request at the next replica after a transport error, a timeout or a status of 503. After a caller has cancelled a request, the next
 //! one starts at the next replica, so a caller's own timeout cannot bind it to a replica without a majority.
 
 mod endpoints;
@@ -118,7 +118,11 @@ impl ApiClient {
         path: &str,
         add_body: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, ApiError> {
-        let start_time = Instant::now();
+        let (start_time, key) = (Instant::now(), hex::encode(xorcast_net::generate_random_bytes::<16>()));
+        let add_body = |request: RequestBuilder| match method.is_safe() {
+            true => add_body(request),
+            false => add_body(request).header(IDEMPOTENCY_KEY_HEADER, &key),
+        };
         loop {
             match self.send_to_any_replica(&method, path, &add_body).await {
                 Err(ApiError::Waiting { message }) if start_time.elapsed() < self.wait_timeout => {

@@ -11,11 +11,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_api::{ClipDetails, ClipUpdate, LowRendition, Poster};
 use xorcast_proto::{
-    ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, Manifest, MediaKind,
-    MediaType, Rendition, Signed, validate_clip_id, validate_low_rendition, validate_title, validate_weight,
+    ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_CLIP_ID_BYTES, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, Manifest,
+    MediaKind, MediaType, Rendition, Signed, validate_clip_id, validate_low_duration, validate_low_rendition,
+    validate_playback_times, validate_title, validate_weight,
 };
 
-use crate::{ClipVersion, CommandError, Forecast, Publication};
+use crate::{ClipVersion, Command, CommandError, Forecast, Publication};
 
 /// An entry's index in every phone's array of records. Purged entries free theirs, so the arrays stay short.
 pub(super) type Slot = u32;
@@ -76,6 +77,12 @@ impl Catalog {
 
     pub(super) fn publish_clips(&mut self, publications: &[Publication]) -> Result<Vec<ClipVersion>, CommandError> {
         validate_clips(publications, |clip| &clip.clip_id, validate_publication)?;
+        for Publication { clip_id, expected_version, .. } in publications {
+            let actual = self.get_current(clip_id).map_or(0, |entry| entry.version.version);
+            if let Some(expected) = expected_version.filter(|&expected| expected != actual) {
+                return Err(CommandError::UnexpectedVersion { clip_id: clip_id.clone(), expected, actual });
+            }
+        }
         let clip_count = self.list_current().count();
         let new_count = publications.iter().filter(|clip| self.get_current(&clip.clip_id).is_none()).count();
         if clip_count + new_count > MAX_CLIP_COUNT {
@@ -133,7 +140,7 @@ impl Catalog {
     }
 
     fn publish_clip(&mut self, publication: &Publication, default_weight: f64) -> ClipVersion {
-        let Publication { clip_id, manifest, forecast_weight, details } = publication;
+        let Publication { clip_id, manifest, forecast_weight, details, .. } = publication;
         let current_hash = self.get_current(clip_id).map(|entry| entry.version.manifest.payload.clip_hash);
         let last_weight = self.clips.entry(clip_id.clone()).or_default().forecast_weight;
         if current_hash != Some(manifest.payload.clip_hash) {
@@ -231,7 +238,13 @@ impl Catalog {
         if update.manifest.as_ref().is_some_and(|manifest| manifest.payload.clip_hash != original.clip_hash) {
             return Err(ClipError::OtherFile);
         }
-        validate_details(&update.details, original)
+        validate_details(&update.details, Some(update.manifest.as_ref().map_or(original, |signed| &signed.payload)))
+    }
+
+    /// Returns whether `update` would give its clip's original other pieces.
+    pub(super) fn changes_segments(&self, update: &ClipUpdate) -> bool {
+        let manifests = self.get_current(&update.clip_id).zip(update.manifest.as_ref());
+        manifests.is_some_and(|(current, next)| current.version.manifest.payload != next.payload)
     }
 
     fn validate_poster_total<'a>(
@@ -248,21 +261,59 @@ impl Catalog {
     }
 }
 
+/// Makes the checks of a catalog command that need no state, so that an invalid one need not enter the log.
+pub(super) fn validate_catalog_command(command: &Command) -> Result<(), CommandError> {
+    // A stored ID can break the other rules, because earlier releases had fewer.
+    let validate_length = |clip_id: &String| match clip_id.len() {
+        0..=MAX_CLIP_ID_BYTES => Ok(()),
+        byte_count => Err(ClipError::InvalidId(byte_count)),
+    };
+    match command {
+        Command::Publish(clips) => validate_clips(clips, |clip| &clip.clip_id, validate_publication),
+        Command::UpdateClips(clips) => validate_clips(
+            clips,
+            |clip| &clip.clip_id,
+            |clip| {
+                validate_length(&clip.clip_id)?;
+                validate_details(&clip.details, clip.manifest.as_ref().map(|signed| &signed.payload))
+            },
+        ),
+        Command::SetForecast(clips) => validate_clips(
+            clips,
+            |clip| &clip.clip_id,
+            |clip| validate_length(&clip.clip_id).and(validate_weight(clip.forecast_weight)),
+        ),
+        Command::TakeDown { clip_ids } => clip_ids
+            .iter()
+            .try_for_each(|clip_id| validate_length(clip_id).map_err(|cause| create_clip_error(clip_id, cause))),
+        _ => Ok(()),
+    }
+}
+
+/// The error has only the start of an ID that is too long.
+fn create_clip_error(clip_id: &str, cause: ClipError) -> CommandError {
+    CommandError::InvalidClip { clip_id: clip_id.chars().take(MAX_CLIP_ID_BYTES).collect(), cause }
+}
+
 fn validate_publication(publication: &Publication) -> Result<(), ClipError> {
     validate_clip_id(&publication.clip_id)?;
     publication.forecast_weight.map_or(Ok(()), validate_weight)?;
-    validate_details(&publication.details, &publication.manifest.payload)
+    validate_details(&publication.details, Some(&publication.manifest.payload))
 }
 
-fn validate_details(details: &ClipDetails, original: &Manifest) -> Result<(), ClipError> {
+fn validate_details(details: &ClipDetails, original: Option<&Manifest>) -> Result<(), ClipError> {
     details.title.as_deref().map_or(Ok(()), validate_title)?;
     if let Some(Poster { media_type, data }) = &details.poster
         && (media_type.get_kind() != MediaKind::Image || !(1..=MAX_POSTER_BYTES).contains(&data.len()))
     {
         return Err(ClipError::InvalidPoster(data.len()));
     }
-    let low_bytes = details.low_rendition.as_ref().map(|low| low.manifest.payload.size_bytes);
-    low_bytes.map_or(Ok(()), |low_bytes| validate_low_rendition(low_bytes, original.size_bytes))
+    let low = details.low_rendition.as_ref().map(|low| &low.manifest.payload);
+    original.iter().chain(&low).flat_map(|manifest| &manifest.playback).try_for_each(validate_playback_times)?;
+    let Some((low, original)) = low.zip(original) else { return Ok(()) };
+    validate_low_rendition(low.size_bytes, original.size_bytes)?;
+    let playbacks = low.playback.as_ref().zip(original.playback.as_ref());
+    playbacks.map_or(Ok(()), |(low, original)| validate_low_duration(low.duration, original.duration))
 }
 
 /// Checks that no ID is repeated, and that each of `clips` passes `validate_clip`.
@@ -274,6 +325,6 @@ fn validate_clips<T>(
     let mut seen_ids = BTreeSet::new();
     clips.iter().try_for_each(|clip| {
         let result = if seen_ids.insert(get_id(clip)) { validate_clip(clip) } else { Err(ClipError::DuplicateId) };
-        result.map_err(|cause| CommandError::InvalidClip { clip_id: get_id(clip).clone(), cause })
+        result.map_err(|cause| create_clip_error(get_id(clip), cause))
     })
 }

@@ -4,6 +4,7 @@
 //! encoding, so a change to any field here needs a new format version of the store.
 
 mod allocation;
+mod api_writes;
 mod catalog;
 mod clock_steps;
 mod configuration;
@@ -23,7 +24,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use allocation::AllocationJob;
 use allocation::CommittedAllocation;
-use catalog::Catalog;
+use api_writes::AppliedWrites;
+pub use api_writes::{WriteConditions, WriteId};
+use catalog::{Catalog, validate_catalog_command};
 pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
 use operations::Operations;
@@ -67,6 +70,7 @@ pub struct VenueState {
     /// The phones of the latest reports, newest first.
     changed_phones: VecDeque<PhoneId>,
     write_revisions: WriteRevisions,
+    applied_writes: AppliedWrites,
     config: StoredConfig,
     totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
@@ -90,6 +94,7 @@ impl Default for VenueState {
             placement_revision: 0,
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
+            applied_writes: AppliedWrites::default(),
             config: StoredConfig::default(),
             totals: RequestTotals::default(),
             origin_health: Vec::new(),
@@ -126,6 +131,9 @@ impl VenueState {
                 return Ok(Response::Published(versions));
             }
             Command::UpdateClips(ref updates) => {
+                if self.phase == Phase::Live && updates.iter().any(|update| self.catalog.changes_segments(update)) {
+                    return Err(CommandError::MatchIsLive);
+                }
                 self.limit_retired_versions();
                 return self.catalog.update_clips(updates).map(Response::Published);
             }
@@ -173,11 +181,8 @@ impl VenueState {
             Command::CorrectTimes { now, deadline } => self.correct_times(now, deadline),
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
-            Command::ApiWrite { base_revision, ref command } => {
-                self.write_revisions.check_conflicts(command, base_revision)?;
-                let result = self.try_apply(command);
-                self.write_revisions.record_write(command, result.is_err());
-                return result;
+            Command::ApiWrite { base_revision, ref conditions, ref command } => {
+                return self.apply_api_write(base_revision, conditions, command);
             }
         }
         Ok(Response::Done)
@@ -294,6 +299,14 @@ impl PlacementView for VenueState {
             prefix_length,
             retracted: entry.get_retracted(slot),
         })
+    }
+}
+
+/// Fails if every state would reject `command`.
+pub fn validate_command(command: &Command) -> Result<(), CommandError> {
+    match command {
+        Command::ImportSeats(seats) => build_seat_map(seats).map(drop),
+        command => validate_catalog_command(command),
     }
 }
 

@@ -71,7 +71,9 @@ impl VenueState {
         command: &Command,
         pauses_admission: bool,
     ) -> Result<Response, CommandError> {
-        if !self.open_requests.is_empty() {
+        if self.is_repeated_write(command) {
+            return self.try_apply(command);
+        } else if !self.open_requests.is_empty() {
             return Err(CommandError::OpenRequests(self.open_requests.len()));
         }
         let response = self.try_apply(command)?;
@@ -84,7 +86,10 @@ impl VenueState {
             return Err(CommandError::RevokedIssuer);
         }
         let tokens = &mut self.operations.staff_tokens;
-        tokens.insert(token.token_id, (token.clone(), signer));
+        // The attempts of one request record one ID, and the record must outlast each of their tokens.
+        if tokens.get(&token.token_id).is_none_or(|(other, _)| other.expires_at_unix_s <= token.expires_at_unix_s) {
+            tokens.insert(token.token_id, (token.clone(), signer));
+        }
         // An expired token still links its issuer to the tokens that it has issued.
         let issuer_ids: BTreeSet<_> = tokens.values().map(|(other, _)| other.issuer_token_id).collect();
         tokens.retain(|id, (other, _)| other.expires_at_unix_s >= token.issued_at_unix_s || issuer_ids.contains(id));

@@ -7,14 +7,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, CommandError};
+use crate::{Command, CommandError, MAX_CLIP_COUNT};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WriteRevisions {
     pub(super) latest: u64,
     by_target: BTreeMap<Target, u64>,
-    /// The revision of every target without an entry. It keeps rejected writes from growing the state.
+    /// The revision of every target without an entry.
     default_revision: u64,
+    /// The targets that only rejected writes have named. When there are too many, `default_revision` replaces them.
+    rejected_targets: BTreeMap<Target, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,7 +29,10 @@ enum Target {
 
 impl WriteRevisions {
     pub(super) fn check_conflicts(&self, command: &Command, base_revision: u64) -> Result<(), CommandError> {
-        let is_newer = |target: &Target| *self.by_target.get(target).unwrap_or(&self.default_revision) > base_revision;
+        let is_newer = |target: &Target| {
+            *self.by_target.get(target).or(self.rejected_targets.get(target)).unwrap_or(&self.default_revision)
+                > base_revision
+        };
         let Some(target) = list_targets(command).into_iter().find(is_newer) else { return Ok(()) };
         Err(CommandError::WriteConflict(match target {
             Target::Phase => "the phase".to_owned(),
@@ -42,10 +47,15 @@ impl WriteRevisions {
         self.latest += 1;
         for target in list_targets(command) {
             if is_rejected && !self.by_target.contains_key(&target) {
-                self.default_revision = self.latest;
+                self.rejected_targets.insert(target, self.latest);
             } else {
+                self.rejected_targets.remove(&target);
                 self.by_target.insert(target, self.latest);
             }
+        }
+        if self.rejected_targets.len() > MAX_CLIP_COUNT {
+            self.rejected_targets.clear();
+            self.default_revision = self.latest;
         }
     }
 }

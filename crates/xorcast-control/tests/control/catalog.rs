@@ -61,7 +61,11 @@ fn invalid_command_changes_nothing_and_names_the_cause() {
 fn api_write_conflicts_only_with_newer_writes_of_its_targets() {
     let mut state = VenueState::default();
     let mut has_conflict = |base_revision, command| {
-        let response = state.apply(&Command::ApiWrite { base_revision, command: Box::new(command) });
+        let response = state.apply(&Command::ApiWrite {
+            base_revision,
+            conditions: Default::default(),
+            command: Box::new(command),
+        });
         matches!(response, Response::Rejected(CommandError::WriteConflict(_)))
     };
     let create_publish = |clip_id, seed| Command::Publish(vec![create_publication(clip_id, seed, None)]);

@@ -1,5 +1,6 @@
 //! Tests of the coordinator's state machines on a virtual clock.
 
+mod api_writes;
 mod catalog;
 mod clock_steps;
 mod cluster;

@@ -86,7 +86,17 @@ fn list_commands() -> Vec<Command> {
         Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
         Command::ExpireRequests { deadline_before: deadline },
         Command::TakeDown { clip_ids: vec!["b".into()] },
-        Command::ApiWrite { base_revision: 0, command: Box::new(Command::SetPeering(false)) },
+        Command::ApiWrite {
+            base_revision: 0,
+            conditions: Box::new(xorcast_control::WriteConditions {
+                write_id: Some([3; 16]),
+                token_id: Some(4),
+                config_revision: Some(0),
+                phase: Some(Phase::Live),
+                manifest_key: None,
+            }),
+            command: Box::new(Command::SetPeering(false)),
+        },
         Command::RecordRequests { replica: ReplicaIndex(1), now: deadline, reports: list_reports() },
         Command::RecordToken { token, signer: [6; 32] },
         Command::RevokeToken { token_id: 9, kept_token_ids: vec![8] },

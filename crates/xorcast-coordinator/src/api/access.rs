@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use axum::body::HttpBody;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use xorcast_api::{MAX_BODY_BYTES, Problem};
-use xorcast_net::{Claims, Scope, TokenError};
+use xorcast_api::Problem;
+use xorcast_control::WriteConditions;
+use xorcast_net::{Claims, Scope, TokenError, authenticate_request, get_timestamp};
 
 use super::audit::run_audited_request;
+use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
 use crate::context::Context;
@@ -44,12 +45,7 @@ pub async fn check_access(
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let claims = match context.verified_tokens.authenticate_request(request.headers(), &context.config) {
-        // The client then tries another replica.
-        Err(TokenError::Expired) if context.clock_state.borrow().is_wrong() => Err(create_clock_error()),
-        result => result.map_err(HttpError::from),
-    }?;
-    context.check_revocation(&claims)?;
+    let claims = authenticate_token(&context, request.headers())?;
     match permission {
         Permission::Monitor | Permission::View if claims.scope == Scope::Origin => Ok(()),
         Permission::Monitor | Permission::View => claims.require_scope(Scope::Viewer),
@@ -58,18 +54,21 @@ pub async fn check_access(
         Permission::Operate | Permission::Export => claims.require_scope(Scope::Operator),
         Permission::ServeOrigin => claims.require_scope(Scope::Origin),
     }?;
-    let byte_count = request.body().size_hint().lower();
-    if byte_count > MAX_BODY_BYTES as u64 {
-        let message = format!("the request body has {byte_count} bytes; the limit is {MAX_BODY_BYTES}");
-        return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+    // The client chooses when its body ends, so the checks that count come after it.
+    if !request.method().is_safe() {
+        let body = receive_body(&mut request, claims.id, || check_validity(&context, &claims)).await?;
+        request.extensions_mut().insert(body);
     }
     if consistency != Consistency::Any {
         require_ready(&context)?;
     }
     if consistency == Consistency::Linearizable {
         wait_for_commit(context.proposer.commit_barrier()).await?;
-        // The barrier can have applied a revocation.
-        context.check_revocation(&claims)?;
+        // The barrier can have applied a revocation or a retirement. The commit fails after a later one.
+        let config_revision = Some(context.venue.read_state().get_config().revision);
+        authenticate_token(&context, request.headers())?;
+        let conditions = WriteConditions { token_id: Some(claims.id), config_revision, ..Default::default() };
+        request.extensions_mut().insert(conditions);
     }
     if permission != Permission::Monitor {
         check_restore(&context, &claims)?;
@@ -82,6 +81,32 @@ pub async fn check_access(
         _ => !request.method().is_safe(),
     };
     Ok(if is_audited { run_audited_request(claims, request, next).await } else { next.run(request).await })
+}
+
+/// Uses the committed keys, although the replica may not have restarted with them yet.
+fn authenticate_token(context: &Context, headers: &HeaderMap) -> Result<Claims, HttpError> {
+    let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
+    let result = match config.trust.token_key == context.config.trust.token_key {
+        true => context.verified_tokens.authenticate_request(headers, &context.config),
+        false => authenticate_request(headers, &config),
+    };
+    let claims = result.map_err(|error| convert_token_error(context, error))?;
+    check_validity(context, &claims).map(|()| claims)
+}
+
+fn check_validity(context: &Context, claims: &Claims) -> Result<(), HttpError> {
+    if get_timestamp() >= claims.expires_at {
+        return Err(convert_token_error(context, TokenError::Expired));
+    }
+    Ok(context.check_revocation(claims)?)
+}
+
+fn convert_token_error(context: &Context, error: TokenError) -> HttpError {
+    match error {
+        // The client then tries another replica.
+        TokenError::Expired if context.clock_state.borrow().is_wrong() => create_clock_error(),
+        error => error.into(),
+    }
 }
 
 /// Any token from before a restore can have been revoked since the backup. Origins keep serving accepted requests.

@@ -7,12 +7,15 @@ use axum::extract::State;
 use xorcast_api::{Clip, ClipDetails, ClipUpdate, Forecast, Publication};
 use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_control::{Command, Response};
-use xorcast_proto::{Manifest, Signed};
+use xorcast_proto::{MAX_CLIP_COUNT, Manifest, Signed};
 
+use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
 use crate::context::Context;
+
+type ClipList<T> = Json<BoundedList<T, MAX_CLIP_COUNT>>;
 
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
     query_state(context, |_, state| state.list_clips()).await
@@ -21,7 +24,7 @@ pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
 pub async fn publish_clips(
     State(context): ContextState,
     committer: Committer,
-    Json(publications): Json<Vec<Publication>>,
+    Json(BoundedList(publications)): ClipList<Publication>,
 ) -> JsonResult<Vec<Clip>> {
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
@@ -33,7 +36,7 @@ pub async fn publish_clips(
 pub async fn update_clips(
     State(context): ContextState,
     committer: Committer,
-    Json(updates): Json<Vec<ClipUpdate>>,
+    Json(BoundedList(updates)): ClipList<ClipUpdate>,
 ) -> JsonResult<Vec<Clip>> {
     for ClipUpdate { clip_id, manifest, details, .. } in &updates {
         check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
@@ -42,11 +45,14 @@ pub async fn update_clips(
     commit_versions(context, committer, clip_ids, Command::UpdateClips(updates)).await
 }
 
-pub async fn take_down_clips(committer: Committer, Json(clip_ids): Json<Vec<String>>) -> JsonResult<()> {
+pub async fn take_down_clips(committer: Committer, Json(BoundedList(clip_ids)): ClipList<String>) -> JsonResult<()> {
     committer.commit_command(Command::TakeDown { clip_ids }).await.map(|_| Json(()))
 }
 
-pub async fn set_forecast(committer: Committer, Json(forecast): Json<Vec<Forecast>>) -> JsonResult<()> {
+pub async fn set_forecast(
+    committer: Committer,
+    Json(BoundedList(forecast)): Json<BoundedList<Forecast, MAX_LIST_LENGTH>>,
+) -> JsonResult<()> {
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 

@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
-use xorcast_control::{Command, Response};
+use xorcast_control::{Command, Response, WriteConditions, validate_command};
 use xorcast_net::HttpsEndpoint;
 
 use super::audit::{AuditEntry, describe_command};
+use super::body::ReceivedBody;
 use super::error::HttpError;
 use super::handler::{ContextState, wait_for_commit};
 use crate::context::Context;
@@ -44,7 +45,10 @@ pub async fn advance_base_revision(
 pub struct Committer {
     context: Arc<Context>,
     base_revision: u64,
+    /// A handler adds what it has checked beyond the token and the configuration.
+    pub conditions: WriteConditions,
     pub audit_entry: AuditEntry,
+    _body: ReceivedBody,
 }
 
 impl FromRequestParts<Arc<Context>> for Committer {
@@ -53,23 +57,39 @@ impl FromRequestParts<Arc<Context>> for Committer {
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> Result<Self, Infallible> {
         let ConnectInfo(BaseRevision(revision)) = parts.extensions.get().expect("serve_api adds the connection's info");
         let audit_entry = parts.extensions.get().cloned().expect("check_access audits every write");
-        Ok(Self { context: context.clone(), base_revision: revision.load(Ordering::Relaxed), audit_entry })
+        let body: ReceivedBody = parts.extensions.get().cloned().expect("check_access reads every write's body");
+        let conditions = parts.extensions.get().cloned().expect("a route that commits is linearizable");
+        let conditions = WriteConditions { write_id: body.write_id, ..conditions };
+        Ok(Self {
+            context: context.clone(),
+            base_revision: revision.load(Ordering::Relaxed),
+            conditions,
+            audit_entry,
+            _body: body,
+        })
     }
 }
 
 impl Committer {
+    /// Returns whether an earlier attempt of this request has taken effect.
+    pub fn is_repeated(&self) -> bool {
+        self.conditions.write_id.is_some_and(|write_id| self.context.venue.read_state().has_applied_write(write_id))
+    }
+
     pub async fn commit_command(&self, command: Command) -> Result<Response, HttpError> {
-        self.commit_write(self.create_write(command)).await
+        self.commit_write(self.create_write(command)?).await
     }
 
     /// Commits `command` only while no request is open, and otherwise makes the client wait.
     pub async fn commit_while_idle(&self, command: Command, pauses_admission: bool) -> Result<Response, HttpError> {
-        self.commit_write(Command::WhileIdle { command: Box::new(self.create_write(command)), pauses_admission }).await
+        self.commit_write(Command::WhileIdle { command: Box::new(self.create_write(command)?), pauses_admission }).await
     }
 
-    fn create_write(&self, command: Command) -> Command {
+    fn create_write(&self, command: Command) -> Result<Command, HttpError> {
+        validate_command(&command)?;
         describe_command(&command).into_iter().for_each(|text| self.audit_entry.describe_request(text));
-        Command::ApiWrite { base_revision: self.base_revision, command: Box::new(command) }
+        let (conditions, command) = (Box::new(self.conditions.clone()), Box::new(command));
+        Ok(Command::ApiWrite { base_revision: self.base_revision, conditions, command })
     }
 
     async fn commit_write(&self, command: Command) -> Result<Response, HttpError> {

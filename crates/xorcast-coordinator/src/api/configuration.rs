@@ -15,6 +15,7 @@ use xorcast_net::{
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
+use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
@@ -36,7 +37,7 @@ pub async fn get_config(State(context): ContextState) -> Result<String, HttpErro
 
 /// The new revision must follow the committed one, so that of two concurrent changes only one succeeds.
 /// Returns the revision that the change gets.
-pub async fn set_config(State(context): ContextState, committer: Committer, text: String) -> JsonResult<u64> {
+pub async fn set_config(State(context): ContextState, mut committer: Committer, text: String) -> JsonResult<u64> {
     let (current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
     let (is_successor, phase, min_revision) = {
@@ -46,7 +47,7 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
     if next != *current {
         next.revision = next.revision.max(min_revision);
     }
-    if next == *current {
+    if next == *current || committer.is_repeated() {
         return Ok(Json(next.revision));
     } else if !is_successor {
         return Err(CommandError::StaleConfig { revision: current.revision }.into());
@@ -60,6 +61,7 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
     let changes = current.list_changes(&next).join(", ");
     committer.audit_entry.describe_request(format!("commit revision {}: {changes}", next.revision));
 
+    committer.conditions.phase = Some(phase);
     let survey = fetch_stable_survey(&current).await?;
     let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
@@ -69,6 +71,8 @@ pub async fn set_config(State(context): ContextState, committer: Committer, text
     };
     if next.trust != current.trust {
         needs_idle_cluster |= current.trust.is_rotating() && check_previous_acceptances(&context, &survey)?;
+        let first_unchecked_content = context.venue.read_state().get_next_content();
+        committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
         check_trust(context.clone(), &current, next.clone()).await?;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
@@ -148,7 +152,7 @@ pub async fn list_manifests(
 pub async fn replace_signatures(
     State(context): ContextState,
     committer: Committer,
-    Json(manifests): Json<Vec<(ContentId, Signed<Manifest>)>>,
+    Json(BoundedList(manifests)): Json<BoundedList<(ContentId, Signed<Manifest>), MAX_LIST_LENGTH>>,
 ) -> JsonResult<()> {
     let origin_key = get_committed_config(&context)?.trust.origin_key.without_previous_key();
     for (content, signed) in &manifests {

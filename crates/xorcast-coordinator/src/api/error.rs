@@ -9,6 +9,7 @@ use xorcast_api::ErrorBody;
 use xorcast_control::CommandError;
 use xorcast_net::TokenError;
 
+/// A longer message quotes the request, and loses its middle.
 const MAX_MESSAGE_BYTES: usize = 4096;
 
 pub struct HttpError {
@@ -20,7 +21,13 @@ pub struct HttpError {
 
 impl HttpError {
     pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self { status, message: cause.to_string(), is_waiting: false }
+        let mut message = cause.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let omitted_range = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2)
+                ..message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
+            message.replace_range(omitted_range, " ... ");
+        }
+        Self { status, message, is_waiting: false }
     }
 
     pub fn for_invalid_input(cause: impl ToString) -> Self {
@@ -48,7 +55,10 @@ impl From<CommandError> for HttpError {
     fn from(error: CommandError) -> Self {
         match error {
             CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => Self::new(StatusCode::NOT_FOUND, error),
-            CommandError::StaleConfig { .. } => Self::new(StatusCode::CONFLICT, error),
+            CommandError::StaleConfig { .. }
+            | CommandError::UnexpectedVersion { .. }
+            | CommandError::SupersededWrite
+            | CommandError::MatchIsLive => Self::new(StatusCode::CONFLICT, error),
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
             CommandError::OpenRequests(count) => Self::for_wait(format_args!(
                 "the open requests to finish ({count} now); the phase closed stops new ones"

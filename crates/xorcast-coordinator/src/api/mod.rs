@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod body;
 mod catalog;
 mod committer;
 mod configuration;

@@ -1,6 +1,6 @@
 //! The operator's handlers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -50,19 +50,16 @@ pub async fn list_seats(State(context): ContextState) -> JsonResult<BTreeMap<Str
 }
 
 pub async fn import_seats(State(context): ContextState, committer: Committer, body: Bytes) -> JsonResult<SeatImport> {
-    let cell_count = context.config.venue.cell_count;
+    let cell_count = context.get_committed_config().map_err(HttpError::for_unavailable_service)?.venue.cell_count;
     let parse_task = tokio::task::spawn_blocking(move || parse_seats(&body, cell_count));
     let seats = parse_task.await.map_err(HttpError::for_unavailable_service)?.map_err(HttpError::for_invalid_input)?;
     if seats.is_empty() {
         return Err(HttpError::for_invalid_input("the seat map has no rows below its header"));
     }
+    let mut seat_counts = vec![0; cell_count as usize];
+    HashSet::<_>::from_iter(&seats).into_iter().for_each(|(_, cell)| seat_counts[cell.0 as usize] += 1);
     committer.commit_command(Command::ImportSeats(seats)).await?;
-    query_state(context, move |_, state| {
-        let mut seat_counts = vec![0; cell_count as usize];
-        state.get_seats().values().for_each(|cell| seat_counts[cell.0 as usize] += 1);
-        SeatImport { seat_counts }
-    })
-    .await
+    Ok(Json(SeatImport { seat_counts }))
 }
 
 fn parse_seats(csv_bytes: &[u8], cell_count: u32) -> Result<Vec<(String, CellId)>, CsvError> {

@@ -54,7 +54,11 @@ pub async fn issue_token(
         cell.ok_or_else(|| HttpError::for_invalid_input(format!("seat {seat:?} is not in the seat map")))
     };
     let ticket_cell = seat.map(find_cell).transpose()?;
-    let claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
+    let mut claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
+    // A retry must not leave a second listed token that nobody holds.
+    if let Some(write_id) = committer.conditions.write_id.filter(|_| scope != TokenScope::Phone) {
+        claims.id = (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64;
+    }
     let (token_id, expires_at_unix_s) = (claims.id, to_unix_seconds(claims.expires_at));
     committer.audit_entry.describe_request(format!("issue token {token_id} of {claimed_scope:?} for {lifetime_s} s"));
     if scope != TokenScope::Phone {

@@ -97,7 +97,10 @@ impl Editor {
         let low_rendition = manifests.pop().map(|manifest| LowRendition { manifest, media_type: Default::default() });
         let xorcast_workload::Clip { id: clip_id, forecast_weight, .. } = self.workload.clips[clip].clone();
         let details = ClipDetails { low_rendition, ..ClipDetails::default() };
-        Ok((Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details }, records))
+        Ok((
+            Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details, expected_version: None },
+            records,
+        ))
     }
 
     async fn upload_file(

@@ -1,5 +1,6 @@
 //! `xorcast clip`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use xorcast_editor::{
 use xorcast_proto::validate_weight;
 
 use crate::api_command::{ApiArguments, block_on, format_table};
+
+/// Each conflict means that another editor's commit has succeeded.
+const MAX_COMMIT_ATTEMPTS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -132,12 +136,14 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
 
 async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyhow::Result<()> {
     let clips = match action {
-        Action::Publish { paths, id, weight, options } => publish_files(editor, &paths, id, weight, options).await?,
+        Action::Publish { paths, id, weight, options } => {
+            publish_files(editor, &paths, id, weight, options, BTreeSet::new()).await?
+        }
         Action::List => editor.api.list_clips().await?,
         Action::Replace { clip_id, file, options } => {
             let is_listed = editor.api.list_clips().await?.iter().any(|clip| clip.clip_id == clip_id);
             ensure!(is_listed, "clip {clip_id:?} is not in the catalog; `clip publish` adds new clips");
-            publish_files(editor, &[file], Some(clip_id), None, options).await?
+            publish_files(editor, &[file], Some(clip_id.clone()), None, options, [clip_id].into()).await?
         }
         Action::Update { clip_id, details } => {
             let drafts = select_stored_clips(&editor.api.list_clips().await?, &details.build_selection(clip_id))?;
@@ -147,7 +153,7 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
                     "warning: `clip update` changes no weight or duration; `clip forecast` and `clip segment` do"
                 );
             }
-            commit_drafts(editor, drafts, &[], false).await?
+            commit_drafts(editor, drafts, &[], false, BTreeSet::new()).await?
         }
         Action::Segment { clip_ids, duration } => segment_clips(editor, clip_ids, duration).await?,
         Action::TakeDown { clip_ids } => {
@@ -177,6 +183,7 @@ async fn publish_files(
     clip_id: Option<String>,
     forecast_weight: Option<f64>,
     FileOptions { details, duration, allow_type_change }: FileOptions,
+    stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
     let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
     let NewClips { drafts, skipped_files, other_weights } = select_new_clips(paths, &selection)?;
@@ -188,28 +195,44 @@ async fn publish_files(
             eprintln!("warning: {} has no weight for {:?}, which gets the default", path.display(), draft.clip_id);
         }
     }
-    commit_drafts(editor, drafts, &other_weights, allow_type_change).await
+    commit_drafts(editor, drafts, &other_weights, allow_type_change, stored_ids).await
 }
 
+/// Checks the drafts again if another editor changes one of their clips during the upload. A clip that is in
+/// `stored_ids`, or in the catalog at the first check, is not published again after a takedown.
 async fn commit_drafts(
     editor: &Editor,
     drafts: Vec<Draft>,
-    other_weights: &[Forecast],
+    mut other_weights: &[Forecast],
     allows_type_change: bool,
+    mut stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
-    let batch = editor.check_drafts(drafts, allows_type_change).await?;
-    print_warnings(&batch.warnings);
-    // The cluster rejects an ID that it has never had, before any file is uploaded.
-    if !other_weights.is_empty() {
-        let context = "the CSV file names clips that are not among the files to publish";
-        editor.api.set_forecast(other_weights).await.context(context)?;
-        eprintln!("Set the weights of {} clips that are not among the files.", other_weights.len());
+    let mut attempt_count = 0;
+    loop {
+        attempt_count += 1;
+        let batch = editor.check_drafts(drafts.clone(), allows_type_change).await?;
+        let expected_ids = std::mem::replace(&mut stored_ids, batch.list_stored_ids());
+        let unknown_ids = Vec::from_iter(expected_ids.difference(&stored_ids).cloned());
+        ensure!(unknown_ids.is_empty(), "{}; `clip publish` adds new clips", EditorError::UnknownClips(unknown_ids));
+        print_warnings(&batch.warnings);
+        // The cluster rejects an ID that it has never had, before any file is uploaded.
+        if let weights @ [_, ..] = std::mem::take(&mut other_weights) {
+            let context = "the CSV file names clips that are not among the files to publish";
+            editor.api.set_forecast(weights).await.context(context)?;
+            eprintln!("Set the weights of {} clips that are not among the files.", weights.len());
+        }
+        if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
+            eprintln!("These clips get a new version: {replaced_ids:?}");
+        }
+        let progress = create_progress_bar("Uploading", batch.count_upload_bytes())?;
+        match editor.commit_batch(batch, |size_bytes| progress.inc(size_bytes)).await {
+            Err(error) if error.is_version_conflict() && attempt_count < MAX_COMMIT_ATTEMPTS => {
+                progress.finish_and_clear();
+                eprintln!("Another editor has changed a clip during the upload. Checking the files again.");
+            }
+            result => return Ok(result?),
+        }
     }
-    if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
-        eprintln!("These clips get a new version: {replaced_ids:?}");
-    }
-    let progress = create_progress_bar("Uploading", batch.count_upload_bytes())?;
-    Ok(editor.commit_batch(batch, |size_bytes| progress.inc(size_bytes)).await?)
 }
 
 async fn segment_clips(

@@ -2,10 +2,14 @@
 
 mod delayed_writes;
 mod http_api;
+mod intercepting_proxy;
 mod phone_connections;
 mod recovery;
+mod repeated_writes;
 mod scripted_phone;
 mod slow_transfers;
+mod write_access;
+mod write_limits;
 
 use std::time::Duration;
 

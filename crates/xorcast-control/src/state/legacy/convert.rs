@@ -41,7 +41,9 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         arrivals: transcode_value(arrivals),
         placement_revision: state.placement_changes.revision,
         changed_phones: transcode_value(state.placement_changes.phones),
-        write_revisions: transcode_value(state.write_revisions),
+        // The empty list is the encoding of the empty map `rejected_targets`.
+        write_revisions: transcode_value((state.write_revisions, Vec::<()>::new())),
+        applied_writes: Default::default(),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
         totals: transcode_value(totals),
         origin_health: transcode_value(state.origin_health),

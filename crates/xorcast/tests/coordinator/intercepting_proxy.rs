@@ -1,0 +1,80 @@
+//! A proxy in front of a replica that holds each write until the test has said what happens to it.
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use xorcast_harness::LocalCluster;
+use xorcast_net::{ClusterConfig, HttpsListener, ServerRole, build_https_client, reserve_loopback_address, serve_http};
+
+use crate::TIMEOUT;
+
+pub struct InterceptingProxy {
+    /// The cluster's configuration, with the proxy's address in place of that of replica 0.
+    pub config: ClusterConfig,
+    writes: mpsc::UnboundedReceiver<HeldWrite>,
+    _server: JoinSet<()>,
+}
+
+/// Dropping it gives the client status 503.
+pub struct HeldWrite {
+    request: reqwest::RequestBuilder,
+    response_sender: oneshot::Sender<reqwest::Response>,
+}
+
+impl InterceptingProxy {
+    pub fn start(cluster: &LocalCluster) -> Result<Self> {
+        let (mut config, (write_sender, writes)) = (cluster.setup.config.clone(), mpsc::unbounded_channel());
+        let target = std::mem::replace(&mut config.coordinators[0].api_address, reserve_loopback_address()?);
+        let listener =
+            HttpsListener::new(config.coordinators[0].api_address.listen()?, &cluster.setup.coordinator.tls)?;
+        let cluster_config = cluster.setup.config.clone();
+        let forward_request = async move |request: Request| {
+            let (parts, body) = request.into_parts();
+            // A new connection gives the write the latest base revision, as at another replica.
+            let client = build_https_client(&cluster_config, ServerRole::Coordinator, None).unwrap();
+            let request = client.request(parts.method.clone(), target.format_url(&parts.uri.to_string()));
+            let request = request.headers(parts.headers).body(axum::body::to_bytes(body, usize::MAX).await.unwrap());
+            let (response_sender, response_receiver) = oneshot::channel();
+            let response = if parts.method.is_safe() {
+                request.send().await.ok()
+            } else {
+                _ = write_sender.send(HeldWrite { request, response_sender });
+                response_receiver.await.ok()
+            };
+            match response {
+                Some(response) => (response.status(), response.bytes().await.unwrap()).into_response(),
+                None => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+            }
+        };
+        let server = serve_http(listener, Router::new().fallback(forward_request), drop, std::future::pending());
+        Ok(Self { config, writes, _server: JoinSet::from_iter([server]) })
+    }
+
+    pub async fn receive_write(&mut self) -> Result<HeldWrite> {
+        tokio::time::timeout(TIMEOUT, self.writes.recv()).await?.context("the proxy has stopped")
+    }
+
+    /// Forwards every further write, and never returns.
+    pub async fn forward_writes<T>(&mut self) -> Result<T> {
+        loop {
+            self.receive_write().await?.forward().await?;
+        }
+    }
+}
+
+impl HeldWrite {
+    /// Lets the write take effect, without a response to the client.
+    pub async fn send_to_replica(&self) -> Result<()> {
+        self.request.try_clone().context("the body is a stream")?.send().await?.error_for_status()?;
+        Ok(())
+    }
+
+    pub async fn forward(self) -> Result<()> {
+        _ = self.response_sender.send(self.request.send().await?);
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! A command takes effect once and at one time, whatever other clients write between its requests.
+
+use std::process::Output;
+
+use anyhow::Result;
+use tokio::process::Command;
+use xorcast_api::{ApiClient, Forecast, Phase, TokenRequest, TokenScope};
+use xorcast_harness::LocalCluster;
+use xorcast_net::{ClusterConfig, Scope};
+use xorcast_proto::CellId;
+
+use crate::intercepting_proxy::InterceptingProxy;
+use crate::scripted_phone::create_publication;
+use crate::{CLIP_COUNT, EXECUTABLE, TIMEOUT, start_cluster};
+
+/// Lets the first attempt of `write` take effect, runs `later_write`, and only then makes the client retry.
+async fn lose_first_response<T, U>(
+    proxy: &mut InterceptingProxy,
+    write: impl Future<Output = T>,
+    later_write: impl Future<Output = Result<U, xorcast_api::ApiError>>,
+) -> Result<T> {
+    let intercept_writes = async {
+        let first_attempt = proxy.receive_write().await?;
+        first_attempt.send_to_replica().await?;
+        later_write.await?;
+        drop(first_attempt);
+        proxy.forward_writes().await
+    };
+    tokio::select! {
+        result = write => Ok(result),
+        error = intercept_writes => error,
+    }
+}
+
+#[tokio::test]
+async fn retry_after_a_lost_response_does_not_undo_a_later_write() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (setup, other, proxy) = (&cluster.setup, &cluster.operator.api, &mut InterceptingProxy::start(&cluster)?);
+    let api = ApiClient::for_cluster(&proxy.config, &setup.issue_token(Scope::Operator))?.with_retry_timeout(TIMEOUT);
+    let find_clip =
+        async |clip_id: &str| other.list_clips().await.unwrap().into_iter().find(|clip| clip.clip_id == clip_id);
+
+    let (publications, clip_ids) = ([create_publication(setup, CLIP_COUNT)], [CLIP_COUNT.to_string()]);
+    let clips =
+        lose_first_response(proxy, api.publish_clips(&publications), other.take_down_clips(&clip_ids)).await??;
+    assert_eq!(find_clip(&clip_ids[0]).await, None);
+    assert_eq!((clips[0].version, clips[0].clip_hash), (1, publications[0].manifest.payload.clip_hash));
+
+    let (publications, clip_ids) = ([create_publication(setup, 0)], ["0".to_owned()]);
+    lose_first_response(proxy, api.take_down_clips(&clip_ids), other.publish_clips(&publications)).await??;
+    assert_eq!(find_clip("0").await.unwrap().version, 2);
+    lose_first_response(proxy, api.take_down_clips(&clip_ids), other.list_clips()).await??;
+    assert_eq!(find_clip("0").await, None);
+
+    let [first, later] = [5.0, 7.0].map(|forecast_weight| [Forecast { clip_id: "1".into(), forecast_weight }]);
+    lose_first_response(proxy, api.set_forecast(&first), other.set_forecast(&later)).await??;
+    assert_eq!(find_clip("1").await.unwrap().forecast_weight, 7.0);
+
+    lose_first_response(proxy, api.set_phase(Phase::Live), other.set_phase(Phase::Closed)).await??;
+    lose_first_response(proxy, api.set_peering(false), other.set_peering(true)).await??;
+    let status = other.get_status().await?;
+    assert_eq!((status.phase, status.is_peering_enabled), (Phase::Closed, true));
+
+    let [first, later] = [b"seat,cell\nA,0\n", b"seat,cell\nA,1\n"];
+    let import = lose_first_response(proxy, api.import_seats(first), other.import_seats(later)).await??;
+    assert_eq!((import.seat_counts, other.list_seats().await?["A"]), (vec![1, 0, 0], CellId(1)));
+
+    let request = TokenRequest { scope: TokenScope::Editor, lifetime_s: 600, phone_id: None, seat: None };
+    let issued = lose_first_response(proxy, api.issue_token(&request), other.list_tokens()).await??;
+    assert_eq!(Vec::from_iter(other.list_tokens().await?.iter().map(|token| token.token_id)), [issued.token_id]);
+
+    let [first, later] = [(1, 0), (2, 1)].map(|(revision, radio_count)| {
+        ClusterConfig { revision, radios: setup.config.radios[..radio_count].to_vec(), ..setup.config.clone() }
+            .to_toml()
+    });
+    assert_eq!(lose_first_response(proxy, api.set_config(first), other.set_config(later.clone())).await??, 1);
+    assert_eq!(other.get_config().await?, later);
+    Ok(())
+}
+
+/// Runs `xorcast clip` with a file of `content`, and `concurrent_write` between its upload and its commit.
+async fn run_clip_command(
+    cluster: &LocalCluster,
+    arguments: &[&str],
+    content: &[u8],
+    concurrent_write: impl AsyncFnOnce() -> Result<()>,
+) -> Result<Output> {
+    let (mut proxy, directory) = (InterceptingProxy::start(cluster)?, cluster.get_directory());
+    proxy.config.save(&directory.join("proxy.toml"))?;
+    std::fs::write(directory.join("clip.bin"), content)?;
+    let mut command = Command::new(EXECUTABLE);
+    command.arg("clip").args(arguments).args(["--config", "proxy.toml"]).current_dir(directory);
+    let intercept_writes = async {
+        let commit = proxy.receive_write().await?;
+        concurrent_write().await?;
+        commit.forward().await?;
+        proxy.forward_writes().await
+    };
+    tokio::select! {
+        output = command.output() => Ok(output?),
+        error = intercept_writes => error,
+    }
+}
+
+#[tokio::test]
+async fn replacement_fails_after_a_takedown_and_follows_another_replacement() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (api, no_write) = (&cluster.operator.api, async || Ok(()));
+    let (publish, replace) = (["publish", "clip.bin", "--id", "goal"], ["replace", "goal", "clip.bin"]);
+    let find_clip = async || api.list_clips().await.unwrap().into_iter().find(|clip| clip.clip_id == "goal");
+    for arguments in [&replace[..], &publish] {
+        assert!(run_clip_command(&cluster, &publish, b"first", no_write).await?.status.success());
+        let take_down_clip = async || Ok(api.take_down_clips(&["goal".into()]).await?);
+        let output = run_clip_command(&cluster, arguments, b"second", take_down_clip).await?;
+        assert_eq!(find_clip().await, None);
+        assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("is not in the catalog"));
+    }
+
+    assert!(run_clip_command(&cluster, &publish, b"first", no_write).await?.status.success());
+    let replace_clip = async || run_clip_command(&cluster, &replace, b"second", no_write).await.map(drop);
+    let output = run_clip_command(&cluster, &replace, b"second", replace_clip).await?;
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(find_clip().await.map(|clip| (clip.version, clip.size_bytes)), Some((4, 6)));
+    Ok(())
+}
