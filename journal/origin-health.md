@@ -32,8 +32,7 @@ An origin without the lease and without a majority cannot send, so it does not r
 Checksums at each read find damage only after a request has been accepted. The origin therefore compares each file's inode, size and
 change time with those of its last verification twice a second, and reads every file once at its start. `/readyz` waits for that
 pass. Reports do not: after a restart of the only origin, admission would stay closed for as long as reading the catalog takes.
-The price is that damage done while an origin was down, and damage that leaves the metadata unchanged, can make a request late if
-no other origin has the clip.
+Only files that have changed since their last verification are reported as missing until then ([why](bug-origin-undetected-damage.md)).
 
 ## Measurements
 

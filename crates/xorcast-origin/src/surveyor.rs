@@ -1,11 +1,14 @@
 //! The latest comparison of the store with the catalog.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Notify, watch};
 use xorcast_api::OriginClip;
 use xorcast_proto::ContentId;
+
+/// Covers the interval between two reads, and two replicas that refuse one after 5 s each.
+const MAX_CATALOG_AGE: Duration = Duration::from_secs(20);
 
 /// The answer to a linearizable read.
 #[derive(Clone)]
@@ -51,6 +54,9 @@ impl Surveyor {
     /// Returns why the origin is not ready, unless it holds every clip.
     pub fn check_completeness(&self) -> Result<(), String> {
         let survey = self.get_survey().ok_or("the origin has not read the catalog yet")?;
+        if self.catalog.borrow().as_ref().is_some_and(|catalog| catalog.requested_at.elapsed() > MAX_CATALOG_AGE) {
+            return Err(format!("no majority of the replicas has sent the catalog for {MAX_CATALOG_AGE:?}"));
+        }
         match (&survey.missing[..], survey.unverified.len()) {
             (missing @ [first, ..], _) => Err(format!(
                 "{} of the catalog's files are missing or damaged, first {:?}",

@@ -5,6 +5,7 @@ mod cluster;
 mod delivery;
 mod handover;
 mod health;
+mod known_bugs;
 mod partitions;
 mod publishing;
 mod recovery;

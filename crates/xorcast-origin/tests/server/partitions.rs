@@ -47,3 +47,14 @@ async fn clip_is_deleted_only_after_a_current_catalog_omits_it() {
     wait_until(async || !cluster.get_clip_path(0, &abandoned).exists()).await;
     cluster.assert_pieces_are_served(0, &published, &[0, 50]).await;
 }
+
+#[tokio::test]
+async fn origin_with_a_stale_catalog_is_not_ready_and_still_serves() {
+    let cluster = Cluster::start(1).await;
+    let clip = cluster.upload_clip(1000).await;
+    cluster.state.lock().unwrap().is_partitioned.fill(true);
+    wait_until(async || cluster.get_readiness(0).await.is_err_and(|error| error.contains("sent the catalog"))).await;
+    cluster.assert_pieces_are_served(0, &clip, &[0]).await;
+    cluster.state.lock().unwrap().is_partitioned.fill(false);
+    wait_until(async || cluster.get_readiness(0).await.is_ok()).await;
+}
