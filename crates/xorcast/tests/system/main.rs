@@ -6,6 +6,7 @@ mod dashboard_page;
 mod demand;
 mod editor;
 mod faults;
+mod file_limit;
 mod live_totals;
 mod match_week;
 mod operations;

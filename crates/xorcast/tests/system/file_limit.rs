@@ -1,0 +1,91 @@
+//! Servers whose file limit is far below the number of their clients' connections.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tempfile::TempDir;
+use tokio::time::timeout;
+use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, PhoneOptions};
+use xorcast_net::{Address, Connector, Scope, ServerRole};
+use xorcast_phone::console::ClientEvent;
+use xorcast_proto::{OriginRequest, PhoneId, VenueParameters};
+
+use crate::shell::run_script;
+use crate::{XORCAST, acquire_cluster_permit};
+
+const FILE_LIMIT: usize = 200;
+const CONNECTIONS_PER_PORT: usize = 3 * FILE_LIMIT;
+/// A server that waited for the idle connections' own timeouts would need at least 30 s.
+const TIMEOUT: Duration = Duration::from_secs(25);
+
+async fn start_limited_cluster() -> Result<(LocalCluster, TempDir)> {
+    let directory = tempfile::tempdir()?;
+    let wrapper = format!("#!/bin/sh\nulimit -n {FILE_LIMIT}\nexec {XORCAST} \"$@\"");
+    run_script(directory.path(), &format!("echo '{wrapper}' > xorcast; chmod +x xorcast"));
+    let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+    let options = ClusterOptions::new(directory.path().join("xorcast"), venue);
+    let cluster = LocalCluster::start(ClusterOptions { coordinator_count: 1, origin_count: 1, ..options }).await?;
+    Ok((cluster, directory))
+}
+
+/// Publishes a clip, fills a phone, and has it request a clip that only the origin has.
+async fn check_service(cluster: &LocalCluster) -> Result<()> {
+    let create_clip = |clip_id: &str, byte| ClipContent {
+        clip_id: clip_id.to_owned(),
+        content: vec![byte; 200_000].into(),
+        forecast_weight: 1.0,
+    };
+    cluster.operator.publish_clips([create_clip("preview", 1)]).await?;
+    let mut phone = cluster.start_phone(PhoneOptions::new(PhoneId(1), 0)).await?;
+    phone.wait_for_fill().await?;
+    cluster.operator.start_match().await?;
+    cluster.operator.publish_clips([create_clip("goal", 2)]).await?;
+    let event = phone.request_clip("goal").await?;
+    assert!(matches!(event, ClientEvent::Received(_)), "{event:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn sockets_without_a_token_lock_out_nobody() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, _directory) = start_limited_cluster().await?;
+    let config = &cluster.setup.config;
+    let (replica, origin) = (&config.coordinators[0], &config.origins[0]);
+    let addresses = [
+        &replica.api_address,
+        &replica.phone_address,
+        &replica.peer_address,
+        &origin.http_address,
+        &origin.fetch_address,
+    ];
+    let mut sockets = Vec::new();
+    for index in 0..CONNECTIONS_PER_PORT {
+        for Address { host, port } in addresses {
+            let mut socket = TcpStream::connect((host.as_str(), *port))?;
+            // Every other socket sends the first byte of a TLS record.
+            socket.write_all(&[0x16][..index % 2])?;
+            sockets.push(socket);
+        }
+    }
+    timeout(TIMEOUT, check_service(&cluster)).await?
+}
+
+#[tokio::test]
+async fn idle_fetch_connections_yield_to_an_accepted_request() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, _directory) = start_limited_cluster().await?;
+    let config = &cluster.setup.config;
+    let connector =
+        Connector::for_phone(config, ServerRole::Origin, cluster.setup.issue_token(Scope::Phone(PhoneId(2))))?;
+    let connect_phone = async |_| {
+        let (reader, mut writer) = connector.connect(&config.origins[0].fetch_address, 1024).await?;
+        writer.send(&OriginRequest::Cancel { id: 1 }).await?;
+        anyhow::Ok((reader, writer))
+    };
+    let connections = stream::iter(0..CONNECTIONS_PER_PORT).map(connect_phone).buffer_unordered(FILE_LIMIT / 4);
+    let _connections: Vec<_> = connections.try_collect().await?;
+    timeout(TIMEOUT, check_service(&cluster)).await?
+}
