@@ -18,6 +18,7 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::monitor::Monitor;
 use crate::order_log::OrderLog;
+use crate::origin_tokens::OriginTokens;
 use crate::peer_link::PeerLink;
 use crate::peers::Peers;
 use crate::phone_table::PhoneTable;
@@ -65,6 +66,7 @@ pub struct Context {
     pub config_adopted_at: Mutex<Timestamp>,
     pub replica_survey: watch::Sender<Survey>,
     pub origin_survey: Mutex<Survey>,
+    pub origin_tokens: OriginTokens,
     pub clock_state: watch::Sender<ClockState>,
     pub secrets: CoordinatorSecrets,
     pub control_config: Arc<ControlConfig>,

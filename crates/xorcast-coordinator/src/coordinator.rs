@@ -140,6 +140,7 @@ impl Coordinator {
             monitor: Default::default(),
             replica_survey: watch::Sender::default(),
             origin_survey: Mutex::default(),
+            origin_tokens: Default::default(),
             clock_state: watch::Sender::default(),
             started_at: get_timestamp(),
             config_adopted_at: Mutex::new(get_timestamp()),

@@ -11,7 +11,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Signable, SigningKey, VerifyingKey};
 use xorcast_proto::wire::{decode_message, encode_message};
-use xorcast_proto::{PhoneId, Signed, Timestamp};
+use xorcast_proto::{PhoneId, Signed, Timestamp, VenueParameters};
 
 use crate::{ConfigError, get_timestamp};
 
@@ -20,6 +20,9 @@ const TOKEN_PREFIX: &str = "xc1.";
 
 /// The lifetime of every token with [`Scope::Recovery`], from which its time of issue follows.
 pub const RECOVERY_TOKEN_LIFETIME: Duration = Duration::from_hours(1);
+
+/// Covers the detection of a silent origin, and requests that finish after their deadline.
+const LATE_REQUEST_MARGIN: Duration = Duration::from_secs(30);
 
 /// What a token's holder may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +71,11 @@ impl Claims {
             (scope, _) => scope == required,
         };
         if is_included { Ok(()) } else { Err(TokenError::WrongScope) }
+    }
+
+    /// Returns whether the token stays valid until a request that is accepted now has been served.
+    pub fn outlasts_requests(&self, venue: &VenueParameters) -> bool {
+        self.expires_at > get_timestamp() + venue.get_deadline() + LATE_REQUEST_MARGIN
     }
 
     pub fn is_recovery_since(&self, time: Timestamp) -> bool {

@@ -54,8 +54,9 @@ impl<'a> ConfigChange<'a> {
             config.revision += 1;
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
-            config.revision = self.client.set_config(config.to_toml()).await?;
         }
+        // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
+        config.revision = self.client.set_config(config.to_toml()).await?;
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);

@@ -25,6 +25,7 @@ enum Target {
     Peering,
     Seats,
     Clip(String),
+    Config,
 }
 
 impl WriteRevisions {
@@ -38,6 +39,7 @@ impl WriteRevisions {
             Target::Phase => "the phase".to_owned(),
             Target::Peering => "the peering switch".to_owned(),
             Target::Seats => "the seat map".to_owned(),
+            Target::Config => "the configuration".to_owned(),
             Target::Clip(clip_id) => format!("clip {clip_id:?}"),
         }))
     }
@@ -66,6 +68,7 @@ fn list_targets(command: &Command) -> Vec<Target> {
         Command::SetPhase(_) => vec![Target::Phase],
         Command::SetPeering(_) => vec![Target::Peering],
         Command::ImportSeats(_) => vec![Target::Seats],
+        Command::SetConfig { .. } => vec![Target::Config],
         Command::Publish(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
         Command::UpdateClips(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),
         Command::SetForecast(clips) => clips.iter().map(|clip| Target::Clip(clip.clip_id.clone())).collect(),

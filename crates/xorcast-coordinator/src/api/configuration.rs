@@ -19,6 +19,7 @@ use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
+use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::context::Context;
 use crate::restore::check_manifests;
 
@@ -47,7 +48,12 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
     if next != *current {
         next.revision = next.revision.max(min_revision);
     }
-    if next == *current || committer.is_repeated() {
+    if committer.is_repeated() {
+        return Ok(Json(next.revision));
+    } else if next == *current {
+        // The write changes nothing, but supersedes a delayed change that the operator is undoing.
+        let config = context.venue.read_state().get_config().clone();
+        committer.commit_command(Command::SetConfig { config, needs_allocation: false }).await?;
         return Ok(Json(next.revision));
     } else if !is_successor {
         return Err(CommandError::StaleConfig { revision: current.revision }.into());
@@ -70,6 +76,9 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
         ChangeCondition::Refusal(reason) => return Err(HttpError::new(StatusCode::CONFLICT, reason)),
     };
     if next.trust != current.trust {
+        if current.trust.is_rotating() {
+            require_observed_servers(&context, &survey)?;
+        }
         needs_idle_cluster |= current.trust.is_rotating() && check_previous_acceptances(&context, &survey)?;
         let first_unchecked_content = context.venue.read_state().get_next_content();
         committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
@@ -98,6 +107,20 @@ async fn fetch_stable_survey(config: &ClusterConfig) -> Result<ClusterSurvey, Ht
 
 fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpError> {
     context.get_committed_config().map_err(HttpError::for_unavailable_service)
+}
+
+/// A running server that has not answered can have the keys that a change drops.
+fn require_observed_servers(context: &Context, survey: &ClusterSurvey) -> Result<(), HttpError> {
+    if let Some(&index) = list_unobserved_origins(&context.venue.read_state(), survey).first() {
+        return Err(create_unobserved_error(index));
+    }
+    let peers = context.replica_view.borrow().reachable_peers.clone();
+    match peers.into_iter().find(|peer| survey.replicas.0[usize::from(peer.0)].is_err()) {
+        Some(peer) => {
+            Err(HttpError::for_unavailable_service(format!("replica {peer} is running, but its API does not answer")))
+        }
+        None => Ok(()),
+    }
 }
 
 /// A replica can have signed with the previous key until its last start, so the requests from before that must end

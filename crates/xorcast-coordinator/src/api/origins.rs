@@ -1,11 +1,13 @@
 //! The handlers that track which clips the origins hold, and the problems that follow from it.
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use xorcast_api::{OriginClip, OriginReport, Problem};
 use xorcast_control::{ReplicaInput, VenueState};
+use xorcast_net::{Claims, ClusterSurvey};
 use xorcast_proto::ContentId;
 
+use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
 
 const MAX_NAMED_CLIPS: usize = 5;
@@ -15,9 +17,28 @@ pub async fn list_origin_clips(State(context): ContextState) -> JsonResult<Vec<O
 }
 
 /// Returns the next content ID, from whose change an origin learns of a publication.
-pub async fn record_origin_report(State(context): ContextState, Json(report): Json<OriginReport>) -> Json<ContentId> {
-    context.replica_mailbox.send_internal(ReplicaInput::OriginReport(report));
+pub async fn record_origin_report(
+    State(context): ContextState,
+    Extension(claims): Extension<Claims>,
+    Json(report): Json<OriginReport>,
+) -> Json<ContentId> {
+    context.origin_tokens.record_report(report.origin_index.into(), claims);
+    // An origin that counts as down gets no new requests, and still serves the accepted ones.
+    if claims.outlasts_requests(&context.config.venue) {
+        context.replica_mailbox.send_internal(ReplicaInput::OriginReport(report));
+    }
     Json(context.venue.read_state().get_next_content())
+}
+
+/// Lists the origins that are alive, but have not answered this replica in `survey`.
+pub fn list_unobserved_origins(state: &VenueState, survey: &ClusterSurvey) -> Vec<usize> {
+    let origins = state.get_origin_health().iter().zip(&survey.origins.0).enumerate();
+    origins.filter(|(_, (health, sample))| health.is_alive && sample.is_err()).map(|(index, _)| index).collect()
+}
+
+/// The client then tries another replica.
+pub fn create_unobserved_error(origin_index: usize) -> HttpError {
+    HttpError::for_unavailable_service(format!("origin {origin_index} is running, but this replica cannot reach it"))
 }
 
 /// Returns the most severe first.

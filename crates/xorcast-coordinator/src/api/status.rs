@@ -12,6 +12,7 @@ use super::access::require_ready;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
 use crate::context::Context;
+use crate::origin_tokens::list_token_problems;
 use crate::problems::{describe_version, list_origin_versions, list_server_problems};
 
 pub async fn check_readiness(State(context): ContextState) -> Result<&'static str, HttpError> {
@@ -37,6 +38,7 @@ pub fn build_status(context: &Context) -> Status {
     let connected_phone_count = context.phones.count_phones();
     let planned_request_count = context.monitor.count_planned_requests();
     let mut problems = list_server_problems(context);
+    problems.extend(list_token_problems(context));
     let server_version = describe_version(&context.build_node_report());
     let state = context.venue.read_state();
     if view.is_ready {

@@ -14,6 +14,8 @@ use xorcast_proto::Timestamp;
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey};
+use super::origins::{create_unobserved_error, list_unobserved_origins};
+use crate::origin_tokens::TOKEN_REMEDY;
 
 const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
 
@@ -84,15 +86,20 @@ pub async fn revoke_token(
 ) -> JsonResult<Revocation> {
     // An origin without a valid token cannot serve the requests that have been accepted.
     let survey = fetch_survey(&context.get_latest_config()).await?;
-    let origin_tokens = survey.list_running_servers().filter_map(|(server, report)| Some((server, report.token_id?)));
-    if let Some((origin, _)) = origin_tokens.clone().find(|&(_, origin_token_id)| origin_token_id == token_id) {
-        let reason = format!(
-            "cannot revoke token {token_id} while {origin} uses it; put a token from `xorcast token issue origin` \
-             into secrets/origin.toml, and restart the origins one at a time"
-        );
+    let mut origin_tokens = Vec::from_iter(
+        survey.origins.list_samples().filter_map(|(index, sample)| Some((index, sample.report.token_id?))),
+    );
+    let unobserved_origins = list_unobserved_origins(&context.venue.read_state(), &survey);
+    for index in unobserved_origins {
+        let token_id =
+            context.origin_tokens.get_recent_token_id(index).ok_or_else(|| create_unobserved_error(index))?;
+        origin_tokens.push((index, token_id));
+    }
+    if let Some((index, _)) = origin_tokens.iter().find(|&&(_, origin_token_id)| origin_token_id == token_id) {
+        let reason = format!("cannot revoke token {token_id} while origin {index} uses it; put {TOKEN_REMEDY}");
         return Err(HttpError::new(StatusCode::CONFLICT, reason));
     }
-    let kept_token_ids = origin_tokens.map(|(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
+    let kept_token_ids = origin_tokens.iter().map(|&(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
     let Response::Revoked(revocation) =
         committer.commit_command(Command::RevokeToken { token_id, kept_token_ids }).await?
     else {

@@ -24,16 +24,18 @@ const LINGER_DURATION: Duration = Duration::from_secs(1);
 impl super::Driver {
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
     pub(super) async fn run_replica_link(self: Arc<Self>, replica: ReplicaIndex) {
-        let is_needed =
-            |&cell: &CellId| self.get_credentials().cluster.list_phone_replicas(cell).any(|listed| listed == replica);
         let get_address =
             |credentials: &Credentials| credentials.cluster.coordinators[usize::from(replica.0)].phone_address.clone();
-        let (mut cell, mut updates) = (self.cell.subscribe(), self.credentials.subscribe());
-        while cell.wait_for(is_needed).await.is_ok() {
+        let mut updates = self.credentials.subscribe();
+        loop {
+            self.wait_for_link_need(replica, true).await;
             let wait_until_unneeded = async {
-                while cell.wait_for(|cell| !is_needed(cell)).await.is_ok()
-                    && tokio::time::timeout(LINGER_DURATION, cell.wait_for(is_needed)).await.is_ok()
-                {}
+                loop {
+                    self.wait_for_link_need(replica, false).await;
+                    if tokio::time::timeout(LINGER_DURATION, self.wait_for_link_need(replica, true)).await.is_err() {
+                        break;
+                    }
+                }
             };
             let (mut network_changes, address) =
                 (self.network_changes.subscribe(), get_address(&self.get_credentials()));
@@ -43,6 +45,21 @@ impl super::Driver {
                 _ = network_changes.changed() => self.set_replica_sender(replica, None),
                 () = self.maintain_replica_connection(replica, &address) => {}
                 () = wait_until_unneeded => self.set_replica_sender(replica, None),
+            }
+        }
+    }
+
+    /// Waits until the phone's cell and `replicas_per_phone` call for a connection to `replica`, or for none.
+    async fn wait_for_link_need(&self, replica: ReplicaIndex, is_needed: bool) {
+        let (mut cells, mut updates) = (self.cell.subscribe(), self.credentials.subscribe());
+        loop {
+            let cell: CellId = *cells.borrow_and_update();
+            if self.get_credentials().cluster.list_phone_replicas(cell).any(|listed| listed == replica) == is_needed {
+                return;
+            }
+            tokio::select! {
+                _ = cells.changed() => {}
+                _ = updates.changed() => {}
             }
         }
     }

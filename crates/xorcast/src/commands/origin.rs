@@ -39,6 +39,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let secrets = OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?;
     server.run(config, move |config, stop_signal| {
         secrets.check_keys(&config)?;
+        anyhow::ensure!(
+            secrets.token.read_unverified_claims()?.outlasts_requests(&config.venue),
+            "the origins' token has expired, or is about to; put one from `xorcast token issue origin` into their secrets"
+        );
         tokio::runtime::Runtime::new()?.block_on(async {
             let origin = OriginServer::start(OriginOptions {
                 secrets: secrets.clone(),

@@ -6,10 +6,15 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use clap::ValueEnum;
 use xorcast_api::{IssuedToken, Revocation, StaffToken, TokenRequest, TokenScope};
-use xorcast_net::{Claims, ClusterConfig, CoordinatorSecrets, RECOVERY_TOKEN_LIFETIME, Scope, SecretFile, Token};
+use xorcast_net::{
+    Claims, ClusterConfig, CoordinatorSecrets, INITIAL_TOKEN_LIFETIME, RECOVERY_TOKEN_LIFETIME, Scope, SecretFile,
+    Token,
+};
 use xorcast_proto::PhoneId;
 
 use crate::api_command::{ApiArguments, format_table};
+
+const DEFAULT_LIFETIME: Duration = Duration::from_hours(30 * 24);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,9 +30,9 @@ enum Action {
     Issue {
         #[arg(ignore_case = true)]
         scope: TokenScope,
-        /// The time until the token expires, such as `12h` or `30d`.
-        #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
-        lifetime: Duration,
+        /// The time until the token expires, such as `12h` or `30d` [default: 30 days, and 10 years for an origin].
+        #[arg(long, value_parser = humantime::parse_duration)]
+        lifetime: Option<Duration>,
         /// The phone for which the token acts.
         #[arg(long, required_if_eq("scope", "phone"))]
         phone_id: Option<u64>,
@@ -59,6 +64,11 @@ enum Action {
 pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
     match action {
         Action::Issue { scope, lifetime, phone_id, seat } => {
+            let lifetime = lifetime.unwrap_or(if scope == TokenScope::Origin {
+                10 * INITIAL_TOKEN_LIFETIME
+            } else {
+                DEFAULT_LIFETIME
+            });
             let request = TokenRequest { scope, lifetime_s: lifetime.as_secs(), phone_id: phone_id.map(PhoneId), seat };
             api.print_result(&api.call_api(async |client| client.issue_token(&request).await)?, |issued| {
                 eprintln!("{}", describe_token(issued));

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tokio::process::Command;
 use xorcast_api::{ApiClient, Forecast, Phase, TokenRequest, TokenScope};
 use xorcast_harness::LocalCluster;
-use xorcast_net::{ClusterConfig, Scope};
+use xorcast_net::{ClusterConfig, Scope, ServerRole, build_https_client};
 use xorcast_proto::CellId;
 
 use crate::intercepting_proxy::InterceptingProxy;
@@ -121,5 +121,25 @@ async fn replacement_fails_after_a_takedown_and_follows_another_replacement() ->
     let output = run_clip_command(&cluster, &replace, b"second", replace_clip).await?;
     assert!(output.status.success(), "{output:?}");
     assert_eq!(find_clip().await.map(|clip| (clip.version, clip.size_bytes)), Some((4, 6)));
+    Ok(())
+}
+
+/// To a replica, a write on a connection that was open before the command is one that has been delayed.
+#[tokio::test]
+async fn delayed_configuration_does_not_override_a_command_that_keeps_the_settings() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Operator));
+    let client = build_https_client(config, ServerRole::Coordinator, Some(&token))?;
+    let address = &config.coordinators[0].api_address;
+    client.get(address.format_url("/healthz")).send().await?.text().await?;
+
+    let setting = format!("bus_loss={}", config.venue.bus_loss);
+    let mut command = Command::new(EXECUTABLE);
+    let output = command.args(["config", "set", &setting, "--config"]).arg(cluster.get_config_path()).output().await?;
+    assert!(output.status.success(), "{output:?}");
+    let delayed = ClusterConfig { revision: 1, radios: Vec::new(), ..config.clone() };
+    assert_eq!(client.put(address.format_url("/v1/config")).body(delayed.to_toml()).send().await?.status(), 503);
+    assert_eq!(cluster.operator.api.get_config().await?, config.to_toml());
+    assert_eq!(cluster.operator.api.set_config(delayed.to_toml()).await?, 1);
     Ok(())
 }

@@ -86,3 +86,22 @@ async fn timeout_of_a_phase_change_says_that_the_match_is_closed() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn running_phone_follows_each_change_of_replicas_per_phone() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        start_phone --no-radio --quota-bytes 0
+        wait_for_connections() { wait_until "grep connectivity phone.events | tail -1 | grep 'replica_count.:$1'"; }
+        wait_for_connections 3
+        sed -i '1i replicas_per_phone = 2' cluster.toml; xorcast config apply
+        wait_for_connections 2
+        sed -i '/^replicas_per_phone/d' cluster.toml; xorcast config apply
+        wait_for_connections 3
+        xorcast phase live
+        watch_clip goal --retry 20
+        "#,
+    )
+    .await;
+}

@@ -57,3 +57,58 @@ async fn rotation_whose_secrets_are_lost_starts_again() {
     )
     .await;
 }
+
+/// In the replicas' files, origin 0 has an address at which nothing listens. Its reports still reach them.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn origin_that_replicas_cannot_reach_keeps_its_token() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast token issue operator > former.token
+        xorcast token issue origin --token-file former.token > origin.token
+        stop_process ${pids[origin-0]}
+        sed -i "s/^token = .*/token = \"$(cat origin.token)\"/" hosts/origin-0/secrets/origin.toml
+        sed -i "s/${origin_urls[0]#https://}/127.0.0.2:${origin_urls[0]##*:}/" hosts/origin-0/cluster.toml
+        wait_for_status 'Origins: +1 of 2'
+        start_server origin-0
+        wait_for_status 'Origins: +2 of 2'
+
+        expect_error 'while origin 0 uses it' xorcast token revoke --file origin.token
+        xorcast token revoke --file former.token | grep -A2 '^Still valid' | grep origin
+        xorcast status --token-file origin.token
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn origin_gets_no_request_that_would_outlast_its_token() {
+    run_cluster_script(
+        r#"
+        sed -i 's/^deadline_s = .*/deadline_s = 10.0/' cluster.toml
+        start_cluster
+        xorcast phase live
+        start_phone --no-radio --quota-bytes 0
+        stop_process ${origin_pids[0]}; stop_process ${origin_pids[1]}
+        set_token() { sed -i "s/^token = .*/token = \"$(xorcast token issue origin "$@")\"/" secrets/origin.toml; }
+
+        set_token --lifetime 30s
+        expect_error "the origins' token has expired, or is about to" timeout 20 xorcast origin --index 0
+        set_token --lifetime 1d; start_origin 0
+        wait_for_status 'Problem: The token of origin 0 expires in 24.0 hours'
+        watch_clip goal --retry 20
+        publish_clip save
+
+        stop_process ${origin_pids[0]}; set_token --lifetime 50s; start_origin 0
+        wait_for_status 'Problem: The token of origin 0 expires in .* s, so it gets no new requests'
+        wait_for_status 'Origins: +0 of 2'
+        watch_clip save 2>&1 | grep 'error: 503'
+
+        stop_process ${origin_pids[0]}; set_token; start_origin 0
+        watch_clip save --retry 20
+        wait_until '! xorcast status | grep "The token"'
+        "#,
+    )
+    .await;
+}
