@@ -16,3 +16,6 @@ proposal would replace a newer load, and the other cells' future loads would sti
 **Cost.** One new command in format version 4, and a scan of the loads and open requests four times a second on the leader.
 
 **Tests.** `clock_steps` in xorcast-control. Both tests failed before the fix.
+
+The same tester found a second trigger: while one replica is down, another's wrong clock can win the tie with the third, and commit future
+loads. The same correction repairs the ledger. Both of the tester's scripts now have no late request (0 of 58 and 0 of 60).
