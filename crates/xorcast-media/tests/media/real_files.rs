@@ -29,7 +29,7 @@ const LAYOUTS: [(&str, &str); 11] = [
 ];
 
 /// Returns the standard output. The program must print no error.
-fn run_program(program: &str, directory: &Path, options: &str) -> String {
+pub(super) fn run_program(program: &str, directory: &Path, options: &str) -> String {
     let mut command = Command::new(program);
     let output =
         command.args(["-v", "error"]).args(options.split_whitespace()).current_dir(directory).output().unwrap();
@@ -134,9 +134,8 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
         let media = probe_bytes(&bytes).unwrap();
         assert_eq!((media.media_type, media.has_slow_start), (expected_type, false), "{name}");
         assert!((media.playback.unwrap().duration.as_secs_f64() - 20.0).abs() < 0.15, "{name}");
-        // A recording is valid wherever it ends.
-        let is_recording = expected_type == MediaType::MpegTs || name == "recording.mkv";
-        assert_eq!(probe_bytes(&bytes[..bytes.len() * 9 / 10]).is_ok(), is_recording, "{name}");
+        // A Matroska recording is valid wherever it ends. The odd length is within a transport stream's packet.
+        assert_eq!(probe_bytes(&bytes[..(bytes.len() * 9 / 10) | 1]).is_ok(), name == "recording.mkv", "{name}");
         let manifest = build_manifest(&bytes);
         assert_samples_are_in_time(&manifest, &list_packets(directory, name));
         // ffmpeg analyzes 5 s of a transport stream.
@@ -145,7 +144,8 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
 
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..300 {
-            let mut damaged = bytes[..20_000].to_vec();
+            // It is a whole number of packets of 188 and of 192 bytes.
+            let mut damaged = bytes[..27_072].to_vec();
             (0..20).for_each(|_| damaged[random.usize(..2000)] = random.u8(..));
             if probe_bytes(&damaged).is_ok() {
                 build_manifest(&damaged);
