@@ -58,8 +58,7 @@ impl CheckedClip {
             poster: poster.transpose()?,
             low_rendition: None,
         };
-        let is_unchanged =
-            original.as_ref().zip(current.as_ref()).map_or(Ok(false), |(file, clip)| file.is_stored_as(clip))?;
+        let is_unchanged = original.as_ref().zip(current.as_ref()).is_some_and(|(file, clip)| file.is_stored_as(clip));
         let (clip_id, forecast_weight, warnings) = (draft.clip_id.clone(), draft.forecast_weight, loader.warnings);
         Ok(Self { clip_id, current, original, is_unchanged, low_rendition, forecast_weight, details, warnings })
     }
@@ -101,9 +100,9 @@ impl Loader {
         }
         let mut file = MediaFile::probe(path, self.geometry, self.duration)?;
         // A stored file keeps its hash, and so its version.
-        let may_change = file.has_index_edits() && !stored.map_or(Ok(false), |clip| file.is_stored_as(clip))?;
+        let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();
-        if may_change && file.add_index(self.geometry) {
+        if may_change && file.add_index(self.geometry)? {
             self.warnings.push(format!("{name} gets an index of its fragments, to start early; that changes its hash"));
         }
         if file.has_slow_start {

@@ -72,6 +72,8 @@ pub enum DraftError {
     LowRenditionType { path: PathBuf, original: MediaType, low: MediaType },
     #[error("its low rendition {} lasts {low_s:.1} s, but the original lasts {original_s:.1} s", path.display())]
     LowRenditionDuration { path: PathBuf, original_s: f64, low_s: f64 },
+    #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
+    Changed(PathBuf),
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

@@ -15,6 +15,7 @@ mod listing;
 mod media_file;
 mod poster;
 mod selection;
+mod source_file;
 mod table;
 mod take_down;
 

@@ -1,7 +1,7 @@
 //! A file whose size and format have been checked.
 
 use std::fs::File;
-use std::io::{BufWriter, Read, Write};
+use std::io::{BufWriter, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use xorcast_proto::{
 use crate::DraftError;
 use crate::content::Concatenation;
 use crate::hls::{PlaylistFile, build_archive};
+use crate::source_file::SourceFile;
 
 /// An index changes the file's hash, so it is added only if it divides the first segment by this much.
 const MIN_INDEX_GAIN: u32 = 2;
@@ -37,6 +38,10 @@ pub(crate) struct MediaFile {
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
+    /// The files that the clip's bytes come from, as they were before the checks.
+    sources: Vec<SourceFile>,
+    /// The hash of the bytes that have been checked.
+    clip_hash: Hash,
     /// The clip's bytes, unless they are those of `path`.
     content: Option<Concatenation>,
     /// The edits that would add an index to a fragmented MP4 file.
@@ -51,8 +56,9 @@ impl MediaFile {
         default_duration: Option<Duration>,
     ) -> Result<Self, DraftError> {
         let wrap_error = |cause: MediaError| DraftError::Media { path: path.to_owned(), cause };
-        let mut file = File::open(path).map_err(|error| wrap_error(error.into()))?;
-        let size_bytes = file.metadata().map_err(|error| wrap_error(error.into()))?.len();
+        let source = SourceFile::record_state(path).map_err(|error| wrap_error(error.into()))?;
+        let (mut file, size_bytes) =
+            (File::open(path).map_err(|error| wrap_error(error.into()))?, source.count_bytes());
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
         let named_type = MediaType::from_path(path);
         let Media { media_type, playback, has_slow_start, index_edits } =
@@ -61,8 +67,11 @@ impl MediaFile {
         let playback = playback
             .or_else(|| Some(Playback::at_constant_rate(geometry, size_bytes, default_duration.filter(|_| is_timed)?)));
         let duration = playback.as_ref().map(|playback| playback.duration);
+        let sources = vec![source];
         Ok(Self {
             path: path.to_owned(),
+            clip_hash: hash_content(path, &mut file, &sources)?,
+            sources,
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
             has_slow_start,
@@ -73,7 +82,7 @@ impl MediaFile {
 
     /// Returns the clip of one `variant` of the playlist at `path`.
     pub(crate) fn archive_variant(path: &Path, variant: &PlaylistFile, geometry: Geometry) -> Result<Self, DraftError> {
-        let archive = build_archive(path, variant)?;
+        let mut archive = build_archive(path, variant)?;
         let (size_bytes, media_type) = (archive.content.count_bytes(), MediaType::HlsPlaylist);
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
         let playback = archive.build_playback(geometry);
@@ -82,6 +91,8 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type: media_type, duration: Some(playback.duration) },
             playback: Some(playback),
             has_slow_start: false,
+            clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
+            sources: archive.sources,
             content: Some(archive.content),
             index_edits: None,
         })
@@ -92,8 +103,8 @@ impl MediaFile {
     }
 
     /// Adds an index to a fragmented MP4 file whose start needs one. Returns whether it has.
-    pub(crate) fn add_index(&mut self, geometry: Geometry) -> bool {
-        let Some(edits) = self.index_edits.take() else { return false };
+    pub(crate) fn add_index(&mut self, geometry: Geometry) -> Result<bool, DraftError> {
+        let Some(edits) = self.index_edits.take() else { return Ok(false) };
         let mut content = Concatenation::edit_file(&self.path, self.summary.size_bytes, edits);
         let size_bytes = content.count_bytes();
         let indexed =
@@ -103,25 +114,29 @@ impl MediaFile {
             let counts = count_first_pieces(&indexed.playback).zip(count_first_pieces(&self.playback));
             counts.is_some_and(|(indexed_count, count)| indexed_count * MIN_INDEX_GAIN <= count)
         };
-        let Some(indexed) = indexed.filter(is_faster) else { return false };
+        let Some(indexed) = indexed.filter(is_faster) else { return Ok(false) };
+        self.clip_hash = hash_content(&self.path, &mut content, &self.sources)?;
         (self.playback, self.has_slow_start) = (indexed.playback, indexed.has_slow_start);
         (self.summary.size_bytes, self.content) = (size_bytes, Some(content));
-        true
+        Ok(true)
     }
 
-    pub(crate) fn is_stored_as(&self, clip: &Clip) -> Result<bool, DraftError> {
-        let compute_hash = || -> std::io::Result<Hash> {
-            let reader: Box<dyn Read> = match &self.content {
-                Some(content) => Box::new(content.clone_from_start()),
-                None => Box::new(File::open(&self.path)?),
-            };
-            Ok(blake3::Hasher::new().update_reader(reader)?.finalize().into())
-        };
-        let wrap_error = |error: std::io::Error| DraftError::Media { path: self.path.clone(), cause: error.into() };
-        Ok(self.summary.size_bytes == clip.size_bytes && compute_hash().map_err(wrap_error)? == clip.clip_hash)
+    pub(crate) fn is_stored_as(&self, clip: &Clip) -> bool {
+        self.clip_hash == clip.clip_hash
     }
 
+    /// Fails unless the origins have stored exactly the bytes that were checked.
     pub(crate) async fn upload_content(&self, publisher: &Publisher) -> Result<Signed<Manifest>, DraftError> {
+        check_unchanged(&self.sources)?;
+        let result = self.send_content(publisher).await;
+        // A change is also the cause of any error of the transfer.
+        check_unchanged(&self.sources)?;
+        Some(result?)
+            .filter(|manifest| manifest.payload.clip_hash == self.clip_hash)
+            .ok_or_else(|| DraftError::Changed(self.path.clone()))
+    }
+
+    async fn send_content(&self, publisher: &Publisher) -> Result<Signed<Manifest>, DraftError> {
         let write_content = |mut content: Concatenation| {
             let file = NamedTempFile::new()?;
             let mut writer = BufWriter::with_capacity(COPY_BUFFER_BYTES, file.as_file());
@@ -167,6 +182,18 @@ impl MediaFile {
             _ => Ok(()),
         }
     }
+}
+
+fn check_unchanged(sources: &[SourceFile]) -> Result<(), DraftError> {
+    let changed = sources.iter().find(|source| source.has_changed());
+    changed.map_or(Ok(()), |source| Err(DraftError::Changed(source.path.clone())))
+}
+
+/// Returns the hash of `content`, the clip at `path`, if `sources` have not changed since before its checks.
+fn hash_content(path: &Path, content: &mut (impl Read + Seek), sources: &[SourceFile]) -> Result<Hash, DraftError> {
+    let hash = content.rewind().and_then(|()| Ok(blake3::Hasher::new().update_reader(content)?.finalize().into()));
+    check_unchanged(sources)?;
+    hash.map_err(|error| DraftError::Media { path: path.to_owned(), cause: error.into() })
 }
 
 impl FileSummary {

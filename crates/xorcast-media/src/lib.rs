@@ -4,6 +4,7 @@
 mod matroska;
 mod mp4;
 mod read_order;
+mod segment;
 mod signature;
 mod transport_stream;
 
@@ -13,9 +14,12 @@ use std::time::Duration;
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
+pub use segment::{SegmentRole, check_segment};
 use signature::Signature;
 use xorcast_proto::{Geometry, MediaType, Playback};
 
+/// A tool that writes whole blocks appends fewer zero bytes than this. More are the rest of an unfinished copy.
+const MAX_PADDING_BYTES: u64 = 8 << 10;
 /// A longer duration comes from a damaged file.
 pub const MAX_DURATION: Duration = Duration::from_hours(1000);
 
@@ -44,6 +48,13 @@ pub enum MediaError {
     Mp4(#[from] Mp4Error),
     #[error("the Matroska or WebM file is truncated or damaged: {0}")]
     Matroska(#[from] MatroskaError),
+    #[error(
+        "the MPEG-TS file is truncated or damaged: its {size_bytes} bytes do not end with a whole packet; \
+        `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
+    )]
+    TransportStream { size_bytes: u64 },
+    #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
+    UnknownSegment,
 }
 
 /// Identifies `file` by its leading bytes. `named_type` is what its extension suggests; it only confirms the signatures
@@ -60,7 +71,10 @@ pub fn probe_media(
                 MediaType::Matroska | MediaType::WebM => {
                     matroska::read_playback(file, size_bytes, media_type, geometry)?
                 }
-                MediaType::MpegTs => transport_stream::read_playback(file, size_bytes, geometry)?,
+                MediaType::MpegTs => {
+                    transport_stream::check_last_packet(file, size_bytes)?;
+                    transport_stream::read_playback(file, size_bytes, geometry)?
+                }
                 _ => None,
             };
             Ok(Media { playback, ..media_type.into() })

@@ -8,7 +8,7 @@ use mpeg2ts_reader::packet::Packet;
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
 use xorcast_proto::{Geometry, Playback};
 
-use crate::{MAX_DURATION, ReadOrder};
+use crate::{MAX_DURATION, MAX_PADDING_BYTES, MediaError, ReadOrder, read_range};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
 const DURATION_PROBE_BYTES: u64 = 250_000;
@@ -19,6 +19,7 @@ const ANALYSIS_BYTES: u64 = 5_500_000;
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
+const M2TS_PACKET_BYTES: usize = Packet::SIZE + 4;
 const PES_START_CODE: [u8; 3] = [0, 0, 1];
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -42,6 +43,23 @@ impl Timeline {
         self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
         self.last_timestamp = timestamp;
     }
+}
+
+/// Checks that the file ends with a whole packet, apart from padding.
+pub(crate) fn check_last_packet(file: &mut (impl Read + Seek), size_bytes: u64) -> Result<(), MediaError> {
+    const CHECKED_PACKET_COUNT: usize = 4;
+    let tail_bytes = MAX_PADDING_BYTES + (CHECKED_PACKET_COUNT * M2TS_PACKET_BYTES) as u64;
+    let tail = read_range(file, size_bytes.saturating_sub(tail_bytes)..size_bytes)?;
+    let is_packet_end = |end: usize| {
+        [Packet::SIZE, M2TS_PACKET_BYTES].into_iter().any(|stride| {
+            let mut sync_bytes =
+                tail[..end].iter().rev().skip(Packet::SIZE - 1).step_by(stride).take(CHECKED_PACKET_COUNT);
+            end >= Packet::SIZE && sync_bytes.all(|&byte| Packet::is_sync_byte(byte))
+        })
+    };
+    let data_end = tail.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1);
+    let is_complete = (data_end..=tail.len()).any(is_packet_end);
+    if is_complete { Ok(()) } else { Err(MediaError::TransportStream { size_bytes }) }
 }
 
 /// Returns `None` for a file without two timestamps.

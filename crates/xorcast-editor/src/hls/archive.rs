@@ -6,13 +6,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use m3u8_rs::{MediaPlaylist, Playlist};
-use xorcast_media::{MAX_DURATION, ReadOrder, identify_media};
+use xorcast_media::{MAX_DURATION, ReadOrder, SegmentRole, identify_media};
 use xorcast_proto::hls_archive::{ArchivedFile, ENTRY_NAME, encode_header};
 use xorcast_proto::{Geometry, MediaType, Playback};
 
-use super::playlist::{HlsError, PlaylistFile, has_scheme, resolve_uri};
+use super::integrity::{check_ciphertext, check_container};
+use super::media_playlist::{Encryption, MediaPlaylist, Resource};
+use super::playlist::{HlsError, Playlist, PlaylistFile, resolve_uri};
 use crate::content::{Concatenation, Part};
+use crate::source_file::SourceFile;
 
 /// A player needs a whole HLS segment this long before it plays the segment's first frame.
 const READ_AHEAD: Duration = Duration::from_millis(500);
@@ -21,6 +23,7 @@ const INITIAL_SEGMENT_COUNT: usize = 2;
 
 pub(crate) struct Archive {
     pub(crate) content: Concatenation,
+    pub(crate) sources: Vec<SourceFile>,
     duration: Duration,
     /// Each range of `content` that a player reads, and when.
     reads: Vec<(Range<u64>, Duration)>,
@@ -28,6 +31,7 @@ pub(crate) struct Archive {
 
 struct Member {
     file: ArchivedFile,
+    source: SourceFile,
     part: Part,
     reads: Vec<(Range<u64>, Duration)>,
 }
@@ -45,10 +49,16 @@ pub(crate) fn build_archive(path: &Path, variant: &PlaylistFile) -> Result<Archi
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let mut builder = Builder { entry_path: path, members: vec![], indexes: BTreeMap::new(), duration: Duration::ZERO };
     builder.add_playlist(&name, variant)?;
-    if let Playlist::MasterPlaylist(_) = variant.playlist {
-        for uri in variant.list_uris() {
+    if let Playlist::Master(master) = &variant.playlist {
+        for uri in &master.playlist_uris {
             let name = resolve_uri(&name, uri)?;
             builder.add_playlist(&name, &PlaylistFile::read(&path.with_file_name(&name))?)?;
+        }
+        // A player can do without these files, so they need not exist.
+        for name in master.session_uris.iter().filter_map(|uri| resolve_uri(&name, uri).ok()) {
+            if !builder.indexes.contains_key(&name) && path.with_file_name(&name).is_file() {
+                builder.record_read(&name, None, Duration::ZERO)?;
+            }
         }
     }
     let Builder { mut members, duration, indexes, .. } = builder;
@@ -66,8 +76,9 @@ pub(crate) fn build_archive(path: &Path, variant: &PlaylistFile) -> Result<Archi
         reads.extend(member.reads.iter().map(|(range, time)| (offset + range.start..offset + range.end, *time)));
         offset += member.file.size_bytes;
     }
+    let sources = members.iter().map(|member| member.source.clone()).collect();
     let content = [Part::Bytes(header)].into_iter().chain(members.into_iter().map(|member| member.part)).collect();
-    Ok(Archive { content, duration, reads })
+    Ok(Archive { content, sources, duration, reads })
 }
 
 impl Archive {
@@ -81,59 +92,87 @@ impl Archive {
 }
 
 impl Builder<'_> {
-    fn add_playlist(&mut self, name: &str, PlaylistFile { text, playlist }: &PlaylistFile) -> Result<(), HlsError> {
+    fn add_playlist(
+        &mut self,
+        name: &str,
+        PlaylistFile { source, text, playlist }: &PlaylistFile,
+    ) -> Result<(), HlsError> {
         let media = match playlist {
             _ if self.indexes.contains_key(name) => return Ok(()),
-            Playlist::MasterPlaylist(_) if self.members.is_empty() => None,
-            Playlist::MediaPlaylist(media) if !media.segments.is_empty() => Some(media),
+            Playlist::Master(_) if self.members.is_empty() => None,
+            Playlist::Media(media) if media.is_vod && !media.has_end_tag => {
+                return Err(HlsError::MissingEndTag(source.path.clone()));
+            }
+            Playlist::Media(media) if !media.segments.is_empty() => Some(media),
             _ => return Err(HlsError::NoSegments(self.entry_path.with_file_name(name))),
         };
         // Without this tag, a player starts near the end and waits for more segments.
-        let end_tag = if media.is_some_and(|media| !media.end_list) { "\n#EXT-X-ENDLIST\n" } else { "" };
+        let end_tag = if media.is_some_and(|media| !media.has_end_tag) { "\n#EXT-X-ENDLIST\n" } else { "" };
         let part = Part::Bytes([text, end_tag.as_bytes()].concat());
         let reads = vec![(0..part.count_bytes(), Duration::ZERO)];
-        self.add_member(name, MediaType::HlsPlaylist, part).reads = reads;
+        self.add_member(name, MediaType::HlsPlaylist, source.clone(), part).reads = reads;
         media.map_or(Ok(()), |media| self.add_segments(name, media))
     }
 
     fn add_segments(&mut self, base: &str, playlist: &MediaPlaylist) -> Result<(), HlsError> {
-        let (mut start_time, mut range_end) = (Duration::ZERO, 0_u64);
+        let mut start_time = Duration::ZERO;
         for (index, segment) in playlist.segments.iter().enumerate() {
             let time =
                 if index < INITIAL_SEGMENT_COUNT { Duration::ZERO } else { start_time.saturating_sub(READ_AHEAD) };
-            // A key server is the app's to reach.
-            if let Some(uri) = segment.key.as_ref().and_then(|key| key.uri.as_ref()).filter(|uri| !has_scheme(uri)) {
+            for uri in &segment.key_uris {
                 self.record_read(&resolve_uri(base, uri)?, None, time)?;
             }
-            if let Some(map) = &segment.map {
-                let range = map.byte_range.as_ref().map(|range| (range.offset.unwrap_or(0), range.length));
-                self.record_read(&resolve_uri(base, &map.uri)?, range, time)?;
+            for map in &segment.maps {
+                self.add_resource(base, map, SegmentRole::Initialization, time)?;
             }
-            let range = segment.byte_range.as_ref().map(|range| (range.offset.unwrap_or(range_end), range.length));
-            range_end = self.record_read(&resolve_uri(base, &segment.uri)?, range, time)?;
-            // The parser's 32-bit number has no more digits.
-            let duration = Duration::from_micros((f64::from(segment.duration) * 1e5).round() as u64).saturating_mul(10);
-            start_time = start_time.saturating_add(duration);
+            if !segment.is_gap {
+                self.add_resource(base, &segment.media, SegmentRole::Media, time)?;
+            }
+            start_time = start_time.saturating_add(segment.duration);
         }
         self.duration = self.duration.max(start_time);
         Ok(())
     }
 
-    /// `range` is an offset and a length, or `None` for the whole file. Returns its end.
-    fn record_read(&mut self, name: &str, range: Option<(u64, u64)>, time: Duration) -> Result<u64, HlsError> {
+    fn add_resource(
+        &mut self,
+        base: &str,
+        resource: &Resource,
+        role: SegmentRole,
+        time: Duration,
+    ) -> Result<(), HlsError> {
+        let name = resolve_uri(base, &resource.uri)?;
+        let (path, is_new) = (self.entry_path.with_file_name(&name), !self.indexes.contains_key(&name));
+        let range = self.record_read(&name, resource.range, time)?;
+        match &resource.encryption {
+            Encryption::None if is_new => check_container(&path, role),
+            // Some packagers leave an initialization section unencrypted.
+            Encryption::KeyFile(_) if role == SegmentRole::Initialization && check_container(&path, role).is_ok() => {
+                Ok(())
+            }
+            Encryption::KeyFile(uri) => {
+                check_ciphertext(&path, range, &self.entry_path.with_file_name(resolve_uri(base, uri)?))
+            }
+            Encryption::None | Encryption::Other => Ok(()),
+        }
+    }
+
+    /// `range` is an offset and a length, or `None` for the whole file. Returns the bytes that are read.
+    fn record_read(&mut self, name: &str, range: Option<(u64, u64)>, time: Duration) -> Result<Range<u64>, HlsError> {
         let path = self.entry_path.with_file_name(name);
         let member = match self.indexes.get(name) {
             Some(&index) => &mut self.members[index],
             None => {
-                let mut file = File::open(&path).map_err(HlsError::for_path(&path))?;
-                let size_bytes = file.metadata().map_err(HlsError::for_path(&path))?.len();
+                let source = SourceFile::record_state(&path).map_err(HlsError::for_path(&path))?;
+                let (mut file, size_bytes) =
+                    (File::open(&path).map_err(HlsError::for_path(&path))?, source.count_bytes());
                 let named_type = MediaType::from_path(&path);
                 // An encrypted segment has no signature.
                 let media_type = match identify_media(&mut file, Some(named_type)).map_err(HlsError::for_path(&path))? {
                     MediaType::Opaque => named_type,
                     media_type => media_type,
                 };
-                self.add_member(name, media_type, Part::File { path: path.clone(), range: 0..size_bytes })
+                self.add_member(name, media_type, source, Part::File { path: path.clone(), range: 0..size_bytes })
             }
         };
         let size_bytes = member.file.size_bytes;
@@ -142,13 +181,13 @@ impl Builder<'_> {
             return Err(HlsError::ShortFile { path, size_bytes, needed_bytes: range.end });
         }
         member.reads.push((range.clone(), time));
-        Ok(range.end)
+        Ok(range)
     }
 
-    fn add_member(&mut self, name: &str, media_type: MediaType, part: Part) -> &mut Member {
+    fn add_member(&mut self, name: &str, media_type: MediaType, source: SourceFile, part: Part) -> &mut Member {
         self.indexes.insert(name.to_owned(), self.members.len());
         let file = ArchivedFile { path: name.to_owned(), size_bytes: part.count_bytes(), media_type };
-        self.members.push_mut(Member { file, part, reads: Vec::new() })
+        self.members.push_mut(Member { file, source, part, reads: Vec::new() })
     }
 }
 
@@ -161,7 +200,7 @@ mod tests {
         const FILE_BYTES: u64 = 1 << 20;
         let (directory, mut text) = (tempfile::tempdir().unwrap(), "#EXTM3U\n#EXT-X-TARGETDURATION:6\n".to_owned());
         for index in 0..6 {
-            std::fs::write(directory.path().join(format!("{index}.ts")), vec![0; FILE_BYTES as usize]).unwrap();
+            std::fs::write(directory.path().join(format!("{index}.ts")), vec![0x47; FILE_BYTES as usize]).unwrap();
             text += &format!("#EXTINF:6,\n{index}.ts\n");
         }
         let (path, geometry) = (directory.path().join("index.m3u8"), Geometry::for_clip_size(6 * FILE_BYTES));

@@ -1,6 +1,10 @@
 //! An HLS video, with MPEG-TS or CMAF segments, as one clip (journal/one-video-one-clip.md).
 
 mod archive;
+mod integrity;
+mod line;
+mod master_playlist;
+mod media_playlist;
 mod playlist;
 mod variants;
 

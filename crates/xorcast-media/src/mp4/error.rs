@@ -31,6 +31,8 @@ pub enum Mp4Error {
     SampleExceedsFile { id: u32, end: u64, size_bytes: u64 },
     #[error("the sidx box describes fragments up to byte {end}, but the file has {size_bytes} bytes")]
     IndexExceedsFile { end: u64, size_bytes: u64 },
+    #[error("its last moof box has no mdat box")]
+    MissingMediaData,
     #[error("it has no samples")]
     NoSamples,
     #[error("its duration is {} s; the limit is {} s", .0.as_secs(), MAX_DURATION.as_secs())]

@@ -6,6 +6,7 @@ mod error;
 mod fragment;
 mod recorder;
 mod sample_table;
+mod segment;
 mod track;
 
 use std::collections::BTreeMap;
@@ -18,11 +19,12 @@ pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
 use fragment::read_fragment;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
+pub(crate) use segment::check_segment_boxes;
 use track::{Track, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
-use crate::{MAX_DURATION, Media, MediaError, read_range};
+use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, read_range};
 
 const MAX_HEADER_BYTES: u64 = 16;
 /// A start is slow if the first segment has more than these bytes, and more than the `moov` box with the samples of
@@ -38,6 +40,16 @@ struct TopLevelBox {
     start: u64,
     body_start: u64,
     end: u64,
+}
+
+/// The bytes that may follow the last box.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trailer {
+    None,
+    /// Anything else can be a damaged fragment.
+    Zeros,
+    /// Some cameras append data to a complete movie.
+    Any,
 }
 
 #[derive(Default)]
@@ -91,8 +103,12 @@ pub(crate) fn read_movie(
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
     let (mut moov_offset, mut moov_body, mut has_unindexed_fragment) = (0, Vec::new(), false);
     while position < size_bytes {
-        let allows_trailer = movie.as_ref().is_some_and(|movie| !movie.is_fragmented());
-        let current = read_header(file, position, size_bytes, allows_trailer)?;
+        let trailer = match &movie {
+            Some(movie) if !movie.is_fragmented() => Trailer::Any,
+            _ if recorder.sample_bytes > 0 => Trailer::Zeros,
+            _ => Trailer::None,
+        };
+        let current = read_header(file, position, size_bytes, trailer)?;
         let TopLevelBox { kind, start, body_start, end } = current;
         match (kind, &mut movie) {
             (Moov::KIND, None) => {
@@ -115,7 +131,8 @@ pub(crate) fn read_movie(
             (Sidx::KIND, Some(_)) => {
                 let index_end = find_index_end(&decode_box(&read_body(file, current)?)?, end, size_bytes)?;
                 let is_complete = index_end == size_bytes
-                    || read_header(file, index_end, size_bytes, false).is_ok_and(|next| next.kind == Mfra::KIND);
+                    || read_header(file, index_end, size_bytes, Trailer::None)
+                        .is_ok_and(|next| next.kind == Mfra::KIND);
                 if is_complete && indexed_range.is_empty() {
                     indexed_range = end..index_end;
                 } else if index_end < size_bytes {
@@ -163,12 +180,12 @@ pub(crate) fn read_movie(
     }
 }
 
-/// With `allows_trailer`, bytes that are no box count as padding up to the end. Some cameras append such data.
+/// An `allowed` trailer counts as padding up to the end.
 fn read_header(
     file: &mut (impl Read + Seek),
     start: u64,
     size_bytes: u64,
-    allows_trailer: bool,
+    allowed: Trailer,
 ) -> Result<TopLevelBox, MediaError> {
     let bytes = read_range(file, start..size_bytes.min(start + MAX_HEADER_BYTES))?;
     let mut rest = bytes.as_slice();
@@ -177,11 +194,20 @@ fn read_header(
     let body_start = start + (bytes.len() - rest.len()) as u64;
     let trailer = TopLevelBox { kind: PADDING_KINDS[0], start, body_start: start + 1, end: size_bytes };
     let Some(Header { kind, size }) = header else {
-        return if allows_trailer { Ok(trailer) } else { Err(Mp4Error::InvalidHeader(start).into()) };
+        let is_padding = allowed == Trailer::Zeros
+            && size_bytes - start < MAX_PADDING_BYTES
+            && read_range(file, start..size_bytes)?.iter().all(|&byte| byte == 0)
+            // The start of a box's size is zero too.
+            && size_bytes - start >= 4;
+        return if allowed == Trailer::Any || is_padding {
+            Ok(trailer)
+        } else {
+            Err(Mp4Error::InvalidHeader(start).into())
+        };
     };
     match size.map_or(size_bytes, |size| body_start.saturating_add(size as u64)) {
         end if end <= size_bytes => Ok(TopLevelBox { kind, start, body_start, end }),
-        _ if allows_trailer && kind != Mdat::KIND => Ok(trailer),
+        _ if allowed == Trailer::Any && kind != Mdat::KIND => Ok(trailer),
         end => Err(Mp4Error::BoxExceedsFile { kind, end, size_bytes }.into()),
     }
 }

@@ -1,9 +1,11 @@
 //! The editor's commands against a cluster of real processes.
 
 mod hls;
+mod integrity;
 mod interruption;
 mod media;
 mod phone_catalog;
+mod playlists;
 
 use std::fs;
 use std::path::{Path, PathBuf};
