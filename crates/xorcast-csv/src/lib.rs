@@ -232,7 +232,8 @@ fn find_header(preamble: &[u8], required_columns: &[&str]) -> Result<(u8, usize,
     let normalize_name = |name: &[u8]| String::from_utf8_lossy(name).trim().to_lowercase().replace([' ', '-'], "_");
     let mut fewest_missing = required_columns.to_vec();
     for separator in SEPARATORS {
-        for (row_index, record) in build_reader(preamble, separator).byte_records().map_while(Result::ok).enumerate() {
+        let mut reader = build_reader(QuoteChecker::new(preamble, separator), separator);
+        for (row_index, record) in reader.byte_records().map_while(Result::ok).enumerate() {
             let header: StringRecord = record.iter().map(normalize_name).collect();
             let mut missing = required_columns.to_vec();
             missing.retain(|column| !header.iter().any(|name| name == *column));
