@@ -10,6 +10,7 @@ mod content;
 mod draft;
 mod editor;
 mod error;
+mod file_filter;
 mod hls;
 mod listing;
 mod media_file;

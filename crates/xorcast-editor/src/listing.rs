@@ -8,6 +8,7 @@ use xorcast_proto::hls_archive::is_generic_playlist_name;
 use xorcast_proto::{MediaKind, MediaType};
 
 use crate::EditorError;
+use crate::file_filter::FileFilter;
 use crate::hls::{PlaylistFile, resolve_uri};
 
 /// Files and directories that an operating system or a file server creates and hides, in lower case.
@@ -21,31 +22,6 @@ const SYSTEM_NAMES: [&str; 9] = [
     "icon\r",
     "@eadir",
     "lost+found",
-];
-/// Spreadsheets, configuration and secrets, unfinished copies, and the files that cameras and editing tools add.
-const SKIPPED_EXTENSIONS: [&str; 22] = [
-    "tsv",
-    "xls",
-    "xlsx",
-    "ods",
-    "numbers",
-    "toml",
-    "token",
-    "pem",
-    "log",
-    "part",
-    "crdownload",
-    "tmp",
-    "bak",
-    "lnk",
-    "xmp",
-    "thm",
-    "lrv",
-    "aae",
-    "prproj",
-    "m3u",
-    "m3u8",
-    "mpd",
 ];
 
 #[derive(Default)]
@@ -71,9 +47,10 @@ pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
         return Ok(Listing { clips: vec![(clip_id, path.to_owned())], is_one_clip: true, ..Listing::default() });
     }
     let mut files = list_files(path)?;
-    let playlists = remove_playlist_members(&mut files);
+    let filter = FileFilter::new(files.keys());
+    let (playlists, leftovers) = remove_playlist_members(&mut files);
     let mut directory_ids = BTreeMap::new();
-    for name in playlists.iter().filter(|name| has_own_directory(name, &playlists, &files)) {
+    for name in playlists.iter().filter(|name| has_own_directory(name, &playlists, &leftovers, &files)) {
         let clip_id = match split_directory(name).0 {
             "" => get_directory_name(&files[name])?,
             directory => directory.to_owned(),
@@ -97,7 +74,7 @@ pub(crate) fn list_path(path: &Path) -> Result<Listing, EditorError> {
         } else if has_extension(file_name, "mpd") && playlists.iter().all(|other| split_directory(other).0 != directory)
         {
             return Err(EditorError::DashManifest(file));
-        } else if SKIPPED_EXTENSIONS.iter().any(|extension| has_extension(file_name, extension)) {
+        } else if leftovers.contains(&name) || filter.is_skipped(&name, &file) {
             listing.skipped.push(file);
         } else {
             listing.clips.push((stem, file));
@@ -127,8 +104,9 @@ fn list_files(directory: &Path) -> Result<BTreeMap<String, PathBuf>, EditorError
     Ok(files)
 }
 
-/// Removes the files that an HLS playlist names, and returns the playlists that remain.
-fn remove_playlist_members(files: &mut BTreeMap<String, PathBuf>) -> BTreeSet<String> {
+/// Removes the files that an HLS playlist names, and returns the playlists that remain. Also returns the segments of an
+/// earlier export: the files whose names differ from that of a removed one only in digits.
+fn remove_playlist_members(files: &mut BTreeMap<String, PathBuf>) -> (BTreeSet<String>, BTreeSet<String>) {
     let (mut playlists, mut members) = (BTreeSet::new(), BTreeSet::new());
     for (name, file) in files.iter().filter(|(_, file)| is_playlist(file)) {
         // Checking a clip reports what is wrong with its playlist.
@@ -140,15 +118,29 @@ fn remove_playlist_members(files: &mut BTreeMap<String, PathBuf>) -> BTreeSet<St
         playlists.insert(name.clone());
     }
     files.retain(|name, _| !members.contains(name));
-    &playlists - &members
+    let remove_digits = |name: &String| {
+        let (directory, file_name) = split_directory(name);
+        format!("{directory}/{}", file_name.replace(|character: char| character.is_ascii_digit(), ""))
+    };
+    let patterns: BTreeSet<_> = members.iter().map(remove_digits).collect();
+    let is_leftover = |name: &&String| {
+        matches!(MediaType::from_path(Path::new(name)), MediaType::MpegTs | MediaType::Mp4Segment)
+            && patterns.contains(&remove_digits(name))
+    };
+    (&playlists - &members, files.keys().filter(is_leftover).cloned().collect())
 }
 
 /// A directory is one video if it has a main playlist with a generic name, or one without other videos.
-fn has_own_directory(playlist: &str, playlists: &BTreeSet<String>, files: &BTreeMap<String, PathBuf>) -> bool {
+fn has_own_directory(
+    playlist: &str,
+    playlists: &BTreeSet<String>,
+    leftovers: &BTreeSet<String>,
+    files: &BTreeMap<String, PathBuf>,
+) -> bool {
     let (directory, file_name) = split_directory(playlist);
     let is_whole_video = |name: &&String| {
         let media_type = MediaType::from_path(Path::new(name));
-        let is_segment = matches!(media_type, MediaType::MpegTs | MediaType::Mp4Segment);
+        let is_segment = media_type == MediaType::Mp4Segment || leftovers.contains(*name);
         media_type.get_kind() == MediaKind::Video && !is_segment
     };
     let mut neighbors =

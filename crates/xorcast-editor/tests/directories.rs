@@ -1,0 +1,36 @@
+//! The clips that a directory yields.
+
+use xorcast_editor::select_new_clips;
+
+const BINARY: &[u8] = b"\0\x01\x02";
+const TEXT: &[u8] = b"password = caf\xe9\r\n";
+
+/// Each element of `groups` has names, separated by spaces, and their content. Returns the clip IDs and the skipped count.
+fn select_clips(groups: &[(&str, &[u8])]) -> (String, usize) {
+    let root = tempfile::tempdir().unwrap();
+    let directory = root.path().join("highlights");
+    std::fs::create_dir(&directory).unwrap();
+    for (names, content) in groups {
+        names.split_whitespace().for_each(|name| std::fs::write(directory.join(name), content).unwrap());
+    }
+    let clips = select_new_clips(&[directory], &Default::default()).unwrap();
+    (Vec::from_iter(clips.drafts.into_iter().map(|draft| draft.clip_id)).join(" "), clips.skipped_files.len())
+}
+
+#[test]
+fn configuration_sidecars_and_unfinished_copies_are_no_clips() {
+    let clips = "goal.mp4 camera.avi opaque.blob raw still.jpg";
+    let text_names = "upload.yaml rclone.conf settings.ini goal.info.json goalM01.XML goal.mp4.md5 goal.srt goal.vtt \
+        credentials notes.txt upload.sh";
+    let binary_names = "save.ts.filepart save.ts.a1b2 goal.LRF goal.peaks camera.avi.idx keys.p12";
+    let groups = [(clips, BINARY), (text_names, TEXT), (binary_names, BINARY), ("wide.txt", b"\xff\xfea\0")];
+    assert_eq!(select_clips(&groups), ("camera goal opaque raw still".to_owned(), 18));
+    assert_eq!(select_clips(&[("a b.txt c.bin upload.yaml", TEXT)]), ("a b c".to_owned(), 1));
+}
+
+#[test]
+fn transport_stream_beside_a_playlist_is_a_clip_unless_it_is_a_leftover_segment() {
+    let playlist: (_, &[u8]) = ("goal.m3u8", b"#EXTM3U\n#EXTINF:1,\ngoal0.ts\n#EXT-X-ENDLIST\n");
+    assert_eq!(select_clips(&[playlist, ("goal0.ts goal17.ts save.ts", BINARY)]), ("goal save".to_owned(), 1));
+    assert_eq!(select_clips(&[playlist, ("goal0.ts goal17.ts", BINARY)]), ("highlights".to_owned(), 1));
+}
