@@ -2,10 +2,10 @@
 //!
 //! Random bytes must stay opaque, so a signature of fewer than 28 bits counts only if the file's extension agrees.
 
+use xorcast_proto::transport_stream::{PACKET_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
 use xorcast_proto::{MediaType, hls_archive};
 
-pub(crate) const PREFIX_BYTES: u64 = 1024;
-const TS_PACKET_BYTES: usize = 188;
+pub(crate) const PREFIX_BYTES: u64 = SIGNATURE_BYTES;
 
 pub(crate) enum Signature {
     /// A sequence of MP4 or MOV boxes.
@@ -35,12 +35,8 @@ pub(crate) fn identify_file(prefix: &[u8], size_bytes: u64, named_type: Option<M
 
 fn identify_other_format(prefix: &[u8], named_type: Option<MediaType>) -> MediaType {
     let text = prefix.strip_prefix("\u{feff}".as_bytes()).unwrap_or(prefix);
-    // An M2TS file has 4 bytes before each packet.
-    let is_transport_stream = [0, 4].into_iter().any(|gap_bytes| {
-        let stride = TS_PACKET_BYTES + gap_bytes;
-        prefix.len() >= stride
-            && prefix.iter().skip(gap_bytes).step_by(stride).all(|&sync_byte| sync_byte == 0x47)
-            && (prefix.len() > 3 * stride + gap_bytes || named_type == Some(MediaType::MpegTs))
+    let is_transport_stream = find_prefix_bytes(prefix).is_some_and(|gap_bytes| {
+        prefix.len() > 3 * (PACKET_BYTES + gap_bytes) + gap_bytes || named_type == Some(MediaType::MpegTs)
     });
     match (prefix, named_type) {
         ([0xff, 0xd8, 0xff, 0xc0 | 0xc4 | 0xdb | 0xe0..=0xe2 | 0xed | 0xee | 0xfe, ..], _) => MediaType::Jpeg,

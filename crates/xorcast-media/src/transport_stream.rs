@@ -1,11 +1,12 @@
 //! Reads the timestamps of an MPEG transport stream, which has neither an index nor a stated duration.
 
 use std::collections::BTreeMap;
-use std::io::{BufReader, Read, Seek};
+use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::time::Duration;
 
 use mpeg2ts_reader::packet::Packet;
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
+use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
 use xorcast_proto::{Geometry, Playback};
 
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, MediaError, ReadOrder, read_range};
@@ -19,7 +20,7 @@ const ANALYSIS_BYTES: u64 = 5_500_000;
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
-const M2TS_PACKET_BYTES: usize = Packet::SIZE + 4;
+const M2TS_PACKET_BYTES: usize = M2TS_PREFIX_BYTES + Packet::SIZE;
 const PES_START_CODE: [u8; 3] = [0, 0, 1];
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -87,11 +88,12 @@ pub(crate) fn read_playback(
     Ok(Some(order.build_playback(geometry, duration).0))
 }
 
-/// The keys are packet IDs. Bytes between packets, such as the 4 that M2TS files have, are skipped.
+/// The keys are packet IDs. Bytes between packets are skipped.
 fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<BTreeMap<u16, Timeline>> {
-    file.rewind()?;
+    let prefix_bytes = find_prefix_bytes(&read_range(file, 0..size_bytes.min(SIGNATURE_BYTES))?).unwrap_or(0) as u64;
+    file.seek(SeekFrom::Start(prefix_bytes))?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
-    let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), 0, [0; Packet::SIZE]);
+    let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), prefix_bytes, [0; Packet::SIZE]);
     while offset + Packet::SIZE as u64 <= size_bytes {
         reader.read_exact(&mut bytes[..1])?;
         if !Packet::is_sync_byte(bytes[0]) {
@@ -107,7 +109,9 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
             timeline.is_video = matches!(payload[3], 0xe0..=0xef);
             timeline.add_timestamp(offset, timestamp.value());
         }
-        offset += Packet::SIZE as u64;
+        // A prefix can have the value of a sync byte.
+        reader.seek_relative(prefix_bytes as i64)?;
+        offset += Packet::SIZE as u64 + prefix_bytes;
     }
     Ok(timelines)
 }

@@ -57,9 +57,11 @@ fn read_from_gateway(bencher: Bencher, size_bytes: usize) {
         size_bytes: size_bytes as u64,
         media_type: Default::default(),
     };
-    let clip = gateway
-        .get_registry()
-        .register_clip(CompletedClip { clip, buffer, source_bytes: SourceBytes::default() }, Rendition::Original);
+    let clip = gateway.get_registry().register_clip(
+        CompletedClip { clip, buffer, source_bytes: SourceBytes::default() },
+        Rendition::Original,
+        None,
+    );
     measure_requests(bencher, &clip.url, size_bytes);
 }
 

@@ -20,6 +20,7 @@ mod segment;
 mod succession;
 mod time;
 pub mod timing;
+pub mod transport_stream;
 pub mod wire;
 
 pub use catalog::*;

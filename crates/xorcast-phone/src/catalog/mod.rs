@@ -124,14 +124,6 @@ impl Catalog {
         Some((clip.clip_id, version))
     }
 
-    /// Returns the listed rendition that `key` names, and its clip's duration.
-    pub(crate) fn find_listed_file(&self, key: VersionKey) -> Option<(ListedFile, Option<Duration>)> {
-        self.get_listing().list_clips().find_map(|clip| {
-            let mut files = [clip.original].into_iter().chain(clip.low_rendition);
-            Some((files.find(|file| file.clip_hash == key.clip_hash)?, clip.duration))
-        })
-    }
-
     /// Yields after each change of the listing or its summary.
     pub(crate) fn watch_changes(&self) -> impl Stream<Item = ()> + use<> {
         stream::unfold(self.0.state.subscribe(), async |mut state| Some((state.changed().await.ok()?, state)))

@@ -81,7 +81,7 @@ pub(super) async fn read_index(reader: &mut VersionReader) -> Result<Option<Vec<
     files.map(Some).ok_or_else(|| HttpError::new(StatusCode::BAD_GATEWAY, "the HLS video's index is invalid"))
 }
 
-async fn read_range(reader: &mut VersionReader, range: Range<u64>) -> Result<Vec<u8>, HttpError> {
+pub(super) async fn read_range(reader: &mut VersionReader, range: Range<u64>) -> Result<Vec<u8>, HttpError> {
     let mut bytes = Vec::new();
     while let start = range.start + bytes.len() as u64
         && start < range.end

@@ -98,8 +98,12 @@ impl ResponseHead {
 
     /// `reader` is required if [`Self::has_body`].
     pub fn into_response(self, reader: Option<VersionReader>) -> Response {
-        let body = reader.map_or_else(|| build_full_body(""), |reader| reader.into_body(self.body_range));
-        self.builder.body(body).expect(VALID_HEADERS)
+        self.attach_body(|range| reader.map_or_else(|| build_full_body(""), |reader| reader.into_body(range)))
+    }
+
+    /// `build_body` gets the range that the body consists of.
+    pub fn attach_body(self, build_body: impl FnOnce(Range<u64>) -> Body) -> Response {
+        self.builder.body(build_body(self.body_range)).expect(VALID_HEADERS)
     }
 }
 

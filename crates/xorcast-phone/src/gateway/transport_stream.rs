@@ -3,27 +3,72 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use hyper::StatusCode;
+use futures_util::stream;
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+use xorcast_coding::format_hash;
 use xorcast_proto::MediaType;
+use xorcast_proto::transport_stream::{self, SIGNATURE_BYTES, find_prefix_bytes};
 
-use super::body::build_full_body;
-use super::response::{Response, VALID_HEADERS, start_response};
-use crate::Catalog;
-use crate::urls::VersionKey;
+use super::body::{VersionReader, build_full_body, build_streamed_body};
+use super::hls::{describe_entry, read_range};
+use super::response::{HttpError, Representation, Response, VALID_HEADERS, build_response_head, start_response};
 
-const PACKET_BYTES: u64 = 188;
+/// The packets of an M2TS file without their prefixes, which no browser accepts.
+pub(super) const PACKETS_NAME: &str = "xorcast.ts";
+const PACKET_BYTES: u64 = transport_stream::PACKET_BYTES as u64;
 /// A player waits for a whole range, so this bounds the startup time.
 const RANGE_DURATION_S: f64 = 0.5;
 
-/// Returns `None` unless `key` names a listed MPEG-TS rendition with a duration. It downloads nothing.
-pub(super) fn serve_playlist(catalog: &Catalog, key: VersionKey) -> Option<Response> {
-    let (file, duration) = catalog.find_listed_file(key).filter(|(file, _)| file.media_type == MediaType::MpegTs)?;
-    let body = build_full_body(format_playlist(file.size_bytes, duration?));
-    Some(start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str()).body(body).expect(VALID_HEADERS))
+/// It waits for the clip's first bytes, which tell M2TS from a plain transport stream.
+pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -> Result<Response, HttpError> {
+    let duration = reader.data.get_duration().ok_or_else(build_no_playlist_error)?;
+    if request.method == Method::HEAD {
+        return Ok(describe_entry(reader.version));
+    }
+    let (stride, size_bytes) = (read_stride(&mut reader).await?, reader.version.size_bytes);
+    let playlist = match stride {
+        PACKET_BYTES => format_playlist("clip.ts", size_bytes, duration),
+        _ => format_playlist(PACKETS_NAME, size_bytes / stride * PACKET_BYTES, duration),
+    };
+    let builder = start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str());
+    Ok(builder.body(build_full_body(playlist)).expect(VALID_HEADERS))
+}
+
+/// Serves the file [`PACKETS_NAME`].
+pub(super) async fn serve_packets(request: &Parts, mut reader: VersionReader) -> Result<Response, HttpError> {
+    let (stride, version) = (read_stride(&mut reader).await?, reader.version);
+    let (prefix_bytes, entity_tag) =
+        (stride - PACKET_BYTES, format!("\"{}-packets\"", format_hash(&version.clip_hash)));
+    let file = Representation { entity_tag, range: 0..version.size_bytes / stride * PACKET_BYTES, ..version.into() };
+    let to_clip_offset = move |offset: u64| offset / PACKET_BYTES * stride + prefix_bytes + offset % PACKET_BYTES;
+    Ok(build_response_head(request, file)?.attach_body(|range| {
+        build_streamed_body(stream::try_unfold((reader, range), move |(mut reader, range)| async move {
+            if range.is_empty() {
+                return Ok(None);
+            }
+            let start = to_clip_offset(range.start);
+            let chunk = reader.read_chunk(start..to_clip_offset(range.end - 1) + 1).await?;
+            let bytes = chunk.into_iter().zip(start..).filter(|(_, offset)| offset % stride >= prefix_bytes);
+            let bytes: Vec<_> = bytes.map(|(byte, _)| byte).collect();
+            let remaining_range = range.start + bytes.len() as u64..range.end;
+            Ok(Some((bytes, (reader, remaining_range))))
+        }))
+    }))
+}
+
+pub(super) fn build_no_playlist_error() -> HttpError {
+    HttpError::new(StatusCode::NOT_FOUND, "only an HLS video, or an MPEG-TS clip with a duration, has a playlist")
+}
+
+/// Returns the distance between the starts of two packets.
+async fn read_stride(reader: &mut VersionReader) -> Result<u64, HttpError> {
+    let start = read_range(reader, 0..reader.version.size_bytes.min(SIGNATURE_BYTES)).await?;
+    Ok(PACKET_BYTES + find_prefix_bytes(&start).unwrap_or(0) as u64)
 }
 
 /// The times assume a constant bit rate. A player uses them only to choose the range at a seek.
-fn format_playlist(size_bytes: u64, duration: Duration) -> String {
+fn format_playlist(name: &str, size_bytes: u64, duration: Duration) -> String {
     let range_count = (duration.as_secs_f64() / RANGE_DURATION_S).ceil().max(1.0) as u64;
     let range_bytes = size_bytes.div_ceil(range_count).next_multiple_of(PACKET_BYTES);
     let to_seconds = |byte_count: u64| duration.as_secs_f64() * byte_count as f64 / size_bytes as f64;
@@ -31,7 +76,7 @@ fn format_playlist(size_bytes: u64, duration: Duration) -> String {
     _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", to_seconds(range_bytes).ceil());
     for offset in (0..size_bytes).step_by(range_bytes as usize) {
         let byte_count = range_bytes.min(size_bytes - offset);
-        _ = writeln!(text, "#EXTINF:{:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\nclip.ts", to_seconds(byte_count));
+        _ = writeln!(text, "#EXTINF:{:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\n{name}", to_seconds(byte_count));
     }
     text + "#EXT-X-ENDLIST\n"
 }

@@ -46,14 +46,16 @@ pub(super) async fn serve_version(
         }
         None => open_held_version(context, key)?,
     };
-    if let Some(catalog) = context.source.get_catalog().filter(|_| file_path == hls_archive::ENTRY_NAME)
-        && let Some(response) = transport_stream::serve_playlist(catalog, key)
-    {
-        return Ok(response);
-    }
     match reader.version.media_type {
         MediaType::HlsPlaylist => hls::serve_file(context, request, reader, file_path).await,
-        // Any other clip is one file, whatever `file_path` is.
+        MediaType::MpegTs if file_path == hls_archive::ENTRY_NAME => {
+            transport_stream::serve_playlist(request, reader).await
+        }
+        MediaType::MpegTs if file_path == transport_stream::PACKETS_NAME => {
+            transport_stream::serve_packets(request, reader).await
+        }
+        _ if file_path == hls_archive::ENTRY_NAME => Err(transport_stream::build_no_playlist_error()),
+        // Under any other name, the clip is one file.
         _ => Ok(build_response_head(request, reader.version.into())?.into_response(Some(reader))),
     }
 }
@@ -70,6 +72,8 @@ fn answer_without_content(
             (request.method == Method::HEAD).then(|| Ok(hls::describe_entry(version)))
         }
         MediaType::HlsPlaylist => None,
+        MediaType::MpegTs if file_path == transport_stream::PACKETS_NAME => None,
+        _ if is_entry => Some(Err(transport_stream::build_no_playlist_error())),
         _ => match build_response_head(request, version.into()) {
             Ok(head) if head.has_body() => None,
             head => Some(head.map(|head| head.into_response(None))),

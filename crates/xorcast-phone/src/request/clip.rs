@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use xorcast_phone_core::{Buffer, ClipVersion};
 use xorcast_proto::{Rendition, SourceBytes};
@@ -17,6 +18,7 @@ pub struct Clip {
     /// The gateway serves exactly this version at this URL, without network traffic, while the clip exists.
     pub url: String,
     pub(crate) buffer: Arc<dyn Buffer>,
+    pub(crate) duration: Option<Duration>,
 }
 
 impl Clip {

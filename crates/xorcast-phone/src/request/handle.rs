@@ -37,6 +37,13 @@ pub(crate) struct RequestState {
     pub result: Option<Result<Clip, RequestError>>,
 }
 
+impl RequestState {
+    /// Returns `None` before the acceptance, and for a clip without a duration.
+    pub fn get_duration(&self) -> Option<Duration> {
+        Some(self.acceptance.as_ref()?.manifest.payload.playback.as_ref()?.duration)
+    }
+}
+
 /// Shared by a request, its streams and the gateway's readers. Dropping it cancels the request.
 #[derive(Debug)]
 pub(crate) struct RequestHandle {

@@ -46,7 +46,8 @@ impl RequestPublisher {
             }),
             RequestEvent::Completed(clip) => {
                 let rendition = self.state.borrow().acceptance.as_ref().map(|accepted| accepted.rendition);
-                let clip = self.registry.register_clip(clip, rendition.unwrap_or_default());
+                let duration = self.state.borrow().get_duration();
+                let clip = self.registry.register_clip(clip, rendition.unwrap_or_default(), duration);
                 self.state.send_modify(|state| state.result = Some(Ok(clip)));
             }
             RequestEvent::Refused { reason, retry_after } => {

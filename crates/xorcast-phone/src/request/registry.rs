@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, DownloadError};
@@ -15,7 +16,8 @@ use crate::urls::{VersionKey, format_version_url};
 /// A strong reference to the bytes of one version.
 #[derive(Clone)]
 pub(crate) enum VersionData {
-    Buffer(Arc<dyn Buffer>),
+    /// With the clip's duration.
+    Buffer(Arc<dyn Buffer>, Option<Duration>),
     /// The request has been accepted.
     Request(Arc<RequestHandle>),
 }
@@ -24,8 +26,15 @@ impl VersionData {
     /// Waits until the first byte of `range` is verified. The bytes were written recently, so the read does not block.
     pub async fn read_bytes(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<u8>, RequestError> {
         match self {
-            Self::Buffer(buffer) => Ok(read_buffer(&**buffer, range, max_bytes).map_err(DownloadError::from)?),
+            Self::Buffer(buffer, _) => Ok(read_buffer(&**buffer, range, max_bytes).map_err(DownloadError::from)?),
             Self::Request(request) => request.read_bytes(range, max_bytes).await,
+        }
+    }
+
+    pub fn get_duration(&self) -> Option<Duration> {
+        match self {
+            Self::Buffer(_, duration) => *duration,
+            Self::Request(request) => request.state.borrow().get_duration(),
         }
     }
 
@@ -39,9 +48,12 @@ impl VersionData {
     }
 }
 
+/// A version, its bytes and its duration.
+type CompletedEntry = (ClipVersion, Weak<dyn Buffer>, Option<Duration>);
+
 pub struct Registry {
     pub(crate) gateway_url: Arc<str>,
-    completed_clips: Mutex<Vec<(ClipVersion, Weak<dyn Buffer>)>>,
+    completed_clips: Mutex<Vec<CompletedEntry>>,
     requests: Mutex<Vec<Weak<RequestHandle>>>,
 }
 
@@ -51,12 +63,19 @@ impl Registry {
     }
 
     /// The gateway serves the clip at its `url` for as long as its buffer exists.
-    pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition) -> Clip {
+    pub fn register_clip(&self, clip: CompletedClip, rendition: Rendition, duration: Option<Duration>) -> Clip {
         let CompletedClip { clip: version, buffer, source_bytes } = clip;
-        let (entry, mut clips) = ((version, Arc::downgrade(&buffer)), self.completed_clips.lock());
-        clips.retain(|(other, buffer)| buffer.strong_count() > 0 && !(*other == version && buffer.ptr_eq(&entry.1)));
+        let (entry, mut clips) = ((version, Arc::downgrade(&buffer), duration), self.completed_clips.lock());
+        clips.retain(|(other, buffer, _)| buffer.strong_count() > 0 && !(*other == version && buffer.ptr_eq(&entry.1)));
         clips.push(entry);
-        Clip { version, rendition, source_bytes, url: format_version_url(&self.gateway_url, &version), buffer }
+        Clip {
+            version,
+            rendition,
+            source_bytes,
+            url: format_version_url(&self.gateway_url, &version),
+            buffer,
+            duration,
+        }
     }
 
     pub(super) fn register_request(&self, request: &Arc<RequestHandle>) {
@@ -81,9 +100,10 @@ impl Registry {
         self.find_completed_clip(key).or(request)
     }
 
-    pub(crate) fn find_completed_clip(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
+    fn find_completed_clip(&self, key: VersionKey) -> Option<(ClipVersion, VersionData)> {
         let clips = self.completed_clips.lock();
-        let mut candidates = clips.iter().filter(|(version, _)| key.matches(version));
-        candidates.find_map(|(version, buffer)| Some((*version, VersionData::Buffer(buffer.upgrade()?))))
+        let mut candidates = clips.iter().filter(|(version, ..)| key.matches(version));
+        candidates
+            .find_map(|(version, buffer, duration)| Some((*version, VersionData::Buffer(buffer.upgrade()?, *duration))))
     }
 }

@@ -183,8 +183,8 @@ async fn clip_ids_are_percent_decoded_and_refusals_have_their_status() {
 #[tokio::test]
 async fn version_url_works_while_the_clip_exists() {
     let (gateway, source) = start_gateway();
-    let clip = gateway.get_registry().register_clip(build_clip(), Rendition::Original);
-    let url = gateway.get_registry().register_clip(build_clip(), Rendition::Original).url.clone();
+    let clip = gateway.get_registry().register_clip(build_clip(), Rendition::Original, None);
+    let url = gateway.get_registry().register_clip(build_clip(), Rendition::Original, None).url.clone();
     assert_eq!(send_request(Method::GET, &url, &[]).await.bytes().await.unwrap(), generate_content());
     drop(clip);
     assert_eq!(send_request(Method::GET, &url, &[]).await.status(), 404);
@@ -197,7 +197,7 @@ async fn one_file_under_two_ids_has_two_urls_with_their_own_versions() {
     let clips = [1, 2].map(|number| {
         let mut clip = build_clip();
         (clip.clip.content, clip.clip.version) = (ContentId(number), number);
-        gateway.get_registry().register_clip(clip, Rendition::Original)
+        gateway.get_registry().register_clip(clip, Rendition::Original, None)
     });
     for (clip, expected_version) in clips.iter().zip(["1", "2"]) {
         assert_eq!(send_request(Method::GET, &clip.url, &[]).await.headers()["xorcast-version"], expected_version);

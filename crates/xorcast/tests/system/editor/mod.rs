@@ -6,6 +6,7 @@ mod interruption;
 mod media;
 mod phone_catalog;
 mod playlists;
+mod transport_streams;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,62 @@
+//! The playlist through which a browser plays an MPEG-TS clip.
+
+use xorcast_harness::wait_until;
+
+use super::*;
+
+/// Returns the bytes that a player gets from the playlist beside `clip_url`.
+async fn read_playlist_ranges(clip_url: &str) -> Result<Vec<u8>> {
+    let playlist = String::from_utf8(fetch_bytes(&clip_url.replace("clip.ts", "xorcast.m3u8")).await?)?;
+    let mut bytes = Vec::new();
+    for entry in playlist.split("#EXT-X-BYTERANGE:").skip(1) {
+        let [length, offset, name, ..] = Vec::from_iter(entry.split(['@', '\n']))[..] else { panic!("{playlist}") };
+        let range = format!("bytes={offset}-{}", offset.parse::<u64>()? + length.parse::<u64>()? - 1);
+        let response =
+            build_loopback_client().get(clip_url.replace("clip.ts", name)).header("range", range).send().await?;
+        bytes.extend(response.error_for_status()?.bytes().await?);
+    }
+    Ok(bytes)
+}
+
+#[tokio::test]
+async fn playlist_of_a_held_version_needs_no_listing() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.ts", 3, "")?;
+    editor.create_video("save.mp4", 1, "")?;
+    editor.run_line("publish goal.ts save.mp4").await?;
+    let (phone, content) = (editor.start_phone(0).await?, fs::read(editor.get_path("goal.ts"))?);
+    let stream = phone.request_clip("goal").wait_for_stream().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    assert!(read_playlist_ranges(&phone.get_catalog().find_clip("goal").unwrap().url).await? == content);
+    editor.run_line("take-down goal").await?;
+    wait_until("the takedown", TIMEOUT, async || Ok(phone.get_catalog().find_clip("goal").is_none())).await?;
+    assert!(read_playlist_ranges(&stream.url).await? == content);
+
+    let other_url = phone.get_catalog().find_clip("save").unwrap().url.replace("clip.mp4", "xorcast.m3u8");
+    for method in ["GET", "HEAD"] {
+        assert_eq!(build_loopback_client().request(method.parse()?, &other_url).send().await?.status(), 404);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn playlist_of_an_m2ts_file_has_its_packets_without_their_prefixes() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.m2ts", 3, "-b:v 2M")?;
+    // An arrival time can have the value of a sync byte.
+    let mut content = fs::read(editor.get_path("goal.m2ts"))?;
+    content.chunks_mut(192).skip(1).for_each(|packet| packet[3] = 0x47);
+    fs::write(editor.get_path("goal.m2ts"), &content)?;
+    editor.run_line("publish goal.m2ts").await?;
+    assert_eq!(editor.list_entries().await?[0].duration_s, Some(3.0));
+    let phone = editor.start_phone(0).await?;
+    let stream = phone.request_clip("goal").wait_for_stream().await?;
+    let packets: Vec<_> = content.chunks(192).flat_map(|packet| &packet[4..]).copied().collect();
+    assert!(read_playlist_ranges(&stream.url).await? == packets);
+    let request = build_loopback_client().get(stream.url.replace("clip.ts", "xorcast.ts"));
+    assert!(request.header("range", "bytes=187-376").send().await?.bytes().await? == packets[187..=376]);
+    assert!(fetch_bytes(&stream.url).await? == content);
+    Ok(())
+}
