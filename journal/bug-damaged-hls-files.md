@@ -30,5 +30,5 @@ A transport stream whose recorder was killed within a packet is now refused, wit
 
 ## Tests
 
-`editor::integrity::damaged_file_of_an_hls_video_does_not_replace_it` has 13 kinds of damage, and
+`editor::media::integrity::damaged_file_of_an_hls_video_does_not_replace_it` has 13 kinds of damage, and
 `file_ends::padding_is_accepted_but_the_zeros_of_an_unfinished_copy_are_not` the trailers. Without the fix, each failed at its first case. Both reproductions exit with 0.

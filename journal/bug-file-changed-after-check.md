@@ -23,5 +23,5 @@ The check reads every file once more. An HLS recording that is still being writt
 
 ## Test
 
-`editor::integrity::file_that_changes_after_its_check_is_not_committed`. Without the fix, its first case was committed. The reproduction exits with 0, with and
+`editor::media::integrity::file_that_changes_after_its_check_is_not_committed`. Without the fix, its first case was committed. The reproduction exits with 0, with and
 without its trigger.

@@ -29,5 +29,5 @@ A video whose master playlist is reduced has other bytes than 0.3.0 gave it, so 
 
 ## Tests
 
-Both tests of `editor::playlists`. Without the fix, the first found the audio as a second clip, and the second got 404 for the key; their later assertions, on
+Both tests of `editor::hls::playlists`. Without the fix, the first found the audio as a second clip, and the second got 404 for the key; their later assertions, on
 versions, titles and invalid variants, were not reached. The four reproductions exit with 0, with and without their triggers.

@@ -21,5 +21,5 @@ The playlist waits for the clip's first bytes, which tell the two forms apart, a
 
 ## Tests
 
-Both tests of `editor::transport_streams`. Without the fix, one got video bytes as the playlist, and the other no duration. The three reproductions exit with 0, with and
+Both tests of `editor::media::transport_streams`. Without the fix, one got video bytes as the playlist, and the other no duration. The three reproductions exit with 0, with and
 without their triggers.

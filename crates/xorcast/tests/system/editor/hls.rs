@@ -1,5 +1,7 @@
 //! An HLS video is one clip.
 
+mod playlists;
+
 use xorcast_api::{ClipDetails, ClipUpdate};
 use xorcast_proto::{MediaType, Rendition};
 

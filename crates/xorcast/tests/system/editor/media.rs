@@ -1,5 +1,8 @@
 //! Real videos, low renditions and posters.
 
+mod integrity;
+mod transport_streams;
+
 use xorcast_proto::{Geometry, MediaType};
 
 use super::*;

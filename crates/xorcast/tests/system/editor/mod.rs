@@ -1,12 +1,9 @@
 //! The editor's commands against a cluster of real processes.
 
 mod hls;
-mod integrity;
 mod interruption;
 mod media;
 mod phone_catalog;
-mod playlists;
-mod transport_streams;
 
 use std::fs;
 use std::path::{Path, PathBuf};
