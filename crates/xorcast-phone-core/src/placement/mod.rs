@@ -121,6 +121,9 @@ pub struct Placement {
     download_backoff: Duration,
     /// After a failed download, the phone enrols again first: its assignment or its fill grant may be obsolete.
     is_plan_suspended: bool,
+    /// The inventory has retracted pieces that the plan does not download.
+    is_repair_due: bool,
+    is_match_live: bool,
 }
 
 impl Placement {
@@ -155,6 +158,8 @@ impl Placement {
             is_fraction_lowered: false,
             download_backoff: MIN_DOWNLOAD_BACKOFF,
             is_plan_suspended: false,
+            is_repair_due: false,
+            is_match_live: true,
         }
     }
 
@@ -191,8 +196,18 @@ impl Placement {
 
     pub fn set_quota(&mut self, now: Timestamp, quota_bytes: u64) {
         self.config.quota_bytes = quota_bytes;
+        self.request_assignment(now);
+    }
+
+    /// Suspends the fill, and enrols again at once.
+    pub fn request_assignment(&mut self, now: Timestamp) {
         self.is_plan_suspended = true;
         self.enrol_at = Some(now);
+    }
+
+    /// Outside a live match, the phone enrols again to repair retracted pieces. It assumes a live match at first.
+    pub fn set_match_live(&mut self, is_live: bool) {
+        self.is_match_live = is_live;
     }
 
     pub fn handle_message(&mut self, now: Timestamp, replica: ReplicaIndex, message: CoordinatorMessage) {
@@ -254,11 +269,10 @@ impl Placement {
         }
     }
 
-    /// Retracts stored `pieces` that failed verification. Idempotent. The next assignment outside a live match
-    /// downloads them again.
+    /// Retracts stored `pieces` that failed verification. Idempotent. They are downloaded again outside a live match.
     pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) {
         if self.inventory.retract_pieces(content, pieces) {
-            self.report_at = Timestamp(0);
+            (self.report_at, self.is_repair_due) = (Timestamp(0), true);
         }
     }
 
@@ -309,6 +323,10 @@ impl Placement {
         if let Some(assignment) = self.next_assignment.take_if(|_| !self.is_downloading) {
             self.apply_assignment(now, *assignment);
         }
+        let is_assignment_due = self.role.is_none() || self.exchange.is_enrolling() || self.next_assignment.is_some();
+        if self.is_repair_due && !self.is_match_live && !is_assignment_due && self.enrol_at.is_none() {
+            self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+        }
         if self.is_recorded() && !self.evictions.is_empty() {
             outputs.push(PlacementOutput::Evict(std::mem::take(&mut self.evictions)));
         }
@@ -356,6 +374,7 @@ impl Placement {
         self.is_plan_suspended = false;
         (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
+        self.is_repair_due = self.plan.is_live() && self.inventory.count_pieces() < self.inventory.count_stored_pieces();
         if self.plan.lacks_entries {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }

@@ -22,14 +22,16 @@ impl Drop for StopGuard {
 }
 
 impl Catalog {
-    /// Runs until the future is dropped. `reserve_bytes` gets the storage to set aside for posters, at each change.
-    pub(crate) fn run_tasks(self, reserve_bytes: impl Fn(u64)) -> impl Future<Output = ()> {
+    /// Runs until the future is dropped. `reserve_bytes` gets the storage to set aside for posters, at each change,
+    /// and `set_live` whether the match is live.
+    pub(crate) fn run_tasks(self, reserve_bytes: impl Fn(u64), set_live: impl Fn(bool)) -> impl Future<Output = ()> {
         let (stored_digest, guard) = (self.get_listing().compute_digest(), StopGuard(self));
         async move {
             let catalog = &guard.0;
             tokio::join!(
                 catalog.follow_replicas(),
                 catalog.save_changes(stored_digest, reserve_bytes),
+                catalog.follow_phase(set_live),
                 catalog.prefetch_posters()
             );
         }
@@ -81,6 +83,14 @@ impl Catalog {
             if tokio::time::timeout(RESPONSE_TIMEOUT, state.wait_for(is_answered)).await.is_err() {
                 self.0.replicas.send_modify(Replicas::select_next_replica);
             }
+        }
+    }
+
+    async fn follow_phase(&self, set_live: impl Fn(bool)) {
+        let (mut state, mut is_live) = (self.0.state.subscribe(), true);
+        while state.wait_for(|state| state.summary.is_some_and(|summary| summary.is_live != is_live)).await.is_ok() {
+            is_live = !is_live;
+            set_live(is_live);
         }
     }
 

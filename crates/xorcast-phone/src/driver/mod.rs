@@ -111,7 +111,9 @@ impl Driver {
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
         reserve_bytes(driver.catalog.count_reserved_bytes());
-        tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes));
+        let phase_driver = driver.clone();
+        let set_live = move |is_live| phase_driver.update_placement(|placement, _| placement.set_match_live(is_live));
+        tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes, set_live));
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));
         for replica in (0..cluster.coordinators.len() as u8).map(ReplicaIndex) {
