@@ -64,10 +64,14 @@ impl SettingsFile {
 
     /// Writes and syncs the result of `get_settings`. Of concurrent calls, the last to write has the latest settings.
     pub fn save(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
-        let guard = self.write_lock.lock();
-        self.file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)?;
-        drop(guard);
+        self.write_record(get_settings)?;
         self.file.sync_data()
+    }
+
+    /// Like [`Self::save`] without the sync. The record survives a crash of the process, but not of the system.
+    pub fn write_record(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        self.file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)
     }
 }
 

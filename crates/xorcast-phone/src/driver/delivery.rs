@@ -24,7 +24,7 @@ use crate::{ClipRequest, RequestError, Status};
 const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 /// After a stall, the connections get this long to deliver what has arrived.
 const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
-/// With an upload budget, a changed upload count is saved at most this often.
+/// A changed upload count is synced at most this often.
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The tasks that perform outputs. The first two move each item to a bounded queue at once, and the state machine
@@ -77,8 +77,7 @@ impl DeliveryState {
     }
 
     fn has_unsaved_uploads(&self) -> bool {
-        self.settings.limits.upload_budget_bytes.is_some()
-            && self.settings.uploaded_bytes != self.machine.get_uploaded_bytes()
+        self.settings.uploaded_bytes != self.machine.get_uploaded_bytes()
     }
 }
 
@@ -194,6 +193,19 @@ impl Driver {
         let task = runtime
             .spawn_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings()));
         async { task.await? }
+    }
+
+    /// With an upload budget, stores the count before its frames leave, so that no crash lets the phone exceed it.
+    pub(super) fn write_upload_count(&self) {
+        let get_settings = || {
+            let state = self.delivery.lock();
+            Settings { uploaded_bytes: state.machine.get_uploaded_bytes(), ..state.settings }
+        };
+        if get_settings().limits.upload_budget_bytes.is_some()
+            && let Err(error) = self.storage.settings_file.write_record(get_settings)
+        {
+            tracing::debug!(%error, "cannot store the upload count");
+        }
     }
 
     pub(super) async fn run_delivery_timer(self: Arc<Self>, emulated_rtt: Duration) {

@@ -58,7 +58,12 @@ impl Driver {
                         self.reopen_radio(&mut radio, &options, phone);
                     }
                 }
-                Some(command) = commands.recv() => radio.send_command(command),
+                Some(command) = commands.recv() => {
+                    if matches!(command, RadioCommand::Transmit { .. }) {
+                        self.write_upload_count();
+                    }
+                    radio.send_command(command);
+                }
                 events = radio.receive_events() => self.handle_radio_events(&events),
             }
         }
