@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use xorcast_proto::{ContentId, PieceIndex, Term};
+use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PieceRead {
@@ -23,6 +23,10 @@ pub trait Storage: Send + Sync {
     /// Reads and verifies one cached piece. `output` is one piece long.
     /// The phone calls this for each term of each frame that it needs, so `Absent` should cost no I/O.
     fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead;
+
+    /// Treats the cached pieces of `content` as damaged if they belong to another encoding than `encoding_hash`.
+    /// Content IDs are unique only within one cluster.
+    fn verify_encoding(&self, _content: ContentId, _encoding_hash: &Hash) {}
 
     /// Returns an empty temporary buffer, which is freed when dropped. It can grow beyond `expected_bytes`.
     fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>>;

@@ -1,16 +1,23 @@
 //! The storage of the delivery state machine: the piece cache, and temporary buffers for requested clips.
 
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tokio::sync::Notify;
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
-use xorcast_proto::{ContentId, PieceIndex, Term};
+use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
-use crate::cache::PieceCache;
+use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
+use crate::files::{RecordFormat, open_data_file};
 use crate::settings::{Settings, SettingsFile};
+
+/// Names the cluster whose content IDs the cache and the listing have. Releases before 0.4.0 did not write it.
+const CLUSTER_ID_FILE: &str = "cluster-id";
+const CLUSTER_ID_FORMAT: RecordFormat = RecordFormat { name: "cluster ID", magic: *b"XCPI", version: 1 };
+pub(crate) const LISTING_FILE: &str = "catalog";
 
 /// Everything in the data directory. The directory stays locked while any background operation holds this.
 pub(crate) struct DiskStorage {
@@ -19,14 +26,33 @@ pub(crate) struct DiskStorage {
     /// Notified when a read finds a damaged piece.
     pub damage_found: Notify,
     directory: PathBuf,
+    cluster_id: String,
 }
 
 impl DiskStorage {
-    pub fn open(directory: &Path, piece_bytes: usize) -> io::Result<(Self, Settings)> {
-        std::fs::create_dir_all(directory)?;
+    /// The cache and the listing of another cluster than `cluster_id` start empty.
+    pub fn open(directory: &Path, piece_bytes: usize, cluster_id: String) -> io::Result<(Self, Settings)> {
+        fs::create_dir_all(directory)?;
         let (settings_file, settings) = SettingsFile::open(directory)?;
-        let cache = PieceCache::open(directory, piece_bytes)?;
-        Ok((Self { cache, settings_file, damage_found: Notify::new(), directory: directory.to_owned() }, settings))
+        let stored_id: Option<String> = CLUSTER_ID_FORMAT.load_record(&directory.join(CLUSTER_ID_FILE))?;
+        if stored_id.as_ref().is_some_and(|stored_id| *stored_id != cluster_id) {
+            clear_index(directory)?;
+            open_data_file(&directory.join(LISTING_FILE))?.set_len(0)?;
+        }
+        let (cache, directory) = (PieceCache::open(directory, piece_bytes)?, directory.to_owned());
+        let storage = Self { cache, settings_file, damage_found: Notify::new(), directory, cluster_id };
+        if stored_id.as_ref() != Some(&storage.cluster_id) {
+            storage.save_cluster_id();
+        }
+        Ok((storage, settings))
+    }
+
+    /// A failure, as on a full disk, only leaves the check to [`Storage::verify_encoding`].
+    fn save_cluster_id(&self) {
+        let (path, record) = (self.directory.join(CLUSTER_ID_FILE), CLUSTER_ID_FORMAT.encode_record(&self.cluster_id));
+        if let Err(error) = open_data_file(&path).and_then(|mut file| io::Write::write_all(&mut file, &record)) {
+            tracing::warn!(path = %path.display(), %error, "cannot store the cluster's ID");
+        }
     }
 }
 
@@ -41,6 +67,12 @@ impl Storage for DiskStorage {
             self.damage_found.notify_one();
         }
         result
+    }
+
+    fn verify_encoding(&self, content: ContentId, encoding_hash: &Hash) {
+        if !self.cache.verify_encoding(content, encoding_hash) {
+            self.damage_found.notify_one();
+        }
     }
 
     fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {

@@ -23,6 +23,7 @@ impl Phone {
         outputs: &mut Vec<Output>,
     ) -> Result<(), DownloadError> {
         let (id, content, manifest) = (self.allocate_id(), accepted.acceptance.payload.content, &accepted.manifest);
+        self.storage.verify_encoding(content, &accepted.acceptance.payload.encoding_hash);
         let completed_clip = self.retained.find_completed_clip(content, &manifest.payload);
         let mut download = Download::new(now, id, content, manifest.clone(), completed_clip, &*self.storage)?;
         download.offered_piece_count = accepted.offer_piece_count.min(manifest.payload.code_piece_count);

@@ -31,6 +31,7 @@ impl Phone {
             return;
         }
         let mut cached_pieces = Vec::new();
+        self.storage.verify_encoding(content, &message.grant.payload.encoding_hash);
         self.storage.list_pieces(content, &mut cached_pieces);
         let pieces = self.prefetches.select_missing_pieces(&message, &cached_pieces);
         if !pieces.is_empty() {

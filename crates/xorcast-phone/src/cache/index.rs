@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use xorcast_placement::list_pieces;
-use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Holding, Layout, PieceIndex, Role, Term};
+use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Hash, Holding, Layout, PieceIndex, Role, Term};
 
 /// An index into the array of the `pieces` file.
 pub(super) type Slot = u32;
@@ -12,8 +12,8 @@ pub(super) type Slot = u32;
 /// The start of a clip's hash.
 pub(super) type Fingerprint = [u8; 8];
 
-fn get_fingerprint(entry: &AssignmentEntry) -> Fingerprint {
-    std::array::from_fn(|index| entry.encoding_hash[index])
+fn get_fingerprint(encoding_hash: &Hash) -> Fingerprint {
+    std::array::from_fn(|index| encoding_hash[index])
 }
 
 /// A prefix of the role's list for one clip version.
@@ -94,6 +94,12 @@ impl Index {
         }
     }
 
+    /// Marks every piece of `content` as damaged unless it has `encoding_hash`.
+    pub fn verify_encoding(&mut self, content: ContentId, encoding_hash: &Hash) -> bool {
+        let clip = self.clips.get_mut(&content).filter(|clip| clip.fingerprint != get_fingerprint(encoding_hash));
+        clip.map(|clip| clip.damaged = clip.positions.iter().map(|&(piece, _)| piece).collect()).is_none()
+    }
+
     /// Returns the clip as it is after storing the list's `positions`, and their slots and initial checksums.
     pub fn plan_store(
         &self,
@@ -107,7 +113,7 @@ impl Index {
         let first_free_slot = self.slot_count.max(self.committed_slot_count);
         let new_slots = first_free_slot..first_free_slot + positions.end.saturating_sub(slots.len()) as Slot;
         let slots = slots.iter().copied().chain(new_slots).collect();
-        let mut clip = StoredClip::new(role, entry.layout, get_fingerprint(entry), slots);
+        let mut clip = StoredClip::new(role, entry.layout, get_fingerprint(&entry.encoding_hash), slots);
         let mut locations = vec![(0, 0); positions.len()];
         for &(piece, position) in &clip.positions {
             let position = usize::from(position);
@@ -156,7 +162,7 @@ impl Index {
         }
         let has_conflict = |entry: &&AssignmentEntry| {
             let stored = self.clips.get(&entry.layout.content);
-            stored.is_some_and(|clip| (clip.layout, clip.fingerprint) != (entry.layout, get_fingerprint(entry)))
+            stored.is_some_and(|clip| (clip.layout, clip.fingerprint) != (entry.layout, get_fingerprint(&entry.encoding_hash)))
         };
         assignment.entries.iter().filter(has_conflict).map(|entry| entry.layout.content).collect()
     }

@@ -55,6 +55,11 @@ pub(super) fn save_index(directory: &Path, index_bytes: &[u8]) -> io::Result<()>
     File::open(directory)?.sync_all()
 }
 
+/// The cache then opens empty.
+pub(crate) fn clear_index(directory: &Path) -> io::Result<()> {
+    save_index(directory, &[])
+}
+
 /// Returns the piece size and the index, or `None` if both copies are missing or damaged.
 pub(super) fn load_index(directory: &Path) -> io::Result<Option<(usize, Index)>> {
     let record = INDEX_FILES.iter().find_map(|name| FORMAT.load_record(&directory.join(name)).transpose());

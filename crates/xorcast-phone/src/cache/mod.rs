@@ -19,9 +19,10 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 use xorcast_phone_core::PieceRead;
-use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Holding, PieceIndex, Role, Term};
+use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Hash, Holding, PieceIndex, Role, Term};
 
 use self::index::{Index, Slot};
+pub(crate) use self::index_file::clear_index;
 use crate::files::{open_data_file, require_free_space};
 
 const PIECES_FILE: &str = "pieces";
@@ -84,6 +85,11 @@ impl PieceCache {
         drop(index);
         self.index.write().mark_damaged(term);
         PieceRead::Damaged
+    }
+
+    /// Returns `false` if the stored pieces of `content` belong to another encoding. They then count as damaged.
+    pub fn verify_encoding(&self, content: ContentId, encoding_hash: &Hash) -> bool {
+        self.index.write().verify_encoding(content, encoding_hash)
     }
 
     /// Verifies every piece. [`Self::list_holdings`] then has the damaged ones as retractions.

@@ -15,9 +15,8 @@ use xorcast_proto::{Hash, ListedPoster};
 
 use crate::PhoneOptions;
 use crate::files::{RecordFormat, open_data_file, require_free_space, run_blocking};
-use crate::storage::DiskStorage;
+use crate::storage::{DiskStorage, LISTING_FILE};
 
-const LISTING_FILE: &str = "catalog";
 const NEW_LISTING_FILE: &str = "catalog.new";
 const POSTER_DIRECTORY: &str = "posters";
 const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 1 };

@@ -82,6 +82,10 @@ impl Driver {
             return;
         }
         if let Some(assignment) = state.machine.peek_assignment() {
+            // An eviction waits for a majority, and no frame may be decoded with pieces of another clip until then.
+            for entry in &assignment.entries {
+                self.storage.cache.verify_encoding(entry.layout.content, &entry.encoding_hash);
+            }
             state.machine.discard_contents(&self.storage.cache.find_conflicts(assignment));
         }
         let mut outputs = Vec::new();
