@@ -23,6 +23,8 @@ const LIVE_COMMIT_INTERVAL: Duration = Duration::from_secs(5);
 /// An idle connection to the origin stays open this long after pieces from the radio, for the clips that are ready too.
 /// It is short, because all phones of the venue call the same origin.
 const STORE_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a failed eviction, the cache tries to release the unused slots at this interval.
+const COMPACTION_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a batch has done so far.
 #[derive(Default)]
@@ -58,6 +60,10 @@ impl CacheWriter {
                 operation = operations.recv() => operation,
                 () = tokio::time::sleep(STORE_IDLE_TIMEOUT), if self.client.as_ref().is_some_and(FillClient::is_connected) => {
                     self.client.iter_mut().for_each(FillClient::close_connection);
+                    continue;
+                }
+                () = tokio::time::sleep(COMPACTION_RETRY_INTERVAL), if self.driver.storage.cache.has_unused_slots() => {
+                    _ = self.evict_pieces(Vec::new()).await;
                     continue;
                 }
             };

@@ -45,6 +45,9 @@ impl PlacementState {
             random_state: u64::from_le_bytes(generate_random_bytes()),
         };
         let holdings = storage.cache.list_holdings();
+        // A crash has interrupted an eviction.
+        let is_evicting =
+            storage.cache.has_unused_slots() && cache_operations.send(CacheOperation::Evict(Vec::new())).is_ok();
         let mut machine =
             Placement::new(config, holdings, Box::new(move |byte_count| storage.create_buffer(byte_count)));
         machine.set_fill_allowed(false);
@@ -52,7 +55,7 @@ impl PlacementState {
             machine,
             is_cache_verified: false,
             uncommitted_bytes: 0,
-            queued_eviction_count: 0,
+            queued_eviction_count: usize::from(is_evicting),
             cache_operations,
             records: options.placement_records.clone(),
         }
