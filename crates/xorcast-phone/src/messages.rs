@@ -84,7 +84,9 @@ pub enum Event {
     Refused {
         tag: RequestTag,
         reason: RefusalReason,
-        retry_after_ms: u64,
+        /// Absent if a retry would be refused too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        retry_after_ms: Option<u64>,
     },
     /// The gateway serves the verified clip at `url`.
     Completed {

@@ -7,8 +7,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
 use crate::messages::{Command, Event, RequestTag, encode_line};
 use crate::request::RequestHandle;
@@ -45,8 +47,10 @@ impl Console<'_> {
     ) -> io::Result<()> {
         let Self { phone, placement_records, is_supervised, is_fault_injection_enabled } = self;
         let (events, queued_events) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let mut interpreter = Interpreter { phone, events, requests: BTreeMap::new(), is_fault_injection_enabled };
         let read_commands = async move {
+            let consent_reporter = &ConsentReporter { events: events.clone(), last_report: Mutex::default() };
+            let requests = BTreeMap::new();
+            let mut interpreter = Interpreter { phone, events, consent_reporter, requests, is_fault_injection_enabled };
             interpreter.read_commands(input).await?;
             if is_supervised { Ok(()) } else { std::future::pending().await }
         };
@@ -63,9 +67,33 @@ impl Console<'_> {
     }
 }
 
+/// Reports the changes of the consent in the order in which they took effect. Their saves end in any order.
+struct ConsentReporter {
+    events: mpsc::Sender<Event>,
+    last_report: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl ConsentReporter {
+    fn report_change(&self, is_sharing: bool, save: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let mut last_report = self.last_report.lock();
+        let (previous_report, events) = (last_report.take(), self.events.clone());
+        *last_report = Some(tokio::spawn(async move {
+            if let Some(previous_report) = previous_report {
+                _ = previous_report.await;
+            }
+            let event = match save.await {
+                Ok(()) => Event::ConsentChanged { is_sharing },
+                Err(error) => Event::Error { message: format!("cannot save the consent: {error}") },
+            };
+            _ = events.send(event).await;
+        }));
+    }
+}
+
 struct Interpreter<'a> {
     phone: &'a Phone,
     events: mpsc::Sender<Event>,
+    consent_reporter: &'a ConsentReporter,
     requests: BTreeMap<RequestTag, Weak<RequestHandle>>,
     is_fault_injection_enabled: bool,
 }
@@ -125,14 +153,7 @@ impl Interpreter<'_> {
             }
             Command::Prefetch { clip_id } => self.phone.prefetch_clip(&clip_id),
             Command::SetConsent { is_sharing } => {
-                let (save, events) = (self.phone.set_consent(is_sharing), self.events.clone());
-                tokio::spawn(async move {
-                    let event = match save.await {
-                        Ok(()) => Event::ConsentChanged { is_sharing },
-                        Err(error) => Event::Error { message: format!("cannot save the consent: {error}") },
-                    };
-                    events.send(event).await
-                });
+                self.consent_reporter.report_change(is_sharing, self.phone.set_consent(is_sharing));
             }
             Command::SetFill { is_allowed, fill_fraction } => {
                 self.phone.set_fill_allowed(is_allowed);

@@ -1,0 +1,49 @@
+//! The order and the fields of the console's events.
+
+use serde_json::{Value, json};
+use xorcast_net::{ClusterSetup, Scope, Topology};
+use xorcast_phone::console::Console;
+use xorcast_phone::{CellId, Phone, PhoneOptions};
+use xorcast_proto::{PhoneId, VenueParameters};
+
+/// Passes `commands` at once to an offline phone, and returns its events of the kind `event_name`.
+async fn run_commands(commands: impl Iterator<Item = Value>, event_name: &str) -> Vec<Value> {
+    let (directory, venue) = (tempfile::tempdir().unwrap(), VenueParameters::reference(50));
+    let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+    let setup = ClusterSetup::generate(venue, topology).unwrap();
+    let token = setup.issue_token(Scope::Phone(PhoneId(1)));
+    let phone = Phone::start(PhoneOptions::new(setup.config, token, directory.path().into(), CellId(0), 0)).await;
+    let (phone, placement_records) = (phone.unwrap(), tokio::sync::mpsc::unbounded_channel().1);
+    let console = Console { phone: &phone, placement_records, is_supervised: false, is_fault_injection_enabled: false };
+    let commands: Vec<_> = commands.map(|command| format!("{command}\n")).collect();
+    let (input, (output, events)) = (commands.concat(), tokio::io::duplex(4096));
+    let read_events = async {
+        let (mut lines, mut events) = (tokio::io::AsyncBufReadExt::lines(tokio::io::BufReader::new(events)), vec![]);
+        while events.len() < commands.len() {
+            let event: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
+            events.extend(Some(event).filter(|event| event["event"] == event_name));
+        }
+        events
+    };
+    tokio::select! {
+        result = console.run(input.as_bytes(), output, std::future::pending()) => panic!("the console ended: {result:?}"),
+        events = read_events => events,
+    }
+}
+
+#[tokio::test]
+async fn consent_events_have_the_order_of_their_commands() {
+    let expected = Vec::from_iter((0..200).map(|index| index % 2 == 1));
+    let commands = expected.iter().map(|is_sharing| json!({"command": "set_consent", "is_sharing": is_sharing}));
+    let events = run_commands(commands, "consent_changed").await;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| event["is_sharing"] == true)), expected);
+}
+
+#[tokio::test]
+async fn refusal_has_a_retry_time_only_if_a_retry_can_succeed() {
+    let clip_ids = ["x".repeat(256), "goal".to_owned()];
+    let commands = (0..2).map(|tag| json!({"command": "request", "tag": tag, "clip_id": clip_ids[tag]}));
+    let events = run_commands(commands, "refused").await;
+    assert_eq!(events[0].get("retry_after_ms"), None, "{events:?}");
+    assert!(events[1]["retry_after_ms"].as_u64() > Some(0), "{events:?}");
+}
