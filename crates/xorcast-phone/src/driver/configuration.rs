@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, replace_file};
+use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, get_timestamp, replace_file};
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
@@ -34,13 +34,15 @@ pub(super) fn load_latest_credentials(mut options: PhoneOptions) -> PhoneOptions
     options
 }
 
-/// Returns `renewed_token` if it is `token` under the cluster's current key, and `token` has an earlier key.
+/// Returns `renewed_token` if it has the ID of `token` and ranks higher: first by a key that the cluster trusts, then by
+/// being unexpired, then by the cluster's newest key.
 fn select_token(cluster: &ClusterConfig, token: &Token, renewed_token: Option<Token>) -> Token {
-    let verify_token = |token: &Token| token.verify(&cluster.trust.token_key.without_previous_key(), Timestamp(0));
-    let token_id = token.read_unverified_claims().map(|claims| claims.id);
-    let is_renewal =
-        |renewed: &Token| verify_token(token).is_err() && verify_token(renewed).map(|claims| claims.id) == token_id;
-    renewed_token.filter(is_renewal).unwrap_or_else(|| token.clone())
+    let (trusted_keys, now) = (cluster.trust.token_key, get_timestamp());
+    let checks = [(trusted_keys, Timestamp(0)), (trusted_keys, now), (trusted_keys.without_previous_key(), Timestamp(0))];
+    let rank_token = |token: &Token| checks.map(|(key, time)| token.verify(&key, time).is_ok());
+    let get_id = |token: &Token| token.read_unverified_claims().map(|claims| claims.id);
+    let is_better = |renewed: &Token| get_id(renewed) == get_id(token) && rank_token(renewed) > rank_token(token);
+    renewed_token.filter(is_better).unwrap_or_else(|| token.clone())
 }
 
 fn save_credentials(credentials: &Credentials, directory: &Path, is_token_renewed: bool) -> Result<(), ConfigError> {
@@ -115,5 +117,43 @@ impl Driver {
                 tracing::warn!(%error, "cannot store the cluster's configuration");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use xorcast_coding::SigningKey;
+    use xorcast_net::{Claims, ClusterSetup, Scope, Topology};
+    use xorcast_proto::{PhoneId, VenueParameters};
+
+    use super::*;
+
+    /// The cluster trusts keys 1 and 2, and has retired key 0.
+    fn is_renewal_selected(token_key: usize, renewal_key: usize, change_claims: impl Fn(&mut Claims)) -> bool {
+        let venue = VenueParameters::reference(50);
+        let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
+        let mut cluster = ClusterSetup::generate(venue, topology).unwrap().config;
+        let keys = [(); 3].map(|()| SigningKey::generate());
+        cluster.trust.token_key = keys[2].verifying_key().with_previous_key(keys[1].verifying_key());
+        let mut claims = Claims::new(Scope::Phone(PhoneId(1)), Duration::from_hours(1));
+        let token = Token::issue(claims, &keys[token_key]);
+        change_claims(&mut claims);
+        select_token(&cluster, &token, Some(Token::issue(claims, &keys[renewal_key]))) != token
+    }
+
+    #[test]
+    fn renewal_under_the_previous_key_replaces_a_token_under_a_retired_one() {
+        assert!(is_renewal_selected(0, 1, |_| {}));
+        assert!(is_renewal_selected(1, 2, |_| {}));
+        assert!(!is_renewal_selected(1, 0, |_| {}));
+        assert!(!is_renewal_selected(2, 1, |_| {}));
+        assert!(!is_renewal_selected(0, 2, |claims| claims.id += 1));
+    }
+
+    #[test]
+    fn expired_renewal_does_not_replace_a_valid_token() {
+        assert!(!is_renewal_selected(1, 2, |claims| claims.expires_at = Timestamp(1)));
     }
 }
