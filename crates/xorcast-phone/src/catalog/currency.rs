@@ -11,7 +11,6 @@ use tokio::sync::oneshot;
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason};
 
-use super::replicas::Replicas;
 use super::{Catalog, State};
 use crate::RequestError;
 
@@ -55,12 +54,14 @@ impl Catalog {
     /// Repeats the query until a replica answers. While none is connected, it waits for a connection.
     async fn query_committed_revision(&self) -> ListingRevision {
         let ((query_id, answer), mut replicas) = (self.0.currency.register_query(), self.0.replicas.subscribe());
+        let mut selector = replicas.borrow().get_selector();
         let send_queries = async {
             loop {
-                let is_sent = replicas.borrow_and_update().send_request(CatalogRequest::CommittedSummary { query_id });
+                let is_sent = replicas.borrow_and_update().send_request(selector, CatalogRequest::CommittedSummary { query_id });
                 if is_sent {
                     tokio::time::sleep(QUERY_INTERVAL).await;
-                    self.0.replicas.send_modify(Replicas::select_next_replica);
+                    self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
+                    selector += 1;
                 } else {
                     _ = replicas.changed().await;
                 }

@@ -10,7 +10,6 @@ use tokio::time::Instant;
 use xorcast_coding::hash_bytes;
 use xorcast_proto::{CatalogRequest, Hash, ListedPoster, MAX_POSTER_BYTES};
 
-use super::replicas::Replicas;
 use super::synchronization::RESPONSE_TIMEOUT;
 use super::{Catalog, Poster, PosterError, State};
 
@@ -18,7 +17,8 @@ use super::{Catalog, Poster, PosterError, State};
 const MAX_IN_FLIGHT_BYTES: usize = 4 * MAX_POSTER_BYTES;
 /// Keeps the requests at half of a replica's rate limit for one phone, which would delay all of its messages.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_ATTEMPT_COUNT: usize = 3;
+/// A read tries each connected replica, and gives up only after this many attempts.
+const MIN_ATTEMPT_COUNT: usize = 3;
 const PREFETCH_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// The storage for posters is reserved in these steps, so that few changes of the catalog change the cache's quota.
 const RESERVATION_STEP_BYTES: u64 = 1 << 20;
@@ -110,14 +110,16 @@ impl Catalog {
     async fn fetch_poster(&self, poster: ListedPoster) -> Result<Bytes, PosterError> {
         let requests = &self.0.poster_requests;
         let _permit = requests.in_flight_bytes.acquire_many(poster.size_bytes.min(MAX_POSTER_BYTES as u32)).await;
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let attempt_count = self.0.replicas.borrow().count_links().max(MIN_ATTEMPT_COUNT);
+        let first_selector = self.0.replicas.borrow().get_selector();
+        for selector in first_selector..first_selector + attempt_count {
             let response = requests.register_request(poster.hash).await;
-            if !self.0.replicas.borrow().send_request(CatalogRequest::Poster(poster.hash)) {
+            if !self.0.replicas.borrow().send_request(selector, CatalogRequest::Poster(poster.hash)) {
                 break;
             }
             match tokio::time::timeout(RESPONSE_TIMEOUT, response).await {
                 Ok(Ok(data)) => return Ok(data),
-                _ => self.0.replicas.send_modify(Replicas::select_next_replica),
+                _ => self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector)),
             }
         }
         Err(PosterError)

@@ -38,17 +38,26 @@ impl Replicas {
         self.links.values().filter_map(|link| link.summary).max_by_key(|summary| summary.revision)
     }
 
+    /// Returns the selector of a request's first attempt. Each later attempt adds 1, and so reaches another replica.
+    pub fn get_selector(&self) -> usize {
+        self.selector
+    }
+
+    pub fn count_links(&self) -> usize {
+        self.links.len()
+    }
+
     /// Sends `request` to a replica that has the newest listing. Returns `false` if none is connected.
-    pub fn send_request(&self, request: CatalogRequest) -> bool {
+    pub fn send_request(&self, selector: usize, request: CatalogRequest) -> bool {
         let newest_digest = self.find_newest_summary().map(|summary| summary.digest);
         let is_current = |link: &&Link| link.summary.map(|summary| summary.digest) == newest_digest;
         let candidates: Vec<_> = self.links.values().filter(is_current).collect();
-        let index = self.selector.checked_rem(candidates.len());
+        let index = selector.checked_rem(candidates.len());
         index.is_some_and(|index| candidates[index].sender.send(&PhoneMessage::Catalog(request)))
     }
 
-    /// Directs later requests to another replica.
-    pub fn select_next_replica(&mut self) {
-        self.selector += 1;
+    /// Directs later requests to another replica than that of `failed_selector`. Concurrent failures count once.
+    pub fn select_next_replica(&mut self, failed_selector: usize) {
+        self.selector = self.selector.max(failed_selector + 1);
     }
 }

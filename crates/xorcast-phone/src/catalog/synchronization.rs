@@ -77,11 +77,12 @@ impl Catalog {
                 continue;
             }
             let digests = current.listing.get_bucket_digests();
-            replicas.borrow().send_request(CatalogRequest::Buckets(digests.to_vec()));
+            let selector = replicas.borrow().get_selector();
+            replicas.borrow().send_request(selector, CatalogRequest::Buckets(digests.to_vec()));
             let is_answered =
                 |state: &State| state.listing.get_bucket_digests() != digests || state.summary != current.summary;
             if tokio::time::timeout(RESPONSE_TIMEOUT, state.wait_for(is_answered)).await.is_err() {
-                self.0.replicas.send_modify(Replicas::select_next_replica);
+                self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
             }
         }
     }
