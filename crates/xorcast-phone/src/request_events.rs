@@ -58,9 +58,11 @@ fn find_next_event(
 
 fn describe_error(tag: RequestTag, error: RequestError) -> Event {
     match error {
-        RequestError::Refused { reason, .. } => {
-            Event::Refused { tag, reason, retry_after_ms: error.get_retry_delay().map(|delay| delay.as_millis() as u64) }
-        }
+        RequestError::Refused { reason, .. } => Event::Refused {
+            tag,
+            reason,
+            retry_after_ms: error.get_retry_delay().map(|delay| delay.as_millis() as u64),
+        },
         RequestError::Cancelled => Event::Cancelled { tag },
         error => Event::Failed { tag, message: error.to_string() },
     }

@@ -271,7 +271,8 @@ impl Placement {
 
     /// Retracts stored `pieces` that failed verification. Idempotent. They are downloaded again outside a live match.
     pub fn retract_pieces(&mut self, content: ContentId, pieces: &[PieceIndex]) {
-        if self.inventory.retract_pieces(content, pieces) {
+        // A retraction must not outlive a version that awaits its eviction, because another can get its content ID.
+        if self.inventory.get_prefix_length(content) > 0 && self.inventory.retract_pieces(content, pieces) {
             (self.report_at, self.is_repair_due) = (Timestamp(0), true);
         }
     }
@@ -374,7 +375,8 @@ impl Placement {
         self.is_plan_suspended = false;
         (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
-        self.is_repair_due = self.plan.is_live() && self.inventory.count_pieces() < self.inventory.count_stored_pieces();
+        self.is_repair_due =
+            self.plan.is_live() && self.inventory.count_pieces() < self.inventory.count_stored_pieces();
         if self.plan.lacks_entries {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }

@@ -162,7 +162,9 @@ impl Index {
         }
         let has_conflict = |entry: &&AssignmentEntry| {
             let stored = self.clips.get(&entry.layout.content);
-            stored.is_some_and(|clip| (clip.layout, clip.fingerprint) != (entry.layout, get_fingerprint(&entry.encoding_hash)))
+            stored.is_some_and(|clip| {
+                (clip.layout, clip.fingerprint) != (entry.layout, get_fingerprint(&entry.encoding_hash))
+            })
         };
         assignment.entries.iter().filter(has_conflict).map(|entry| entry.layout.content).collect()
     }

@@ -57,7 +57,8 @@ impl Catalog {
         let mut selector = replicas.borrow().get_selector();
         let send_queries = async {
             loop {
-                let is_sent = replicas.borrow_and_update().send_request(selector, CatalogRequest::CommittedSummary { query_id });
+                let is_sent =
+                    replicas.borrow_and_update().send_request(selector, CatalogRequest::CommittedSummary { query_id });
                 if is_sent {
                     tokio::time::sleep(QUERY_INTERVAL).await;
                     self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));

@@ -38,7 +38,8 @@ pub(super) fn load_latest_credentials(mut options: PhoneOptions) -> PhoneOptions
 /// being unexpired, then by the cluster's newest key.
 fn select_token(cluster: &ClusterConfig, token: &Token, renewed_token: Option<Token>) -> Token {
     let (trusted_keys, now) = (cluster.trust.token_key, get_timestamp());
-    let checks = [(trusted_keys, Timestamp(0)), (trusted_keys, now), (trusted_keys.without_previous_key(), Timestamp(0))];
+    let checks =
+        [(trusted_keys, Timestamp(0)), (trusted_keys, now), (trusted_keys.without_previous_key(), Timestamp(0))];
     let rank_token = |token: &Token| checks.map(|(key, time)| token.verify(&key, time).is_ok());
     let get_id = |token: &Token| token.read_unverified_claims().map(|claims| claims.id);
     let is_better = |renewed: &Token| get_id(renewed) == get_id(token) && rank_token(renewed) > rank_token(token);
