@@ -19,6 +19,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 use xorcast_phone_core::PieceRead;
+use xorcast_placement::{CACHE_OVERHEAD_BYTES, ENTRY_OVERHEAD_BYTES, PIECE_OVERHEAD_BYTES};
 use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Hash, Holding, PieceIndex, Role, Term};
 
 use self::index::{Index, Slot};
@@ -64,6 +65,14 @@ impl PieceCache {
     pub fn has_unused_slots(&self) -> bool {
         let index = self.index.read();
         index.list_slots().count() < index.slot_count.max(index.committed_slot_count) as usize
+    }
+
+    /// Returns the part of the quota that the cache takes with `piece_count` more pieces of `entry_count` more versions.
+    pub fn count_quota_bytes(&self, piece_count: u32, entry_count: usize) -> u64 {
+        let index = self.index.read();
+        let slot_count = u64::from(index.slot_count.max(index.committed_slot_count)) + u64::from(piece_count);
+        let index_bytes = CACHE_OVERHEAD_BYTES + ENTRY_OVERHEAD_BYTES * (index.clips.len() + entry_count) as u64;
+        index_bytes + slot_count * (self.piece_bytes as u64 + PIECE_OVERHEAD_BYTES)
     }
 
     /// Appends the pieces of `content` that are not known to be damaged.

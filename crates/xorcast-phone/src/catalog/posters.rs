@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use xorcast_coding::hash_bytes;
 use xorcast_proto::{CatalogRequest, Hash, ListedPoster, MAX_POSTER_BYTES};
 
+use super::store::PosterLimits;
 use super::synchronization::RESPONSE_TIMEOUT;
 use super::{Catalog, Poster, PosterError, State};
 
@@ -80,14 +81,34 @@ impl Catalog {
         total_bytes.next_multiple_of(RESERVATION_STEP_BYTES)
     }
 
+    /// Posters may use `available_bytes`. Those that are stored can also stay within `reserved_bytes`.
+    pub(crate) fn set_poster_limits(&self, available_bytes: u64, reserved_bytes: u64) {
+        let limits = PosterLimits { available_bytes, retained_bytes: available_bytes.max(reserved_bytes) };
+        self.0.store.poster_limits.send_if_modified(|current| std::mem::replace(current, limits) != limits);
+    }
+
+    /// Returns when the stored posters fit the limits.
+    pub(crate) async fn trim_posters(&self) {
+        self.0.store.trim_posters().await;
+    }
+
+    pub(super) async fn enforce_poster_limits(&self) {
+        let mut limits = self.0.store.poster_limits.subscribe();
+        loop {
+            self.trim_posters().await;
+            _ = limits.changed().await;
+        }
+    }
+
     pub(super) async fn prefetch_posters(&self) {
-        let mut state = self.0.state.subscribe();
+        let (mut state, mut limits) = (self.0.state.subscribe(), self.0.store.poster_limits.subscribe());
         loop {
             let may_prefetch = state.borrow_and_update().may_prefetch();
-            if !may_prefetch || self.fetch_missing_posters().await.is_some() {
-                _ = state.changed().await;
-            } else {
-                _ = tokio::time::timeout(PREFETCH_RETRY_INTERVAL, state.changed()).await;
+            let has_failed = may_prefetch && self.fetch_missing_posters().await.is_none();
+            tokio::select! {
+                _ = state.changed() => {}
+                _ = limits.changed() => {}
+                () = tokio::time::sleep(PREFETCH_RETRY_INTERVAL), if has_failed => {}
             }
         }
     }
@@ -97,6 +118,7 @@ impl Catalog {
         for poster in self.list_posters() {
             if !self.0.store.has_poster(poster).await {
                 self.0.state.borrow().may_prefetch().then_some(())?;
+                self.0.store.has_poster_space(poster).await.then_some(())?;
                 self.0.store.save_poster(poster.hash, self.fetch_poster(poster).await.ok()?).await.ok()?;
             }
         }

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
 use xorcast_coding::{Listing, format_hash, hash_bytes};
 use xorcast_proto::{Hash, ListedPoster};
 
@@ -21,7 +23,19 @@ const NEW_LISTING_FILE: &str = "catalog.new";
 const POSTER_DIRECTORY: &str = "posters";
 const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 1 };
 
+/// The posters' part of the quota.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct PosterLimits {
+    /// No poster is stored beyond this total.
+    pub available_bytes: u64,
+    /// Stored posters are deleted beyond this total. It is higher while the cache has yet to shrink.
+    pub retained_bytes: u64,
+}
+
 pub(super) struct CatalogStore {
+    pub poster_limits: watch::Sender<PosterLimits>,
+    /// An upper bound on the size of the stored posters, or `None` if unknown. Its lock orders their changes.
+    poster_bytes: Arc<Mutex<Option<u64>>>,
     directory: PathBuf,
     min_free_bytes: u64,
     /// An operation holds it, which keeps the directory locked.
@@ -31,7 +45,8 @@ pub(super) struct CatalogStore {
 impl CatalogStore {
     pub fn new(options: &PhoneOptions, storage: &Arc<DiskStorage>) -> Self {
         let (directory, min_free_bytes) = (options.data_directory.clone(), options.min_free_bytes);
-        Self { directory, min_free_bytes, storage: Arc::downgrade(storage) }
+        let (poster_limits, poster_bytes) = Default::default();
+        Self { poster_limits, poster_bytes, directory, min_free_bytes, storage: Arc::downgrade(storage) }
     }
 
     /// A listing that cannot be read, such as one of another format version, counts as empty.
@@ -46,12 +61,10 @@ impl CatalogStore {
     /// Also deletes the posters that `listing` does not name.
     pub async fn save_listing(&self, listing: Listing) -> io::Result<()> {
         self.run_operation(move |directory| {
-            if let Ok(entries) = fs::read_dir(directory.join(POSTER_DIRECTORY)) {
-                let posters = listing.list_clips().filter_map(|clip| clip.poster);
-                let paths: BTreeSet<_> = posters.map(|poster| get_poster_path(directory, &poster.hash)).collect();
-                let unused_paths = entries.flatten().map(|entry| entry.path()).filter(|path| !paths.contains(path));
-                unused_paths.for_each(|path| _ = fs::remove_file(path));
-            }
+            let posters = listing.list_clips().filter_map(|clip| clip.poster);
+            let paths: BTreeSet<_> = posters.map(|poster| get_poster_path(directory, &poster.hash)).collect();
+            let unused_files = list_poster_files(directory).into_iter().filter(|(path, _)| !paths.contains(path));
+            unused_files.for_each(|(path, _)| _ = fs::remove_file(path));
             write_file(&directory.join(NEW_LISTING_FILE), &encode_listing(&listing), 0)?;
             fs::rename(directory.join(NEW_LISTING_FILE), directory.join(LISTING_FILE))
         })
@@ -68,11 +81,59 @@ impl CatalogStore {
         (hash_bytes(&data) == hash).then(|| data.into())
     }
 
+    pub async fn has_poster_space(&self, poster: ListedPoster) -> bool {
+        let fits = move |directory: &Path, total_bytes: &mut u64, limits: PosterLimits| {
+            Ok(fits_limit(directory, total_bytes, poster.size_bytes.into(), limits.available_bytes))
+        };
+        self.change_posters(fits).await.unwrap_or(false)
+    }
+
+    /// Fails with [`io::ErrorKind::QuotaExceeded`] if the poster does not fit [`PosterLimits::available_bytes`].
     pub async fn save_poster(&self, hash: Hash, data: Bytes) -> io::Result<()> {
         let min_free_bytes = self.min_free_bytes;
-        self.run_operation(move |directory| {
+        self.change_posters(move |directory, total_bytes, limits| {
+            let path = get_poster_path(directory, &hash);
+            let added_bytes = (data.len() as u64).saturating_sub(path.metadata().map_or(0, |metadata| metadata.len()));
+            if !fits_limit(directory, total_bytes, added_bytes, limits.available_bytes) {
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
+            *total_bytes += added_bytes;
             fs::create_dir_all(directory.join(POSTER_DIRECTORY))?;
-            write_file(&get_poster_path(directory, &hash), &data, min_free_bytes)
+            write_file(&path, &data, min_free_bytes)
+        })
+        .await
+    }
+
+    /// Deletes posters until the others fit [`PosterLimits::retained_bytes`].
+    pub async fn trim_posters(&self) {
+        let retained_bytes = self.poster_limits.borrow().retained_bytes;
+        if self.poster_bytes.try_lock().is_some_and(|total| total.is_some_and(|total| total <= retained_bytes)) {
+            return;
+        }
+        let delete_excess = |directory: &Path, total_bytes: &mut u64, limits: PosterLimits| {
+            let mut files = list_poster_files(directory);
+            *total_bytes = files.iter().map(|(_, size_bytes)| size_bytes).sum();
+            while let Some((path, size_bytes)) = files.pop_if(|_| *total_bytes > limits.retained_bytes) {
+                fs::remove_file(path)?;
+                *total_bytes -= size_bytes;
+            }
+            Ok(())
+        };
+        if let Err(error) = self.change_posters(delete_excess).await {
+            tracing::warn!(%error, "cannot delete the posters that exceed the quota");
+        }
+    }
+
+    /// `operation` gets the data directory, the bound on the posters' size, and the current limits.
+    async fn change_posters<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Path, &mut u64, PosterLimits) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (poster_bytes, limits) = (self.poster_bytes.clone(), self.poster_limits.subscribe());
+        self.run_operation(move |directory| {
+            let mut poster_bytes = poster_bytes.lock();
+            let limits = *limits.borrow();
+            operation(directory, poster_bytes.get_or_insert_with(|| measure_posters(directory)), limits)
         })
         .await
     }
@@ -97,6 +158,24 @@ fn encode_listing(listing: &Listing) -> Vec<u8> {
 
 fn get_poster_path(directory: &Path, hash: &Hash) -> PathBuf {
     directory.join(POSTER_DIRECTORY).join(format_hash(hash))
+}
+
+/// Returns each stored poster's path and size.
+fn list_poster_files(directory: &Path) -> Vec<(PathBuf, u64)> {
+    let entries = fs::read_dir(directory.join(POSTER_DIRECTORY)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?.len()))).collect()
+}
+
+fn measure_posters(directory: &Path) -> u64 {
+    list_poster_files(directory).iter().map(|(_, size_bytes)| size_bytes).sum()
+}
+
+/// Returns whether `added_bytes` more fit `limit_bytes`. Before it denies that, it makes the bound `total_bytes` exact.
+fn fits_limit(directory: &Path, total_bytes: &mut u64, added_bytes: u64, limit_bytes: u64) -> bool {
+    if *total_bytes + added_bytes > limit_bytes {
+        *total_bytes = measure_posters(directory);
+    }
+    *total_bytes + added_bytes <= limit_bytes
 }
 
 /// Overwrites in place, so that a concurrent write of the same bytes never shortens the file.

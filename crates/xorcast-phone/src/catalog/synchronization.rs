@@ -32,6 +32,7 @@ impl Catalog {
                 catalog.follow_replicas(),
                 catalog.save_changes(stored_digest, reserve_bytes),
                 catalog.follow_phase(set_live),
+                catalog.enforce_poster_limits(),
                 catalog.prefetch_posters()
             );
         }

@@ -64,6 +64,7 @@ impl CacheWriter {
                 }
                 () = tokio::time::sleep(COMPACTION_RETRY_INTERVAL), if self.driver.storage.cache.has_unused_slots() => {
                     _ = self.evict_pieces(Vec::new()).await;
+                    self.reserve_quota(0, 0).await;
                     continue;
                 }
             };
@@ -77,9 +78,17 @@ impl CacheWriter {
                     result
                 }
             };
+            self.reserve_quota(0, 0).await;
             self.driver.update_status(|status| status.fill_error = result.err());
             self.client.take_if(|_| is_download && operations.is_empty());
         }
+    }
+
+    /// Leaves the posters what the cache does not take with `piece_count` more pieces of `entry_count` versions.
+    async fn reserve_quota(&self, piece_count: u32, entry_count: usize) {
+        let used_bytes = self.driver.storage.cache.count_quota_bytes(piece_count, entry_count);
+        self.driver.update_quota(|quota| quota.used_cache_bytes = used_bytes);
+        self.driver.catalog.trim_posters().await;
     }
 
     async fn write_cache(
@@ -131,6 +140,7 @@ impl CacheWriter {
         if self.driver.storage.cache.has_unused_slots() {
             self.evict_pieces(Vec::new()).await?;
         }
+        self.reserve_quota(batch.count_pieces(), batch.ranges.len()).await;
         let mut client = self.client.take().map_or_else(|| self.create_client(), Ok)?;
         let (role, grant, min_free_bytes) = (batch.role, batch.fill_grant.as_deref(), self.options.min_free_bytes);
         let commit_at = Instant::now() + if grant.is_some() { LIVE_COMMIT_INTERVAL } else { COMMIT_INTERVAL };

@@ -95,7 +95,11 @@ impl Driver {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, offer_jobs })),
             placement: Mutex::new(PlacementState::new(&options, storage.clone(), cache_operations)),
             catalog: Catalog::open(&options, &storage, gateway.get_registry()).await,
-            quota: Mutex::new(Quota { total_bytes: options.quota_bytes, poster_bytes: 0 }),
+            quota: Mutex::new(Quota {
+                total_bytes: options.quota_bytes,
+                poster_bytes: 0,
+                used_cache_bytes: storage.cache.count_quota_bytes(0, 0),
+            }),
             delivery_timer: Timer::default(),
             placement_timer: Timer::default(),
             status: watch::Sender::default(),
