@@ -10,7 +10,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use serde::Serialize;
@@ -20,6 +20,19 @@ use xorcast_proto::wire::{decode_message, encode_message};
 /// Opens or creates a file that only its owner can access.
 pub(crate) fn open_data_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Returns whether `path` no longer names `file`, which was opened there.
+pub(crate) fn is_file_deleted(file: &File, path: &Path) -> bool {
+    match path.metadata() {
+        Ok(named) => file.metadata().is_ok_and(|open| (open.dev(), open.ino()) != (named.dev(), named.ino())),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
+    }
+}
+
+/// The error of a write to a file for which [`is_file_deleted`] holds.
+pub(crate) fn build_deletion_error(path: &Path) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("{} has been deleted", path.display()))
 }
 
 /// Fails with [`io::ErrorKind::StorageFull`] if the file system of `file` has less than `required_bytes` available.

@@ -6,13 +6,14 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xorcast_phone_core::SharingPolicy;
 
-use crate::files::{RecordFormat, open_data_file};
+use crate::files::{RecordFormat, build_deletion_error, is_file_deleted, open_data_file};
 
 const SETTINGS_FILE: &str = "settings";
 const FORMAT: RecordFormat = RecordFormat { name: "settings", magic: *b"XCPS", version: 1 };
@@ -47,37 +48,56 @@ impl Settings {
 }
 
 pub(crate) struct SettingsFile {
-    file: File,
-    write_lock: Mutex<()>,
+    path: PathBuf,
+    /// The lock orders the writes.
+    file: Mutex<Arc<File>>,
+}
+
+fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
+    let file = open_data_file(path)?;
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another phone is using it"),
+        TryLockError::Error(error) => error,
+    })?;
+    Ok(file.into())
 }
 
 impl SettingsFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Settings)> {
         let path = directory.join(SETTINGS_FILE);
-        let file = open_data_file(&path)?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::new(io::ErrorKind::ResourceBusy, "another phone is using it"),
-            TryLockError::Error(error) => error,
-        })?;
-        Ok((Self { file, write_lock: Mutex::new(()) }, FORMAT.load_record(&path)?.unwrap_or_default()))
+        let settings_file = Self { file: Mutex::new(open_locked_file(&path)?), path };
+        let settings = FORMAT.load_record(&settings_file.path)?.unwrap_or_default();
+        Ok((settings_file, settings))
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        let file = self.file.lock().clone();
+        is_file_deleted(&file, &self.path)
+    }
+
+    /// Replaces a deleted file, and locks the directory again.
+    pub fn reopen(&self) -> io::Result<()> {
+        open_locked_file(&self.path).map(|file| *self.file.lock() = file)
     }
 
     /// Writes and syncs the result of `get_settings`. Of concurrent calls, the last to write has the latest settings.
     pub fn save(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
         self.write_record(get_settings)?;
-        self.file.sync_data()
+        let file = self.file.lock().clone();
+        file.sync_data()?;
+        if is_file_deleted(&file, &self.path) { Err(build_deletion_error(&self.path)) } else { Ok(()) }
     }
 
     /// Like [`Self::save`] without the sync. The record survives a crash of the process, but not of the system.
     pub fn write_record(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
-        let _guard = self.write_lock.lock();
-        self.file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)
+        let file = self.file.lock();
+        file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)
     }
 }
 
 /// Closing alone keeps the lock while a child process that is being spawned shares the descriptor.
 impl Drop for SettingsFile {
     fn drop(&mut self) {
-        _ = self.file.unlock();
+        _ = self.file.get_mut().unlock();
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
 use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
@@ -25,6 +25,10 @@ pub(crate) struct DiskStorage {
     pub settings_file: SettingsFile,
     /// Notified when a read finds a damaged piece.
     pub damage_found: Notify,
+    /// Notified when an operation finds that the directory is missing.
+    pub deletion_found: Notify,
+    /// Changes when the directory has been created again, so that every file must be written again.
+    pub recreations: watch::Sender<()>,
     directory: PathBuf,
     cluster_id: String,
 }
@@ -40,11 +44,21 @@ impl DiskStorage {
             open_data_file(&directory.join(LISTING_FILE))?.set_len(0)?;
         }
         let (cache, directory) = (PieceCache::open(directory, piece_bytes)?, directory.to_owned());
-        let storage = Self { cache, settings_file, damage_found: Notify::new(), directory, cluster_id };
+        let (damage_found, deletion_found, recreations) = Default::default();
+        let storage = Self { cache, settings_file, damage_found, deletion_found, recreations, directory, cluster_id };
         if stored_id.as_ref() != Some(&storage.cluster_id) {
             storage.save_cluster_id();
         }
         Ok((storage, settings))
+    }
+
+    /// Creates and locks the directory after a deletion of the settings file.
+    pub fn recreate_directory(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        self.settings_file.reopen()?;
+        self.save_cluster_id();
+        self.recreations.send_replace(());
+        Ok(())
     }
 
     /// A failure, as on a full disk, only leaves the check to [`Storage::verify_encoding`].
@@ -76,6 +90,13 @@ impl Storage for DiskStorage {
     }
 
     fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
-        create_buffer(&self.directory, expected_bytes)
+        match create_buffer(&self.directory, expected_bytes) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.deletion_found.notify_one();
+                fs::create_dir_all(&self.directory)?;
+                create_buffer(&self.directory, expected_bytes)
+            }
+            result => result,
+        }
     }
 }

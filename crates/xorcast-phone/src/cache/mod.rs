@@ -24,7 +24,7 @@ use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Hash, Holding, Piece
 
 use self::index::{Index, Slot};
 pub(crate) use self::index_file::clear_index;
-use crate::files::{open_data_file, require_free_space};
+use crate::files::{build_deletion_error, is_file_deleted, open_data_file, require_free_space};
 
 const PIECES_FILE: &str = "pieces";
 const CHECKSUM_BYTES: usize = 4;
@@ -33,7 +33,7 @@ const WRITE_BYTES: usize = 64 << 10;
 
 pub struct PieceCache {
     directory: PathBuf,
-    file: File,
+    file: RwLock<File>,
     piece_bytes: usize,
     index: RwLock<Index>,
 }
@@ -49,8 +49,29 @@ impl PieceCache {
     }
 
     fn from_index(directory: &Path, piece_bytes: usize, index: Index) -> io::Result<Self> {
-        let file = open_data_file(&directory.join(PIECES_FILE))?;
+        let file = RwLock::new(open_data_file(&directory.join(PIECES_FILE))?);
         Ok(Self { directory: directory.to_owned(), file, piece_bytes, index: RwLock::new(index) })
+    }
+
+    /// Returns whether the file of the pieces has been deleted. They stay readable, but none is durable, so all
+    /// conflict with any assignment.
+    pub fn is_deleted(&self) -> bool {
+        is_file_deleted(&self.file.read(), &self.directory.join(PIECES_FILE))
+    }
+
+    /// Replaces a deleted file with an empty one. It fails until every piece has been evicted.
+    pub fn replace_deleted_file(&self) -> io::Result<()> {
+        if !self.is_deleted() {
+            return Ok(());
+        }
+        let path = self.directory.join(PIECES_FILE);
+        if !self.index.read().clips.is_empty() {
+            return Err(build_deletion_error(&path));
+        }
+        let file = open_data_file(&path)?;
+        let _deleted_file = std::mem::replace(&mut *self.file.write(), file);
+        *self.index.write() = Index::default();
+        self.commit()
     }
 
     pub fn list_holdings(&self) -> Vec<Holding> {
@@ -87,7 +108,8 @@ impl PieceCache {
         let Some((slot, initial_checksum)) = index.locate_piece(term) else { return PieceRead::Absent };
         let mut checksum = [0; CHECKSUM_BYTES];
         let buffers = &mut [io::IoSliceMut::new(output), io::IoSliceMut::new(&mut checksum)];
-        let read_bytes = rustix::io::retry_on_intr(|| rustix::io::preadv(&self.file, buffers, self.get_offset(slot)));
+        let read_bytes =
+            rustix::io::retry_on_intr(|| rustix::io::preadv(&*self.file.read(), buffers, self.get_offset(slot)));
         if read_bytes == Ok(self.get_slot_bytes()) && checksum == compute_checksum(initial_checksum, output) {
             return PieceRead::Intact;
         }
@@ -118,7 +140,7 @@ impl PieceCache {
 
     /// Fails with [`io::ErrorKind::StorageFull`] if the file system has less than `required_bytes` available.
     pub fn require_free_space(&self, required_bytes: u64) -> io::Result<()> {
-        require_free_space(&self.file, required_bytes)
+        require_free_space(&self.file.read(), required_bytes)
     }
 
     /// Stores `data`, the verified pieces of `role`'s list for `entry` from `first_position` on.
@@ -143,7 +165,7 @@ impl PieceCache {
                 buffer.extend_from_slice(piece);
                 buffer.extend_from_slice(&compute_checksum(initial_checksum, piece));
             }
-            self.file.write_all_at(&buffer, self.get_offset(run[0].0))?;
+            self.file.read().write_all_at(&buffer, self.get_offset(run[0].0))?;
         }
         self.index.write().insert_clip(role, clip);
         Ok(())
@@ -151,13 +173,16 @@ impl PieceCache {
 
     /// Makes the current content durable, and releases the space of evicted pieces.
     pub fn commit(&self) -> io::Result<()> {
+        if self.is_deleted() {
+            return Err(build_deletion_error(&self.directory.join(PIECES_FILE)));
+        }
         let index = self.index.read();
         let (slot_count, committed_slot_count) = (index.slot_count, index.committed_slot_count);
         let index_bytes = index_file::encode_index(self.piece_bytes, &index);
         drop(index);
         // On a full disk, the slots of a failed store make room for the index.
         self.truncate_file(slot_count.max(committed_slot_count))?;
-        self.file.sync_data()?;
+        self.file.read().sync_data()?;
         // After an error, either index can be the durable one.
         self.index.write().committed_slot_count = slot_count.max(committed_slot_count);
         index_file::save_index(&self.directory, &index_bytes)?;
@@ -169,6 +194,9 @@ impl PieceCache {
     /// and commits.
     pub fn evict_pieces(&self, prefix_lengths: &[(ContentId, u32)]) -> io::Result<()> {
         self.index.write().shorten_prefixes(prefix_lengths);
+        if self.is_deleted() {
+            return Ok(());
+        }
         let moves = self.index.read().plan_compaction();
         if !moves.is_empty() {
             // The durable index must not refer to a slot that is about to be overwritten.
@@ -177,8 +205,8 @@ impl PieceCache {
         let mut buffer = vec![0; self.get_slot_bytes()];
         for &(source, target) in &moves {
             // An unreadable piece fails its checksum at the target too.
-            if self.file.read_exact_at(&mut buffer, self.get_offset(source)).is_ok() {
-                self.file.write_all_at(&buffer, self.get_offset(target))?;
+            if self.file.read().read_exact_at(&mut buffer, self.get_offset(source)).is_ok() {
+                self.file.read().write_all_at(&buffer, self.get_offset(target))?;
             }
         }
         self.index.write().apply_compaction(&moves);
@@ -188,7 +216,10 @@ impl PieceCache {
     /// Returns the stored clip versions whose pieces are not those that `assignment` means by their content IDs:
     /// the role has changed, or the cache was filled in another cluster.
     pub fn find_conflicts(&self, assignment: &Assignment) -> Vec<ContentId> {
-        self.index.read().find_conflicts(assignment)
+        match self.is_deleted() {
+            true => self.index.read().clips.keys().copied().collect(),
+            false => self.index.read().find_conflicts(assignment),
+        }
     }
 
     fn get_slot_bytes(&self) -> usize {
@@ -200,8 +231,8 @@ impl PieceCache {
     }
 
     fn truncate_file(&self, slot_count: Slot) -> io::Result<()> {
-        let length = self.get_offset(slot_count);
-        if self.file.metadata()?.len() > length { self.file.set_len(length) } else { Ok(()) }
+        let (length, file) = (self.get_offset(slot_count), self.file.read());
+        if file.metadata()?.len() > length { file.set_len(length) } else { Ok(()) }
     }
 }
 
@@ -221,8 +252,8 @@ pub fn damage_cache(data_directory: &Path, share: f64, seed: u64) -> io::Result<
     let damaged_slots = random.choose_multiple(&slots, (slots.len() as f64 * share.min(1.0)).ceil() as usize);
     for &&slot in &damaged_slots {
         let (offset, mut byte) = (cache.get_offset(slot) + random.u64(..piece_bytes as u64), [0]);
-        cache.file.read_exact_at(&mut byte, offset)?;
-        cache.file.write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
+        cache.file.read().read_exact_at(&mut byte, offset)?;
+        cache.file.read().write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
     }
     Ok(damaged_slots.len() as u64)
 }

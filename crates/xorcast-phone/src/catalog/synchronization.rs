@@ -97,21 +97,32 @@ impl Catalog {
     }
 
     /// A new quota costs a commit and evicts pieces, so the reservation does not change during a match.
-    async fn save_changes(&self, mut saved_digest: ListingDigest, reserve_bytes: impl Fn(u64)) {
+    async fn save_changes(&self, stored_digest: ListingDigest, reserve_bytes: impl Fn(u64)) {
+        let Some(mut recreations) = self.0.storage.upgrade().map(|storage| storage.recreations.subscribe()) else {
+            return;
+        };
+        let mut saved_digest = Some(stored_digest);
         let mut state = self.0.state.subscribe();
         loop {
             let State { listing, summary, .. } = state.borrow_and_update().clone();
             if summary.is_some_and(|summary| !summary.is_live) {
                 reserve_bytes(self.count_reserved_bytes());
             }
-            if listing.compute_digest() != saved_digest {
+            if Some(listing.compute_digest()) != saved_digest {
                 let digest = listing.compute_digest();
                 match self.0.store.save_listing(listing).await {
-                    Ok(()) => saved_digest = digest,
+                    Ok(()) => saved_digest = Some(digest),
                     Err(error) => tracing::warn!(%error, "cannot store the catalog"),
                 }
             }
-            _ = state.changed().await;
+            tokio::select! {
+                _ = state.changed() => {}
+                Ok(()) = recreations.changed() => {
+                    saved_digest = None;
+                    // This wakes the prefetch of the posters too.
+                    self.0.state.send_modify(|_| {});
+                }
+            }
         }
     }
 }

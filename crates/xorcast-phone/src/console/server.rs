@@ -51,8 +51,15 @@ impl Console<'_> {
             let consent_reporter = &ConsentReporter { events: events.clone(), last_report: Mutex::default() };
             let requests = BTreeMap::new();
             let mut interpreter = Interpreter { phone, events, consent_reporter, requests, is_fault_injection_enabled };
-            interpreter.read_commands(input).await?;
-            if is_supervised { Ok(()) } else { std::future::pending().await }
+            let mut report_resets = pin!(consent_reporter.report_resets(phone));
+            tokio::select! {
+                result = interpreter.read_commands(input) => result?,
+                () = &mut report_resets => {}
+            }
+            if !is_supervised {
+                report_resets.await;
+            }
+            Ok(())
         };
         let mut writer = pin!(write_events(phone, placement_records, queued_events, output));
         let result = tokio::select! {
@@ -74,6 +81,15 @@ struct ConsentReporter {
 }
 
 impl ConsentReporter {
+    /// Runs until the future is dropped.
+    async fn report_resets(&self, phone: &Phone) {
+        let mut resets = phone.watch_consent_resets();
+        while resets.changed().await.is_ok() {
+            // A command can have followed the reset.
+            self.report_change(phone.get_status().has_consent, std::future::ready(Ok(())));
+        }
+    }
+
     fn report_change(&self, is_sharing: bool, save: impl Future<Output = io::Result<()>> + Send + 'static) {
         let mut last_report = self.last_report.lock();
         let (previous_report, events) = (last_report.take(), self.events.clone());

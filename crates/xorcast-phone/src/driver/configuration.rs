@@ -106,12 +106,14 @@ impl Driver {
 
     pub(super) async fn run_credential_writer(self: Arc<Self>, options: PhoneOptions) {
         let (mut updates, mut saved) = (self.credentials.subscribe(), (options.cluster.revision, options.token));
-        while let Ok(credentials) = updates
-            .wait_for(|latest| latest.cluster.revision != saved.0 || latest.token != saved.1)
-            .await
-            .map(|latest| latest.clone())
-        {
-            let (directory, is_token_renewed) = (options.data_directory.clone(), credentials.token != saved.1);
+        let mut recreations = self.storage.recreations.subscribe();
+        loop {
+            let is_recreated = tokio::select! {
+                _ = updates.wait_for(|latest| latest.cluster.revision != saved.0 || latest.token != saved.1) => false,
+                _ = recreations.changed() => true,
+            };
+            let (credentials, directory) = (self.get_credentials(), options.data_directory.clone());
+            let is_token_renewed = is_recreated || credentials.token != saved.1;
             saved = (credentials.cluster.revision, credentials.token.clone());
             if let Err(error) = run_blocking(move || save_credentials(&credentials, &directory, is_token_renewed)).await
             {

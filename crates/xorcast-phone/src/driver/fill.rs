@@ -103,7 +103,17 @@ impl CacheWriter {
         for &(content, _) in prefix_lengths.iter().filter(|(_, length)| *length == 0) {
             self.driver.update_delivery(|delivery, _, outputs| delivery.remove_clip(content, outputs));
         }
-        self.write_cache(move |cache| cache.evict_pieces(&prefix_lengths)).await
+        self.write_cache(move |cache| cache.evict_pieces(&prefix_lengths)).await?;
+        match self.driver.storage.cache.list_holdings().is_empty() {
+            true => self.replace_deleted_files().await,
+            false => Ok(()),
+        }
+    }
+
+    /// Fails while a deleted cache has pieces. The next assignment evicts them.
+    async fn replace_deleted_files(&self) -> Result<(), FillError> {
+        let driver = self.driver.clone();
+        self.write_cache(move |cache| driver.restore_directory().and_then(|()| cache.replace_deleted_file())).await
     }
 
     async fn fill_batch(&mut self, batch: DownloadBatch, received: Option<ReceivedPieces>) -> Result<(), FillError> {
@@ -136,6 +146,7 @@ impl CacheWriter {
         received: Option<&ReceivedPieces>,
         progress: &mut BatchProgress,
     ) -> Result<(), FillError> {
+        self.replace_deleted_files().await?;
         // An eviction that failed or was interrupted leaves unused slots, which count against the quota.
         if self.driver.storage.cache.has_unused_slots() {
             self.evict_pieces(Vec::new()).await?;

@@ -1,12 +1,13 @@
 //! Runs the delivery and placement state machines with real sockets, files and time.
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
-//! outputs, none of which waits for a peer. The lock order is quota, placement, delivery, status, cache.
-//! An idle phone wakes only to poll its route.
+//! outputs, none of which waits for a peer. The lock order is directory, settings file, quota, placement, delivery, status, cache.
+//! An idle phone wakes only to poll its route and its data directory.
 
 mod configuration;
 mod connections;
 mod delivery;
+mod directory;
 mod fill;
 mod fill_chunks;
 mod placement;
@@ -43,6 +44,9 @@ pub(crate) struct Driver {
     pub status: watch::Sender<Status>,
     /// The cell of the multicast radio.
     pub access_point_cell: watch::Sender<Option<CellId>>,
+    /// Changes when a deletion of the data directory has withdrawn the consent.
+    pub consent_resets: watch::Sender<()>,
+    directory_lock: Mutex<()>,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
@@ -104,6 +108,8 @@ impl Driver {
             placement_timer: Timer::default(),
             status: watch::Sender::default(),
             access_point_cell: watch::Sender::default(),
+            consent_resets: watch::Sender::default(),
+            directory_lock: Mutex::default(),
             network_changes: watch::Sender::default(),
             has_requests: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
@@ -131,6 +137,7 @@ impl Driver {
         }
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_scrubber());
+        tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_placement_timer());
         tasks.spawn(driver.clone().run_delivery_timer(cluster.get_emulated_rtt()));
         tasks.spawn(driver.clone().run_jobs(urgent_queue));

@@ -1,0 +1,47 @@
+//! Recovery from a deletion of the data directory under a running phone, as by the system's cleanup of caches.
+//!
+//! The phone withdraws its consent, creates the directory again, retracts its cache, and fills again.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Driver;
+use crate::files::run_blocking;
+
+/// A phone that writes nothing finds a deletion within this time.
+const POLL_INTERVAL: Duration = Duration::from_secs(10);
+
+impl Driver {
+    /// Does nothing unless the settings file has been deleted. After `Ok`, the phone holds the directory's lock.
+    pub fn restore_directory(self: &Arc<Self>) -> io::Result<()> {
+        let _guard = self.directory_lock.lock();
+        if !self.storage.settings_file.is_deleted() {
+            return Ok(());
+        }
+        let mut had_consent = false;
+        self.apply_settings(|settings| had_consent = std::mem::take(&mut settings.has_consent));
+        if had_consent {
+            self.consent_resets.send_replace(());
+        }
+        self.storage.recreate_directory()?;
+        tracing::warn!("the data directory has been deleted, and starts again without consent");
+        drop(self.clone().save_settings());
+        Ok(())
+    }
+
+    pub(super) async fn run_directory_monitor(self: Arc<Self>) {
+        loop {
+            _ = tokio::time::timeout(POLL_INTERVAL, self.storage.deletion_found.notified()).await;
+            if self.storage.settings_file.is_deleted() {
+                let driver = self.clone();
+                if let Err(error) = run_blocking(move || driver.restore_directory()).await {
+                    tracing::warn!(%error, "cannot create the data directory again");
+                }
+            }
+            if self.storage.cache.is_deleted() && !self.storage.cache.list_holdings().is_empty() {
+                self.update_placement(|placement, now| placement.request_assignment(now));
+            }
+        }
+    }
+}
