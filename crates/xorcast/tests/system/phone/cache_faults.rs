@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use xorcast_harness::{LocalCluster, PhoneOptions, wait_until};
 use xorcast_net::Scope;
 use xorcast_phone::cache::PieceCache;
-use xorcast_phone::console::{ClientEvent, ConsoleClient, Event, ProcessOptions, TOKEN_VARIABLE};
+use xorcast_phone::console::{ClientEvent, Command, ConsoleClient, Event, ProcessOptions, TOKEN_VARIABLE};
 use xorcast_phone::damage_cache;
 use xorcast_proto::{CellId, Holding};
 
@@ -15,6 +15,8 @@ use super::*;
 /// More than two download batches.
 const QUOTA_BYTES: u64 = 25_000_000;
 const CLIP_COUNT: u64 = 9;
+/// Keeps a running phone from repairing its cache, so that the retraction stays in the record.
+const FORBID_FILL: Command = Command::SetFill { is_allowed: false, fill_fraction: 1.0 };
 
 /// Returns what the stopped phone's disk holds.
 fn scrub_cache(cluster: &LocalCluster) -> Result<Vec<Holding>> {
@@ -74,6 +76,7 @@ async fn damage_is_retracted_in_bulk_and_repaired_at_the_next_start() -> Result<
     let cluster = start_cluster(CLIP_COUNT).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PHONE, QUOTA_BYTES)).await?;
     let stored_bytes = phone.wait_for_fill().await?;
+    phone.send_command(FORBID_FILL);
     let damaged_count = damage_cache(&cluster.phone_launcher.get_data_directory(PHONE), 0.05, 1)?;
 
     let event = phone.request_clip("0").await?;
@@ -128,6 +131,7 @@ async fn files_that_are_truncated_under_a_running_phone_are_logged_and_repaired(
     let cluster = start_cluster(CLIP_COUNT).await?;
     let mut phone = cluster.start_phone(PhoneOptions::new(PHONE, QUOTA_BYTES)).await?;
     phone.wait_for_fill().await?;
+    phone.send_command(FORBID_FILL);
     for entry in std::fs::read_dir(cluster.phone_launcher.get_data_directory(PHONE))? {
         std::fs::File::options().write(true).open(entry?.path())?.set_len(7)?;
     }
