@@ -4,6 +4,8 @@ mod app_api;
 mod cache_faults;
 mod current_version;
 mod network_change;
+mod posters;
+mod storage_recovery;
 mod streams;
 
 use std::time::Duration;
