@@ -6,6 +6,7 @@ mod client;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
 mod demand;
+mod origin_memory;
 mod origins;
 mod readiness;
 mod tokens;
@@ -17,6 +18,7 @@ pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
 #[cfg(feature = "client")]
 pub use dashboard_proxy::DashboardProxy;
 pub use demand::*;
+pub use origin_memory::*;
 pub use origins::*;
 pub use readiness::*;
 pub use tokens::*;

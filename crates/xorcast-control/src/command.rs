@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_admission::{ArrivalReport, Booking, CellLoad};
-use xorcast_api::{ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
+use xorcast_api::{CatalogRecord, ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
     CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
@@ -72,8 +72,15 @@ pub enum Command {
     /// Stops admission after a restore from a backup, and skips the identifiers that phones may have seen since.
     Restore {
         restored_at: Timestamp,
-        /// The revocations that origins remember.
+        /// The proposer's time, which is later than every lost write.
+        now: Timestamp,
+    },
+    /// Adds what an origin remembers to a restored state. A `catalog` that is later than the state counts as a restore.
+    MergeOriginMemory {
+        now: Timestamp,
+        origin_index: u8,
         revoked_token_ids: Vec<u64>,
+        catalog: CatalogRecord,
     },
     ConfirmRestore,
     /// Applies `command` only if no request is open.

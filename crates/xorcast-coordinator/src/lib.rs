@@ -25,6 +25,7 @@ mod mailbox;
 mod metrics;
 mod monitor;
 mod order_log;
+mod origin_memory;
 mod origin_tokens;
 mod peer_link;
 mod peer_server;

@@ -41,6 +41,8 @@ pub struct Peers {
     pub own_index: ReplicaIndex,
     latest_config: watch::Receiver<Arc<ClusterConfig>>,
     connector: Connector,
+    /// The latest configuration of a replica that has greeted this one from an address that it does not know yet.
+    greeted_config: Arc<Mutex<Option<Arc<ClusterConfig>>>>,
     /// For each replica, the Raft connections without a request in progress, and the address that they dialed.
     idle_connections: Arc<[Mutex<ConnectionPool>]>,
 }
@@ -55,7 +57,13 @@ impl Peers {
     ) -> Result<Self, ConfigError> {
         let config = latest_config.borrow().clone();
         let idle_connections = config.coordinators.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { own_index, latest_config, idle_connections, connector: Connector::for_replica(&config, identity)? })
+        Ok(Self {
+            own_index,
+            latest_config,
+            idle_connections,
+            greeted_config: Arc::default(),
+            connector: Connector::for_replica(&config, identity)?,
+        })
     }
 
     pub fn count_replicas(&self) -> usize {
@@ -98,13 +106,22 @@ impl Peers {
         } else if other.revision == config.revision {
             config.describe_differences(&other, &format!("replica {source}")).map_or(Ok(()), Err)
         } else if get_address(&other, source) != get_address(&config, source) {
-            Err(format!(
+            let reason = format!(
                 "revisions {} and {} give replica {source} different addresses",
                 config.revision, other.revision
-            ))
+            );
+            if config.is_superseded_by(&other) {
+                *self.greeted_config.lock() = Some(Arc::new(other));
+            }
+            Err(reason)
         } else {
             Ok(())
         }
+    }
+
+    /// A replica that has lost its data directory learns from this that another has moved, if it reaches no third.
+    pub fn find_later_config(&self, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+        self.greeted_config.lock().clone().filter(|config| current.is_superseded_by(config))
     }
 
     /// Returns a future that completes when `replica` gets another address than it has now.

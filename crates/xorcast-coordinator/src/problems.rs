@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use xorcast_api::{Problem, ServerVersion};
+use xorcast_control::{LostChange, VenueState};
 use xorcast_net::{
     ClusterConfig, ClusterSurvey, Dependency, NodeReport, SampleError, ServerRole, Survey, get_timestamp,
 };
 
 use crate::context::{ClockState, Context};
+use crate::origin_memory::list_unmerged_origins;
 
 /// A rollout that nothing holds up takes less than this.
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,7 +39,12 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     let (survey, config) = (context.get_survey(), context.get_latest_config());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
+        problems.extend(list_unmerged_origins(context).into_iter().map(|origin_index| Problem {
+            summary: format!("The revocations and the catalog that origin {origin_index} remembers have not been read"),
+            remedy: format!("Start origin {origin_index} before you confirm the restore, unless its disk is lost"),
+        }));
     }
+    problems.extend(list_lost_changes(&context.venue.read_state()));
     problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
     let ClusterSurvey { replicas, origins } = survey;
     problems.extend(replicas.list_disagreements(&config, ServerRole::Coordinator).into_iter().map(|difference| {
@@ -66,6 +73,29 @@ pub fn describe_unconfirmed_restore() -> Problem {
                  replacements and revocations made since the backup, and then confirm with `xorcast phase PHASE`"
                 .to_owned(),
     }
+}
+
+/// Names every clip, because the operator must repeat each change.
+fn list_lost_changes(state: &VenueState) -> Vec<Problem> {
+    let kinds = [
+        (LostChange::Takedown, "takedowns", "Take them down again; setting the phase accepts them as published"),
+        (
+            LostChange::Replacement,
+            "replacements",
+            "Publish their later files again; setting the phase accepts the backup's",
+        ),
+        (
+            LostChange::Publication,
+            "publications",
+            "Publish them again, or take them down; origins keep their files until then",
+        ),
+    ];
+    let describe_changes = |(kind, name, remedy): (_, _, &str)| {
+        let clip_ids = Vec::from_iter(state.list_lost_changes(kind).map(|clip_id| format!("{clip_id:?}")));
+        let summary = format!("The restore has undone the {name} of {}", clip_ids.join(", "));
+        (!clip_ids.is_empty()).then(|| Problem { summary, remedy: remedy.to_owned() })
+    };
+    kinds.into_iter().filter_map(describe_changes).collect()
 }
 
 /// Names the servers that run another configuration than `config`, unless a rollout is about to change that.

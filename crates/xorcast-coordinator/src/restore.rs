@@ -5,20 +5,13 @@
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
 
-use futures_util::future::join_all;
-use xorcast_api::REVOKED_TOKENS_PATH;
 use xorcast_control::{Command, VenueState};
-use xorcast_net::{Address, Claims, ClusterConfig, ClusterSampler, Scope, ServerRole, Token, build_https_client};
-use xorcast_proto::Timestamp;
+use xorcast_net::{ClusterConfig, ClusterSampler, get_timestamp};
 
 use crate::context::Context;
 use crate::raft::{self, ClusterIdentity};
 use crate::venue::SharedVenue;
-
-const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
-const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
 /// A running server with a later revision of `config` supplies that.
@@ -78,7 +71,7 @@ pub fn check_manifests(state: &VenueState, config: &ClusterConfig) -> Result<(),
 /// Does nothing unless the cluster's state has just come from a backup. The replica must have caught up.
 pub async fn finish_restore(context: &Context) -> io::Result<()> {
     let Some(restored_at) = context.raft.restore_marker.get_restore_time() else { return Ok(()) };
-    let command = create_restore_command(context, restored_at).await;
+    let command = Command::Restore { restored_at, now: get_timestamp() };
     while context.proposer.commit_command(&command).await.is_none() {
         tokio::task::yield_now().await;
     }
@@ -86,16 +79,10 @@ pub async fn finish_restore(context: &Context) -> io::Result<()> {
     context.raft.restore_marker.set_marker(None)
 }
 
-/// The command has the revocations that the running origins remember.
-pub async fn create_restore_command(context: &Context, restored_at: Timestamp) -> Command {
-    let config = context.get_latest_config();
-    let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
-    let client = build_https_client(&config, ServerRole::Origin, Some(&token));
-    let fetch_token_ids = async |address: &Address| {
-        let request = client.as_ref().ok()?.get(address.format_url(REVOKED_TOKENS_PATH)).timeout(ORIGIN_TIMEOUT);
-        let result = async { request.send().await?.error_for_status()?.json::<Vec<u64>>().await }.await;
-        result.inspect_err(|error| tracing::warn!(%address, %error, "cannot read an origin's revocations")).ok()
-    };
-    let id_lists = join_all(config.list_http_addresses(ServerRole::Origin).into_iter().map(fetch_token_ids)).await;
-    Command::Restore { restored_at, revoked_token_ids: id_lists.into_iter().flatten().flatten().collect() }
+/// A configuration that has retired the key of the restored manifests would make every clip unplayable.
+pub fn is_config_usable(context: &Context, current: &ClusterConfig, next: &ClusterConfig) -> bool {
+    next.trust == current.trust || {
+        let state = context.venue.read_state().clone();
+        check_manifests(&state, next).is_ok()
+    }
 }

@@ -15,7 +15,7 @@ use xorcast_net::{
 
 use crate::admission_pause::control_admission;
 use crate::context::{ClockState, Context};
-use crate::restore::check_manifests;
+use crate::restore::is_config_usable;
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -69,6 +69,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
         }
         let current = context.get_latest_config();
         let surveyed_config = surveys.borrow().find_later_config(&current);
+        let surveyed_config = surveyed_config.or_else(|| context.peers.find_later_config(&current));
         let surveyed_config = surveyed_config.or_else(|| find_lost_config(context, &current));
         let Some(next) = context.find_later_committed_config()?.map(Arc::new).or(surveyed_config) else {
             propose_missing_config(context, &current);
@@ -96,16 +97,12 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
 }
 
 /// From a restore until the next change, an origin can have a revision that the replicas have lost.
-/// One that has retired the key of the restored manifests would make every clip unplayable; `xorcast status` reports it.
+/// `xorcast status` reports one that is not usable.
 fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
     let min_revision = context.venue.read_state().get_min_config_revision();
     let config =
         context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
-    let is_usable = config.trust == current.trust || {
-        let state = context.venue.read_state().clone();
-        check_manifests(&state, &config).is_ok()
-    };
-    is_usable.then_some(config)
+    is_config_usable(context, current, &config).then_some(config)
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.

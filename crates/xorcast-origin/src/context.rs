@@ -9,6 +9,7 @@ use crate::access::AccessControl;
 use crate::collector::GarbageCollector;
 use crate::disk_monitor::DiskMonitor;
 use crate::library::Library;
+use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::PacerHandle;
 use crate::surveyor::Surveyor;
@@ -19,6 +20,7 @@ pub struct Context {
     pub access: Arc<AccessControl>,
     pub library: Arc<Library>,
     pub collector: GarbageCollector,
+    pub memory: Arc<CatalogMemory>,
     pub surveyor: Surveyor,
     pub disk_monitor: DiskMonitor,
     pub pacer: PacerHandle,

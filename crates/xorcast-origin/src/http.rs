@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
-use xorcast_api::{Phase, REVOKED_TOKENS_PATH};
+use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
@@ -25,7 +25,7 @@ use crate::{fill, upload};
 const MAX_JSON_BYTES: usize = 1024;
 
 /// `token_id` names the origin's own token.
-pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
+pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u64>) -> Router {
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let report = NodeReport::new(state.config.revision, &state.config, started_at);
@@ -40,6 +40,7 @@ pub fn build_router(context: Arc<Context>, token_id: Option<u64>) -> Router {
         .route(LEASE_PATH, post(answer_lease_request))
         .route(NODE_REPORT_PATH, get(get_node_report))
         .route(REVOKED_TOKENS_PATH, get(list_revoked_tokens))
+        .route(ORIGIN_MEMORY_PATH, get(move |state, headers| get_memory(state, headers, origin_index)))
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(get_readiness))
         .route("/metrics", get(get_metrics))
@@ -100,6 +101,20 @@ async fn list_revoked_tokens(
 ) -> Result<Json<Vec<u64>>, HttpError> {
     context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
     Ok(Json(context.access.list_revoked_token_ids()))
+}
+
+async fn get_memory(
+    State(context): State<Arc<Context>>,
+    headers: HeaderMap,
+    origin_index: u8,
+) -> Result<Json<OriginMemory>, HttpError> {
+    context.access.authenticate_request(&headers)?.require_scope(Scope::Viewer)?;
+    Ok(Json(OriginMemory {
+        origin_index,
+        config: context.config.to_toml(),
+        revoked_token_ids: context.access.list_revoked_token_ids(),
+        catalog: (*context.memory.get_record()).clone(),
+    }))
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<Response, HttpError> {

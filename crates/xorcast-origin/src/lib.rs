@@ -19,6 +19,7 @@ mod inventory;
 mod library;
 mod library_source;
 mod maintenance;
+mod memory;
 mod metrics;
 mod pacer;
 mod region;

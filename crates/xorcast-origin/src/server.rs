@@ -22,6 +22,7 @@ use crate::egress_log::EgressLog;
 use crate::library::Library;
 use crate::library_source::LibrarySource;
 use crate::maintenance::{prepare_clips, repair_store};
+use crate::memory::CatalogMemory;
 use crate::metrics::Metrics;
 use crate::pacer::Pacer;
 use crate::retained_clips::copy_retained_clips;
@@ -101,6 +102,7 @@ impl OriginServer {
         let library =
             Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses.clone()));
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
+        let memory = Arc::new(CatalogMemory::open(&data_directory, config.get_cluster_id()));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
@@ -124,6 +126,8 @@ impl OriginServer {
             let voter = Voter::Replica(ReplicaIndex(index as u8));
             tasks.spawn(pacer.add_voter(voter, &replica.api_address, coordinator_client.clone()));
             let api = create_api_client(vec![base_urls[index].clone()]);
+            let http_address = config.origins[origin_index].http_address.to_string();
+            tasks.spawn(memory.clone().follow_replica(origin_index as u8, http_address, api.clone()));
             tasks.spawn(access.clone().follow_replica(index, api));
         }
 
@@ -131,7 +135,8 @@ impl OriginServer {
             handshake_bytes: HANDSHAKE_OVERHEAD_BYTES + secrets.tls.certificate.len() as u64 * 3 / 4,
             signing_key: secrets.signing_key,
             disk_monitor: DiskMonitor::default(),
-            collector: GarbageCollector::new(retention),
+            collector: GarbageCollector::new(retention, memory.clone()),
+            memory,
             pacer: pacer.handle.clone(),
             config,
             access,
@@ -156,7 +161,11 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let router = http::build_router(context, secrets.token.read_unverified_claims().ok().map(|claims| claims.id));
+        let router = http::build_router(
+            context,
+            origin_index as u8,
+            secrets.token.read_unverified_claims().ok().map(|claims| claims.id),
+        );
         http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
         Ok(Self { tasks, http_task, http_shutdown })
     }

@@ -43,11 +43,11 @@ pub struct ListedPoster {
     pub media_type: MediaType,
 }
 
-/// Orders the listings of different replicas. A restore from a backup lowers `write_revision`, and raises `next_content`.
+/// Orders the listings of different replicas. A restore from a backup raises `write_revision` too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ListingRevision {
-    pub next_content: ContentId,
     pub write_revision: u64,
+    pub next_content: ContentId,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,7 +105,7 @@ fn fill_and_catalog_messages_match_their_vectors() {
     assert_encoding(PhoneMessage::Catalog(CatalogRequest::Poster(HASH)), "0f 01 H");
     let revision = ListingRevision { next_content: CONTENT, write_revision: 2 };
     let summary = CatalogMessage::Summary(ListingSummary { revision, digest: [1; 8], is_live: true });
-    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "0f 00 0502 0101010101010101 01");
+    assert_encoding(CoordinatorMessage::Catalog(Box::new(summary)), "0f 00 0205 0101010101010101 01");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! one starts at the next replica, so a caller's own timeout cannot bind it to a replica without a majority.
 
 mod endpoints;
+mod origin_memory;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};

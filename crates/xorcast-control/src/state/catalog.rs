@@ -52,6 +52,8 @@ pub(super) struct Catalog {
     pub(super) versions: FxHashMap<ContentId, VersionEntry>,
     pub(super) free_slots: BTreeSet<Slot>,
     pub(super) next_content: ContentId,
+    /// The lowest number of a new version. Lower ones can have named other files before a restore.
+    pub(super) min_version: u32,
     /// Counts the changes that call for a new allocation.
     pub(super) revision: u64,
     /// Over the current originals.
@@ -145,7 +147,8 @@ impl Catalog {
         let last_weight = self.clips.entry(clip_id.clone()).or_default().forecast_weight;
         if current_hash != Some(manifest.payload.clip_hash) {
             self.retire_version(clip_id);
-            self.get_clip_mut(clip_id).version_count += 1;
+            let (min_version, clip) = (self.min_version, self.get_clip_mut(clip_id));
+            clip.version_count = min_version.max(clip.version_count + 1);
             self.set_file(clip_id, Rendition::Original, manifest, MediaType::Opaque);
         }
         self.set_weight(clip_id, forecast_weight.or(last_weight).unwrap_or(default_weight));

@@ -17,6 +17,7 @@ mod origins;
 mod phones;
 mod queries;
 mod readiness;
+mod restoration;
 mod totals;
 mod write_revisions;
 
@@ -31,6 +32,8 @@ pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
 use operations::Operations;
 use phones::PhoneTable;
+pub use restoration::LostChange;
+use restoration::Restoration;
 use serde::{Deserialize, Serialize};
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
@@ -75,6 +78,7 @@ pub struct VenueState {
     totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
     operations: Operations,
+    restoration: Restoration,
 }
 
 impl Default for VenueState {
@@ -99,6 +103,7 @@ impl Default for VenueState {
             totals: RequestTotals::default(),
             origin_health: Vec::new(),
             operations: Operations::default(),
+            restoration: Restoration::default(),
         }
     }
 }
@@ -111,6 +116,7 @@ impl VenueState {
     fn try_apply(&mut self, command: &Command) -> Result<Response, CommandError> {
         match *command {
             Command::SetPhase(phase) => {
+                self.restoration.lost_changes.clear();
                 if self.phase != Phase::Live {
                     self.first_live_content = self.catalog.next_content;
                 }
@@ -128,6 +134,7 @@ impl VenueState {
                 let first_content = self.catalog.next_content;
                 let versions = self.catalog.publish_clips(publications)?;
                 self.record_new_clips(first_content, &versions);
+                publications.iter().for_each(|clip| self.restoration.record_decision(&clip.clip_id));
                 return Ok(Response::Published(versions));
             }
             Command::UpdateClips(ref updates) => {
@@ -137,7 +144,7 @@ impl VenueState {
                 self.limit_retired_versions();
                 return self.catalog.update_clips(updates).map(Response::Published);
             }
-            Command::TakeDown { ref clip_ids } => self.catalog.take_down_clips(clip_ids)?,
+            Command::TakeDown { ref clip_ids } => self.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
             Command::RevokeToken { token_id, ref kept_token_ids } => {
@@ -161,8 +168,13 @@ impl VenueState {
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
             Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
-            Command::Restore { restored_at, ref revoked_token_ids } => {
-                self.record_restore(restored_at, revoked_token_ids)
+            Command::Restore { restored_at, now } => {
+                if self.operations.require_confirmation(restored_at) {
+                    self.skip_identifiers(now);
+                }
+            }
+            Command::MergeOriginMemory { now, origin_index, ref revoked_token_ids, ref catalog } => {
+                self.merge_origin_memory(now, origin_index, revoked_token_ids, catalog)
             }
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
@@ -217,6 +229,16 @@ impl VenueState {
                 Response::Admitted
             }
         }
+    }
+
+    /// A clip of which only origins have files, since a restore, can be taken down too.
+    fn take_down_clips(&mut self, clip_ids: &[String]) -> Result<(), CommandError> {
+        let is_only_retained =
+            |clip_id: &&String| self.has_retained_files(clip_id) && self.get_current_version(clip_id).is_none();
+        let listed_ids: Vec<_> = clip_ids.iter().filter(|clip_id| !is_only_retained(clip_id)).cloned().collect();
+        self.catalog.take_down_clips(&listed_ids)?;
+        clip_ids.iter().for_each(|clip_id| self.restoration.record_decision(clip_id));
+        Ok(())
     }
 
     fn limit_retired_versions(&mut self) {

@@ -8,7 +8,7 @@ use xorcast_coding::VerifyingKey;
 use xorcast_proto::Timestamp;
 
 use super::VenueState;
-use crate::{Command, CommandError, MAX_CLIP_COUNT, Response};
+use crate::{Command, CommandError, Response};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Operations {
@@ -19,6 +19,17 @@ pub(super) struct Operations {
     pub(super) is_restore_unconfirmed: bool,
     /// By ID, each with the public key that verifies it.
     staff_tokens: BTreeMap<u64, (StaffToken, [u8; 32])>,
+}
+
+impl Operations {
+    /// Returns `false`, and changes nothing, if this restore or a later one has already been recorded.
+    pub(super) fn require_confirmation(&mut self, restored_at: Timestamp) -> bool {
+        let is_new = restored_at > self.restored_at;
+        if is_new {
+            (self.restored_at, self.is_restore_unconfirmed) = (restored_at, true);
+        }
+        is_new
+    }
 }
 
 impl VenueState {
@@ -33,7 +44,7 @@ impl VenueState {
     /// Servers and phones can remember revisions that a backup lacks. Those were committed before the restore, and
     /// fewer than one a second, so none reaches the restore's Unix time.
     pub fn get_min_config_revision(&self) -> u64 {
-        self.operations.restored_at.0 / 1_000_000
+        self.operations.restored_at.max(self.restoration.skipped_at).0 / 1_000_000
     }
 
     pub fn count_requests_due_by(&self, deadline: Timestamp) -> usize {
@@ -54,16 +65,6 @@ impl VenueState {
         let mut tokens: Vec<_> = tokens.map(|(token, _)| token.clone()).collect();
         tokens.sort_by_key(|token| token.issued_at_unix_s);
         tokens
-    }
-
-    pub(super) fn record_restore(&mut self, restored_at: Timestamp, revoked_token_ids: &[u64]) {
-        self.revoked_token_ids.extend(revoked_token_ids);
-        if restored_at > self.operations.restored_at {
-            (self.operations.restored_at, self.operations.is_restore_unconfirmed) = (restored_at, true);
-            // The leader commits fewer than one allocation a second.
-            self.allocation.revision = self.allocation.revision.max(restored_at.0 / 1_000_000);
-            self.catalog.next_content.0 = self.catalog.next_content.0.saturating_add(2 * MAX_CLIP_COUNT as u32);
-        }
     }
 
     pub(super) fn apply_while_idle(

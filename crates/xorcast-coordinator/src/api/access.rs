@@ -14,6 +14,7 @@ use super::audit::run_audited_request;
 use super::body::receive_body;
 use super::error::HttpError;
 use super::handler::wait_for_commit;
+use super::restoration::require_origin_memories;
 use crate::context::Context;
 use crate::problems::describe_unconfirmed_restore;
 
@@ -63,6 +64,10 @@ pub async fn check_access(
         require_ready(&context)?;
     }
     if consistency == Consistency::Linearizable {
+        let restored_at = context.venue.read_state().get_unconfirmed_restore_time();
+        if !request.method().is_safe() && restored_at.is_some_and(|time| claims.is_recovery_since(time)) {
+            require_origin_memories(&context).await?;
+        }
         wait_for_commit(context.proposer.commit_barrier()).await?;
         // The barrier can have applied a revocation or a retirement. The commit fails after a later one.
         let config_revision = Some(context.venue.read_state().get_config().revision);

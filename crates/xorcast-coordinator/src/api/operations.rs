@@ -14,7 +14,6 @@ use super::audit::AuditEntry;
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
-use crate::restore::create_restore_command;
 
 const MAX_SEAT_COUNT: usize = 500_000;
 const MAX_SEAT_BYTES: usize = 100;
@@ -33,9 +32,7 @@ pub async fn set_phase(State(context): ContextState, committer: Committer, Json(
         true => committer.commit_while_idle(Command::SetPhase(phase), false).await?,
         false => committer.commit_command(Command::SetPhase(phase)).await?,
     };
-    if let Some(restored_at) = restored_at {
-        // An origin can have started since the restore.
-        committer.commit_command(create_restore_command(&context, restored_at).await).await?;
+    if restored_at.is_some() {
         committer.commit_command(Command::ConfirmRestore).await?;
     }
     Ok(Json(()))

@@ -48,6 +48,7 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         totals: transcode_value(totals),
         origin_health: transcode_value(state.origin_health),
         operations: transcode_value(operations),
+        restoration: Default::default(),
     }
 }
 
@@ -57,6 +58,7 @@ fn convert_catalog(catalog: old::Catalog) -> Catalog {
         versions: catalog.versions.into_values().map(convert_version).collect(),
         free_slots: catalog.free_slots,
         next_content: ContentId(catalog.next_content),
+        min_version: 0,
         revision: catalog.revision,
         weight_sum: catalog.weight_sum,
     }

@@ -2,14 +2,17 @@
 
 use super::run_cluster_script;
 
-pub(super) const FUNCTIONS: &str = r#"
+const FUNCTIONS: &str = r#"
     get_directory() { echo hosts/coordinator-$1/coordinator-$1; }
     kill_replicas() { for index; do kill -KILL ${pids[coordinator-$index]}; wait ${pids[coordinator-$index]} || true; done; }
     start_replicas() { for index; do start_server coordinator-$index; done; }
     restore_replica() { xorcast restore $2 --config hosts/coordinator-$1/cluster.toml --data-directory $(get_directory $1); }
     confirm_restore() { xorcast token recover > recovery.token; xorcast phase $1 --token-file recovery.token; }
     # A read with a majority, after which the replica has applied every acknowledged write.
-    read_catalog() { until call_api ${replica_urls[$1]}/v1/clips > catalog-$1.json; do sleep 0.1; done; }
+    read_catalog() {
+        local route=::${replica_hosts[$1]:-127.0.0.1}:
+        until call_api --connect-to $route ${replica_urls[$1]}/v1/clips > catalog-$1.json; do sleep 0.1; done
+    }
     list_field() { grep -Po "\"$1\":\"?\K[^\",]+" $2 | xargs; }
     check_catalogs() {
         for index in 0 1 2; do
@@ -21,7 +24,7 @@ pub(super) const FUNCTIONS: &str = r#"
     }
 "#;
 
-async fn run_history_script(script: &str) {
+pub(super) async fn run_history_script(script: &str) {
     run_cluster_script(&format!("{FUNCTIONS}\nstart_hosts\n{script}")).await;
 }
 

@@ -4,6 +4,9 @@ mod access;
 mod histories;
 mod renewal;
 mod repeated_commands;
+#[cfg(target_os = "linux")]
+mod restore_sequences;
+mod restores;
 mod safe_changes;
 mod trust_changes;
 mod under_load;

@@ -1,0 +1,47 @@
+//! What an origin remembers of the replicated state, so that the replicas get it back after a restore from a backup.
+
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{ContentId, Hash};
+
+/// The path at which an origin serves its [`OriginMemory`].
+pub const ORIGIN_MEMORY_PATH: &str = "/v1/memory";
+/// The path at which a replica answers a [`CatalogRecordQuery`].
+pub const CATALOG_RECORD_PATH: &str = "/v1/origin-catalog-record";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedFile {
+    pub clip_id: String,
+    #[serde(with = "hex")]
+    pub encoding_hash: Hash,
+}
+
+/// An origin stores the latest record, and deletes none of its files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogRecord {
+    /// The write revision of the state.
+    pub revision: u64,
+    pub next_content: ContentId,
+    /// Every rendition of every current version.
+    pub current_files: Vec<RecordedFile>,
+    /// The files that a restore has dropped from the catalog, until their clips are published again or taken down.
+    pub retained_files: Vec<RecordedFile>,
+}
+
+/// The answer is a later [`CatalogRecord`], or `null`. After a restore, the replica first reads the origin's memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogRecordQuery {
+    pub origin_index: u8,
+    /// The origin's own, because a restored cluster can have an earlier one.
+    pub http_address: String,
+    /// That of the stored record.
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginMemory {
+    pub origin_index: u8,
+    /// The origin's `cluster.toml`.
+    pub config: String,
+    pub revoked_token_ids: Vec<u64>,
+    pub catalog: CatalogRecord,
+}

@@ -1,0 +1,57 @@
+//! Gets the origins' memories into a restored state before an operator changes it, and before an origin replaces its own.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use xorcast_api::{CatalogRecord, CatalogRecordQuery};
+use xorcast_net::{Address, get_timestamp};
+
+use super::error::HttpError;
+use super::handler::{ContextState, JsonResult, query_state, wait_for_commit};
+use crate::context::Context;
+use crate::origin_memory::{merge_origin_memories, merge_origin_memory};
+
+/// For this long after a restore, the origins' health can be that of the backup.
+const HEALTH_DELAY: Duration = Duration::from_secs(2);
+
+pub async fn get_catalog_record(
+    State(context): ContextState,
+    Json(CatalogRecordQuery { origin_index, http_address, revision }): Json<CatalogRecordQuery>,
+) -> JsonResult<Option<CatalogRecord>> {
+    let address: Address = http_address.parse().map_err(HttpError::for_invalid_input)?;
+    let needs_merge = || {
+        let state = context.venue.read_state();
+        revision > state.get_write_revision() || state.get_unmerged_restore_time(origin_index).is_some()
+    };
+    if needs_merge() {
+        // This replica may only be lagging.
+        wait_for_commit(context.proposer.commit_barrier()).await?;
+        if needs_merge() {
+            let result = merge_origin_memory(&context, origin_index, Some(&address)).await;
+            result.map_err(HttpError::for_unavailable_service)?;
+        }
+    }
+    if revision >= context.venue.read_state().get_write_revision() {
+        return Ok(Json(None));
+    }
+    query_state(context, move |_, state| {
+        state.get_unmerged_restore_time(origin_index).is_none().then(|| state.build_catalog_record())
+    })
+    .await
+}
+
+/// Fails while an origin that may be running has not been read. One that is down is read when it returns.
+pub async fn require_origin_memories(context: &Context) -> Result<(), HttpError> {
+    let origin_indexes = merge_origin_memories(context).await;
+    let state = context.venue.read_state();
+    let may_be_running = |&origin_index: &u8| {
+        state.get_origin_health().get(usize::from(origin_index)).is_none_or(|origin| origin.is_alive)
+            || state.get_unmerged_restore_time(origin_index).is_some_and(|time| get_timestamp() < time + HEALTH_DELAY)
+    };
+    origin_indexes.into_iter().find(may_be_running).map_or(Ok(()), |origin_index| {
+        Err(HttpError::for_wait(format_args!(
+            "origin {origin_index} to send its revocations and its catalog, or to stop"
+        )))
+    })
+}

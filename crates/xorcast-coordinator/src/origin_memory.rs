@@ -1,0 +1,81 @@
+//! Reads what an origin remembers of a state that the replicas have lost, and commits it.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory};
+use xorcast_control::{Command, StoredConfig};
+use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, build_https_client, get_timestamp};
+use xorcast_proto::timing::COMMIT_TIMEOUT;
+
+use crate::context::Context;
+use crate::restore::is_config_usable;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The memory of a full catalog has a few megabytes.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Merges the memory of each origin that the last restore still lacks, and returns the indexes of those that failed.
+pub async fn merge_origin_memories(context: &Context) -> Vec<u8> {
+    let origin_indexes = list_unmerged_origins(context);
+    join_all(origin_indexes.iter().map(|&origin_index| merge_origin_memory(context, origin_index, None))).await;
+    list_unmerged_origins(context)
+}
+
+pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
+    let (origin_count, state) = (context.get_latest_config().origins.len() as u8, context.venue.read_state());
+    (0..origin_count).filter(|&origin_index| state.get_unmerged_restore_time(origin_index).is_some()).collect()
+}
+
+/// `reported_address` is tried after the configured one, which is outdated if the origin has moved since the backup.
+pub async fn merge_origin_memory(
+    context: &Context,
+    origin_index: u8,
+    reported_address: Option<&Address>,
+) -> io::Result<()> {
+    let config = context.get_latest_config();
+    let configured_address = config.origins.get(usize::from(origin_index)).map(|origin| &origin.http_address);
+    let other_address = reported_address.filter(|&address| Some(address) != configured_address);
+    let mut result = Err(io::Error::other(format!("the configuration has no origin {origin_index}")));
+    for address in configured_address.into_iter().chain(other_address) {
+        match fetch_memory(context, &config, address).await {
+            Ok(memory) if memory.origin_index == origin_index => return commit_memory(context, memory).await,
+            Ok(memory) => result = Err(io::Error::other(format!("{address} is origin {}", memory.origin_index))),
+            Err(error) => result = Err(error),
+        }
+    }
+    result.inspect_err(|error| tracing::debug!(origin_index, %error, "cannot read an origin's memory"))
+}
+
+async fn fetch_memory(context: &Context, config: &ClusterConfig, address: &Address) -> io::Result<OriginMemory> {
+    let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
+    let client = build_https_client(config, ServerRole::Origin, Some(&token)).map_err(io::Error::other)?;
+    let request = client.get(address.format_url(ORIGIN_MEMORY_PATH)).timeout(TRANSFER_TIMEOUT);
+    let response = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await?;
+    response
+        .and_then(reqwest::Response::error_for_status)
+        .map_err(io::Error::other)?
+        .json()
+        .await
+        .map_err(io::Error::other)
+}
+
+async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()> {
+    let OriginMemory { origin_index, config, revoked_token_ids, catalog } = memory;
+    let current = context.get_committed_config().map_err(io::Error::other)?;
+    let config = ClusterConfig::parse(&config).map_err(io::Error::other)?;
+    let config_command =
+        (current.is_superseded_by(&config) && is_config_usable(context, &current, &config)).then(|| {
+            let config = StoredConfig { revision: config.revision, text: config.to_toml() };
+            Command::SetConfig { config, needs_allocation: true }
+        });
+    let merge_command = Command::MergeOriginMemory { now: get_timestamp(), origin_index, revoked_token_ids, catalog };
+    for command in config_command.into_iter().chain([merge_command]) {
+        let response = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_command(&command)).await?;
+        response.ok_or_else(|| io::Error::other("the command has expired before its commit"))?;
+    }
+    tracing::info!(origin_index, "merged an origin's revocations and catalog into the restored state");
+    Ok(())
+}

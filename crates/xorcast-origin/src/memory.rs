@@ -1,0 +1,78 @@
+//! Keeps the latest [`CatalogRecord`] on disk.
+//!
+//! A restored cluster sends a new record only after it has read this one, and the new one lists the files that the
+//! restore has dropped. So those files are referenced throughout, and the garbage collector keeps them.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::{ApiClient, CatalogRecord, CatalogRecordQuery, ORIGIN_REPORT_INTERVAL};
+use xorcast_net::replace_file;
+use xorcast_proto::Hash;
+
+use crate::{lock_mutex, run_blocking};
+
+const RECORD_FILE: &str = "catalog-record.json";
+
+#[derive(Serialize, Deserialize)]
+struct StoredRecord<R> {
+    cluster_id: String,
+    record: R,
+}
+
+pub struct CatalogMemory {
+    cluster_id: String,
+    /// The lock orders the writes of the file.
+    path: Mutex<PathBuf>,
+    record: Mutex<Arc<CatalogRecord>>,
+}
+
+impl CatalogMemory {
+    /// A missing or damaged file, or that of another cluster, counts as the record of an empty catalog.
+    pub fn open(data_directory: &Path, cluster_id: String) -> Self {
+        let path = data_directory.join(RECORD_FILE);
+        let stored = serde_json::from_slice::<StoredRecord<_>>(&std::fs::read(&path).unwrap_or_default()).ok();
+        let record = stored.filter(|stored| stored.cluster_id == cluster_id).map(|stored| stored.record);
+        Self { cluster_id, path: Mutex::new(path), record: Mutex::new(Arc::new(record.unwrap_or_default())) }
+    }
+
+    pub fn get_record(&self) -> Arc<CatalogRecord> {
+        lock_mutex(&self.record).clone()
+    }
+
+    pub fn list_referenced_hashes(&self) -> Vec<Hash> {
+        let record = self.get_record();
+        record.current_files.iter().chain(&record.retained_files).map(|file| file.encoding_hash).collect()
+    }
+
+    /// Polls one replica forever. `api` has only that replica's address.
+    pub async fn follow_replica(self: Arc<Self>, origin_index: u8, http_address: String, api: ApiClient) {
+        loop {
+            let (http_address, revision) = (http_address.clone(), self.get_record().revision);
+            match api.query_catalog_record(&CatalogRecordQuery { origin_index, http_address, revision }).await {
+                Ok(Some(record)) if self.replace_record(record.clone()) => {
+                    let memory = self.clone();
+                    run_blocking(move || memory.save_record()).await;
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%error, "cannot read the catalog record"),
+            }
+            tokio::time::sleep(ORIGIN_REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether `record` is later than the present one.
+    fn replace_record(&self, record: CatalogRecord) -> bool {
+        let mut current = lock_mutex(&self.record);
+        (record.revision > current.revision).then(|| *current = Arc::new(record)).is_some()
+    }
+
+    fn save_record(&self) {
+        let (path, record) = (lock_mutex(&self.path), self.get_record());
+        let text = serde_json::to_string(&StoredRecord { cluster_id: self.cluster_id.clone(), record: &*record });
+        if let Err(error) = replace_file(&path, &text.expect("a record is representable in JSON"), 0o644) {
+            tracing::error!(%error, "cannot store the catalog record");
+        }
+    }
+}

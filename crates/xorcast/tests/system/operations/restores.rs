@@ -1,0 +1,135 @@
+//! What phones and origins remember of the writes that a restore has lost.
+
+use super::histories::run_history_script;
+
+const FUNCTIONS: &str = r#"
+    restore_cluster() {
+        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
+        restore_replica $1 $2; start_replicas 0 1 2
+    }
+    move_server() {
+        xorcast config move ${1/coordinator/replica} $2 ${3:-127.0.0.2}
+        [[ $1 == origin ]] || replica_hosts[$2]=${3:-127.0.0.2}
+        wait ${pids[$1-$2]}; install_files $1-$2; start_server $1-$2; wait_for_servers
+    }
+    wait_for_record() { wait_until "grep -l '$1' hosts/origin-?/origin-?/catalog-record.json | wc -l | grep -x 2"; }
+    wait_for_listing() {
+        local url=$(grep -om1 'http://[^"]*' phone.events)/catalog
+        wait_until "curl -fsS $url > listing.json && [[ \$(list_field clip_id listing.json) == '$*' ]]"
+    }
+"#;
+
+pub(super) async fn run_restore_script(script: &str) {
+    run_history_script(&format!("{FUNCTIONS}{script}")).await;
+}
+
+#[tokio::test]
+async fn repeated_restore_reuses_no_identifier_and_phones_follow_the_catalog() {
+    run_restore_script(
+        r#"
+        publish_clip interview; publish_clip lineup; xorcast backup venue.backup
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml
+        for round in 0 1 2; do
+            (( round == 0 )) || { restore_cluster $round venue.backup; confirm_restore placement; }
+            mkdir clips-$round
+            for name in lineup preview-{1..9}; do head -c 2000 /dev/urandom > clips-$round/$name.bin; done
+            xorcast clip publish clips-$round --json > published-$round.json
+            wait_for_listing interview lineup preview-{1..9}
+            xorcast clip take-down interview preview-{2..9}
+            wait_for_listing lineup preview-1
+        done
+        [[ $(grep -h '"content"' published-?.json | sort -u | wc -l) == 30 ]]
+        for round in 0 1 2; do grep '"version"' published-$round.json | sort -u; done | sort | uniq -d | diff - /dev/null
+        cp clips-2/lineup.bin .; watch_clip lineup --retry 20
+        "#,
+    )
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_gets_the_revocations_and_the_configuration_from_origins_that_have_moved() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast token issue operator > leaked.token; xorcast backup venue.backup
+        move_server origin 0; move_server origin 1
+        xorcast token revoke --file leaked.token
+        xorcast config set origin_mbit_s=500
+        restore_cluster 0 venue.backup; confirm_restore live
+        expect_error 'has been revoked' xorcast clip take-down goal --token-file leaked.token
+        wait_until "call_api ${replica_urls[1]}/v1/config > committed.toml"
+        grep -x 'origin_mbit_s = 500.0' committed.toml
+        publish_clip save; check_catalogs goal save
+        "#,
+    )
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_on_a_replica_that_has_moved_forms_a_cluster_without_the_origins() {
+    run_restore_script(
+        r#"
+        publish_clip goal; move_server coordinator 0; xorcast backup venue.backup
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup
+        wait_for_status 'Problem: The revocations and the catalog that origin 1 remembers have not been read'
+        confirm_restore live; check_catalogs goal
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn status_names_the_clips_that_a_restore_changes_and_origins_keep_the_later_files() {
+    run_restore_script(
+        r#"
+        for name in foul lineup interview; do publish_clip $name; done
+        xorcast backup venue.backup
+        xorcast clip take-down foul
+        for name in lineup goal save; do publish_clip $name; done
+        wait_for_record save
+        for index in 0 1; do stop_process ${pids[origin-$index]}; start_server origin-$index; done
+        restore_cluster 0 venue.backup
+        wait_for_status 'undone the takedowns of "foul"\.'
+        wait_for_status 'undone the replacements of "lineup"\.'
+        wait_for_status 'undone the publications of "goal", "save"\.'
+        xorcast token recover > recovery.token
+        xorcast clip take-down foul --token-file recovery.token
+        wait_until '! xorcast status | grep "undone the takedowns"'
+        confirm_restore live; check_catalogs interview lineup
+        if xorcast status | grep undone; then false; fi
+
+        wait_for_record 'retained_files":\[[^]]*goal[^]]*lineup[^]]*save'
+        xorcast clip publish goal.bin lineup.bin
+        wait_for_record 'retained_files":\[{"clip_id":"save"'
+        xorcast clip take-down save
+        wait_for_record 'retained_files":\[\]'
+        check_catalogs goal interview lineup
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn return_of_all_earlier_directories_counts_as_a_restore() {
+    run_restore_script(
+        r#"
+        publish_clip foul; xorcast token issue operator > leaked.token; check_catalogs foul
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        xorcast token revoke --file leaked.token; xorcast clip take-down foul; publish_clip goal
+        wait_for_record goal
+        kill_replicas 0 1 2
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        wait_for_status 'undone the takedowns of "foul"'
+        expect_error 'serves nobody until an operator confirms' xorcast clip list
+        confirm_restore live; check_catalogs foul
+        expect_error 'has been revoked' xorcast peering off --token-file leaked.token
+        "#,
+    )
+    .await;
+}
