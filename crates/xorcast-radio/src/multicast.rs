@@ -2,6 +2,7 @@
 //!
 //! A datagram is a postcard-encoded [`DatagramHeader`] followed by one frame. A [`Bus`] with this phone as its only
 //! station paces, expires, purges and confirms the phone's frames; the link layer arbitrates between phones.
+//! The pacer stops while the link is congested, so the kernel holds few frames that a purge or their expiry would miss.
 //! The header's sender is not authenticated, so only the network can vouch for it.
 //!
 //! Without a usable interface, or while the system rejects its datagrams, the phone has no cell, so no planner counts
@@ -12,9 +13,11 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use xorcast_net::{ROUTE_POLL_INTERVAL, get_timestamp, sleep_until};
@@ -32,7 +35,9 @@ const DATAGRAM_VERSION: u8 = 1;
 /// The UDP payload of a 1,500-byte packet. Every datagram fits.
 const MAX_DATAGRAM_BYTES: usize = 1472;
 /// The kernel lowers this to its own limit.
-const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// Linux reports a socket as writable until this holds about 14 datagrams, which take 0.17 s at Wi-Fi's lowest rate.
+const SEND_BUFFER_BYTES: usize = 32 << 10;
 const MAX_DATAGRAMS_PER_BATCH: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +73,7 @@ impl Radio {
             piece_filter: PieceFilter::default(),
             records: Vec::new(),
             has_send_failed: false,
+            is_congested: false,
         };
         Ok(Self::spawn(async move |commands, events| link.run(&commands, events, cell).await))
     }
@@ -93,8 +99,7 @@ fn is_transient(error: &io::Error) -> bool {
 /// iOS rejects a datagram from a socket that is bound to the group's address, so each direction has a socket.
 struct Sockets {
     receiver: UdpSocket,
-    /// Non-blocking.
-    sender: std::net::UdpSocket,
+    sender: UdpSocket,
 }
 
 impl Sockets {
@@ -102,7 +107,7 @@ impl Sockets {
     fn open(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<Self> {
         let sender = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         sender.set_nonblocking(true)?;
-        sender.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        sender.set_send_buffer_size(SEND_BUFFER_BYTES)?;
         sender.set_multicast_if_v4(&interface)?;
         sender.set_multicast_ttl_v4(1)?;
         sender.set_multicast_loop_v4(true)?;
@@ -111,10 +116,18 @@ impl Sockets {
         let receiver = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
         receiver.set_reuse_address(true)?;
         receiver.set_nonblocking(true)?;
-        receiver.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        receiver.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         receiver.join_multicast_v4(group.ip(), &interface)?;
         receiver.bind(&group.into())?;
-        Ok(Self { receiver: UdpSocket::from_std(receiver.into())?, sender: sender.into() })
+        Ok(Self { receiver: UdpSocket::from_std(receiver.into())?, sender: UdpSocket::from_std(sender.into())? })
+    }
+
+    /// After `false`, [`UdpSocket::writable`] waits until the kernel's queue has drained.
+    fn is_writable(&self) -> bool {
+        let poll_socket =
+            || poll(&mut [PollFd::new(&self.sender, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0);
+        let check_again = || if poll_socket() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) };
+        poll_socket() || self.sender.try_io(Interest::WRITABLE, check_again).is_ok()
     }
 }
 
@@ -128,6 +141,8 @@ struct MulticastLink {
     records: Vec<u8>,
     /// The socket has refused a datagram since the last confirmation.
     has_send_failed: bool,
+    /// The pacer has the rate 0 until the socket is writable.
+    is_congested: bool,
 }
 
 impl MulticastLink {
@@ -174,9 +189,13 @@ impl MulticastLink {
                 },
                 Some(_) = async { Some(self.sockets.as_ref()?.receiver.readable().await) } => {
                     self.receive_datagrams(commands);
-                    pacer.advance_time(get_timestamp(), &mut self);
+                    self.advance_pacer(&mut pacer);
                 }
-                () = sleep_until(pacer.next_timeout()) => pacer.advance_time(get_timestamp(), &mut self),
+                Some(_) = async { Some(self.sockets.as_ref()?.sender.writable().await) }, if self.is_congested => {
+                    self.is_congested = false;
+                    pacer.set_rate(get_timestamp(), mbit_s);
+                }
+                () = sleep_until(pacer.next_timeout()) => self.advance_pacer(&mut pacer),
             }
             if self.sockets.is_none() && self.cell.take().is_some() {
                 commands.push_command(RadioCommand::Purge);
@@ -187,6 +206,18 @@ impl MulticastLink {
                 return;
             }
             tokio::task::consume_budget().await;
+        }
+    }
+
+    /// Sends the frames that are due, one at a time, until the link is congested.
+    fn advance_pacer(&mut self, pacer: &mut Bus) {
+        let now = get_timestamp();
+        while let Some(timeout) = pacer.next_timeout().filter(|&timeout| timeout <= now) {
+            pacer.advance_time(timeout, self);
+            if !self.is_congested && self.sockets.as_ref().is_some_and(|sockets| !sockets.is_writable()) {
+                self.is_congested = true;
+                pacer.set_rate(timeout, 0.0);
+            }
         }
     }
 
@@ -242,7 +273,8 @@ impl BusSink for MulticastLink {
         };
         let MulticastConfig { phone, group, .. } = self.config;
         let header = DatagramHeader { version: DATAGRAM_VERSION, cell, sender: phone, addressee };
-        if let Err(error) = sockets.sender.send_to(&[&encode_message(&header), bytes].concat(), group) {
+        let datagram = [&encode_message(&header), bytes].concat();
+        if let Err(error) = SockRef::from(&sockets.sender).send_to(&datagram, &group.into()) {
             self.has_send_failed = true;
             if !is_transient(&error) {
                 tracing::warn!(%group, %error, "cannot send to the multicast group");

@@ -186,3 +186,33 @@ async fn multicast_delivers_by_subscription_addressee_and_cell_between_namespace
         first.endpoint.expect_events([Event::Frame(1, 0)]).await;
     }
 }
+
+#[tokio::test]
+async fn frames_that_a_slow_link_cannot_carry_wait_where_a_purge_reaches_them() {
+    /// The frames that the link carries in the 0.25 s that may follow an opt-out.
+    const MAX_BACKLOG_FRAMES: usize = 1_000_000 / 8 / 4 / FRAME_BYTES;
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let (mut sender, mut receiver) = (create_host(&switch, 1).await, create_host(&switch, 2).await);
+    receiver.endpoint.set_subscriptions(&[6]).await;
+    let namespace = sender.namespace.0.clone();
+    let run_tc = |arguments: &str| run_ip(&format!("netns exec {namespace} tc {arguments}"));
+    run_tc("qdisc add dev wlan1 root tbf rate 1mbit burst 2000 limit 2000000");
+    let count_backlog_frames = || -> usize {
+        let statistics = run_tc("-statistics qdisc show dev wlan1");
+        let field = statistics.split_whitespace().skip_while(|&field| field != "backlog").nth(2).unwrap();
+        field.trim_end_matches('p').parse().unwrap()
+    };
+
+    // The pacer would send these within their lifetime.
+    sender.endpoint.radio.send_command(build_transmit(&[5], 400, None));
+    sender.endpoint.expect_events([DROPPED]).await;
+    assert!(count_backlog_frames() <= MAX_BACKLOG_FRAMES);
+    while count_backlog_frames() > 0 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    sender.endpoint.transmit_frames(&[6], 5, None).await;
+    receiver.endpoint.expect_events((0..5).map(|stripe| Event::Frame(1, stripe))).await;
+}
