@@ -78,6 +78,7 @@ impl Driver {
             return Err(CredentialError::OtherCluster);
         }
         self.replace_credentials(cluster, |cluster, current| select_token(cluster, &token, Some(current.clone())))?;
+        self.delivery.lock().revoking_replicas.clear();
         self.update_status(|status| status.rejection = None);
         self.network_changes.send_replace(());
         Ok(())

@@ -67,7 +67,8 @@ impl super::Driver {
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
         loop {
-            match self.get_credentials().replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
+            let credentials = self.get_credentials();
+            match credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
                     let sender = writer.spawn_sender(MAX_MESSAGE_BYTES);
@@ -90,10 +91,7 @@ impl super::Driver {
                     sender.close();
                     self.set_replica_sender(replica, None);
                 }
-                Err(ConnectError::Rejected(rejection)) => {
-                    self.update_status(|status| status.rejection = Some(rejection));
-                    self.fail_requests_if_rejected();
-                }
+                Err(ConnectError::Rejected(rejection)) => self.handle_rejection(replica, &credentials.token, rejection),
                 Err(error) => tracing::debug!(%replica, %error, "cannot connect to a replica"),
             }
             tokio::time::sleep(backoff.draw_delay(get_timestamp())).await;
@@ -105,6 +103,7 @@ impl super::Driver {
         self.catalog.set_replica_sender(replica, sender.as_ref().map(|sender| sender.stream.clone()));
         let mut state = self.delivery.lock();
         state.replicas.remove(&replica);
+        state.revoking_replicas.remove(&replica);
         state.replicas.extend(sender.map(|sender| (replica, sender)));
         drop(state);
         self.update_delivery(|delivery, now, outputs| match is_connected {
@@ -113,7 +112,9 @@ impl super::Driver {
         });
         self.update_placement(|placement, _| placement.set_replica_connected(replica, is_connected));
         let state = self.delivery.lock();
-        self.update_status(|status| (status.connected_replica_count, status.rejection) = (state.replicas.len(), None));
+        self.update_status(|status| {
+            (status.connected_replica_count, status.rejection) = (state.replicas.len(), state.find_revocation())
+        });
     }
 
     async fn receive_replica_messages(

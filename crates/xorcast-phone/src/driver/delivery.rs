@@ -1,13 +1,13 @@
 //! The driver of the delivery state machine: requests, settings, jobs and timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use xorcast_net::{Rejection, TokenError, get_timestamp};
+use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
 use xorcast_radio::RadioCommand;
@@ -26,6 +26,7 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 const STALL_GRACE_PERIOD: Duration = Duration::from_millis(5);
 /// A changed upload count is synced at most this often.
 const UPLOAD_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const REVOCATION: Rejection = Rejection::Token(TokenError::Revoked);
 
 /// The tasks that perform outputs. The first two move each item to a bounded queue at once, and the state machine
 /// has at most one job per download or offered clip.
@@ -42,6 +43,8 @@ pub(super) struct DeliveryState {
     outputs: Vec<Output>,
     queues: OutputQueues,
     pub replicas: BTreeMap<ReplicaIndex, ReplicaSender>,
+    /// The replicas whose latest answer to a connection is that the phone's token has been revoked.
+    pub revoking_replicas: BTreeSet<ReplicaIndex>,
     /// Each with its clip ID.
     requests: BTreeMap<RequestSerial, RequestPublisher>,
     last_serial: u64,
@@ -56,6 +59,7 @@ impl DeliveryState {
             outputs: Vec::new(),
             queues,
             replicas: BTreeMap::new(),
+            revoking_replicas: BTreeSet::new(),
             requests: BTreeMap::new(),
             last_serial: 0,
             settings: Settings::default(),
@@ -69,6 +73,11 @@ impl DeliveryState {
         if !(is_standby && matches!(message, PhoneMessage::Fill(FillReport::Demand { .. }))) {
             _ = self.replicas.get(&replica).map(|sender| sender.send(message));
         }
+    }
+
+    /// A replica that is paused or cut off can miss a revocation, so the report of one replica outweighs the others.
+    pub fn find_revocation(&self) -> Option<Rejection> {
+        (!self.revoking_replicas.is_empty()).then_some(REVOCATION)
     }
 
     fn refresh_settings(&mut self) -> &mut Settings {
@@ -160,12 +169,25 @@ impl Driver {
     }
 
     /// Accepted requests wait for [`Self::update_credentials`], unless the operator has revoked the token.
-    pub(super) fn fail_requests_if_rejected(&self) {
-        let Status { rejection: Some(rejection), connected_replica_count: 0, .. } = *self.status.borrow() else {
+    fn fail_requests_if_rejected(&self) {
+        let Status { rejection: Some(rejection), connected_replica_count, .. } = *self.status.borrow() else { return };
+        let is_revoked = rejection == REVOCATION;
+        if is_revoked || connected_replica_count == 0 {
+            self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
+        }
+    }
+
+    /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.
+    pub(super) fn handle_rejection(&self, replica: ReplicaIndex, token: &Token, rejection: Rejection) {
+        let mut state = self.delivery.lock();
+        if *token != self.get_credentials().token {
             return;
-        };
-        let is_revoked = rejection == Rejection::Token(TokenError::Revoked);
-        self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
+        }
+        state.revoking_replicas.remove(&replica);
+        state.revoking_replicas.extend((rejection == REVOCATION).then_some(replica));
+        self.update_status(|status| status.rejection = state.find_revocation().or(Some(rejection)));
+        drop(state);
+        self.fail_requests_if_rejected();
     }
 
     /// Tells the planner that the phone neither receives nor transmits any longer.

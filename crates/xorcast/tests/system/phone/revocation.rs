@@ -1,0 +1,32 @@
+//! One replica's report of a revocation ends a phone's requests.
+
+use xorcast_harness::{NodeId, wait_until};
+use xorcast_phone::{Phone, RequestError};
+
+use super::*;
+
+#[tokio::test]
+async fn revocation_ends_requests_while_a_paused_replica_keeps_its_connection() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = start_cluster(1).await?;
+    let options = cluster.build_app_options(PHONE, 0);
+    let token_id = options.token.read_unverified_claims()?.id;
+    let phone = Phone::start(options).await?;
+    wait_until("the connections", TIMEOUT, || async { Ok(phone.get_status().connected_replica_count == 3) }).await?;
+    cluster.pause_node(NodeId::Origin(0));
+    let request = phone.request_clip("0");
+    request.wait_for_acceptance().await?;
+    let follower = if cluster.operator.find_leader().await == Some(2) { 1 } else { 2 };
+    cluster.pause_node(NodeId::Coordinator(follower));
+    cluster.operator.api.revoke_token(token_id).await?;
+    let result = tokio::time::timeout(Duration::from_secs(10), request.wait_for_clip()).await?;
+    assert!(matches!(result, Err(RequestError::Unauthorized(_))), "{result:?}");
+    assert!(matches!(phone.request_clip("0").wait_for_clip().await, Err(RequestError::Unauthorized(_))));
+
+    cluster.recover_node(NodeId::Coordinator(follower)).await?;
+    cluster.recover_node(NodeId::Origin(0)).await?;
+    let options = cluster.build_app_options(PHONE, 0);
+    phone.update_credentials(options.cluster, options.token)?;
+    phone.fetch_clip("0", TIMEOUT).await?;
+    Ok(())
+}
