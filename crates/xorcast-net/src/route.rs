@@ -5,13 +5,9 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use tokio::sync::watch;
-
 use crate::Address;
 
 pub const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The same interval while the device has a route and nothing waits for the network.
-const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the local address from which `peer` is reached, or `None` without a route.
 fn find_source_address(peer: SocketAddr) -> Option<IpAddr> {
@@ -23,18 +19,14 @@ fn find_source_address(peer: SocketAddr) -> Option<IpAddr> {
 
 /// Calls `handle_change` whenever the device reaches `server` from another local address than before, or regains its
 /// route. Connections from the previous address are then dead, which TCP takes many seconds to find. Returns if
-/// `server` is on loopback. It polls at once when `is_busy` becomes true.
-pub async fn watch_route(server: &Address, mut is_busy: watch::Receiver<bool>, handle_change: impl Fn()) {
+/// `server` is on loopback.
+pub async fn watch_route(server: &Address, handle_change: impl Fn()) {
     let resolve_peers = async || tokio::net::lookup_host((server.host.as_str(), server.port)).await.map(Vec::from_iter);
     let mut peers = resolve_peers().await.unwrap_or_default();
     let find_source = |peers: &[SocketAddr]| peers.iter().copied().find_map(find_source_address);
     let mut source = find_source(&peers);
     while !peers.iter().any(|peer| peer.ip().is_loopback()) {
-        if source.is_none() || *is_busy.borrow() {
-            tokio::time::sleep(ROUTE_POLL_INTERVAL).await;
-        } else {
-            _ = tokio::time::timeout(IDLE_POLL_INTERVAL, is_busy.wait_for(|&is_busy| is_busy)).await;
-        }
+        tokio::time::sleep(ROUTE_POLL_INTERVAL).await;
         if source.is_none() {
             peers = resolve_peers().await.unwrap_or(peers);
         }

@@ -157,8 +157,7 @@ impl super::Driver {
     }
 
     pub(super) async fn run_route_monitor(self: Arc<Self>, server: Address) {
-        xorcast_net::watch_route(&server, self.has_requests.subscribe(), || self.network_changes.send_replace(()))
-            .await;
+        xorcast_net::watch_route(&server, || self.network_changes.send_replace(())).await;
     }
 
     pub(super) async fn run_fetches(

@@ -104,8 +104,6 @@ impl Driver {
         outputs.drain(..).for_each(|output| self.dispatch_output(state, output));
         state.outputs = outputs;
         self.delivery_timer.schedule_timeout(state.machine.next_timeout());
-        let has_requests = !state.requests.is_empty();
-        self.has_requests.send_if_modified(|current| std::mem::replace(current, has_requests) != has_requests);
         if state.has_unsaved_uploads() {
             self.delivery_timer.schedule_timeout(Some(get_timestamp() + UPLOAD_SAVE_INTERVAL));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use xorcast_origin_client::FillClient;
 use xorcast_phone_core::placement::{DownloadBatch, ReceivedPieces};
 use xorcast_proto::{ContentId, PieceIndex};
@@ -46,17 +46,26 @@ pub(super) struct CacheWriter {
     options: PhoneOptions,
     /// Present during a fill. Dropping it closes its connection.
     client: Option<FillClient>,
+    network_changes: watch::Receiver<()>,
 }
 
 impl CacheWriter {
     pub fn new(driver: Arc<Driver>, options: PhoneOptions) -> Self {
-        Self { driver, options, client: None }
+        Self { network_changes: driver.network_changes.subscribe(), driver, options, client: None }
     }
 
     pub async fn run(mut self, mut operations: mpsc::UnboundedReceiver<CacheOperation>) {
         loop {
             let operation = tokio::select! {
                 biased;
+                Ok(()) = self.network_changes.changed() => {
+                    self.client = None;
+                    // The backoff after a failure on the previous network can last minutes.
+                    if matches!(self.driver.status.borrow().fill_error, Some(FillError::Origin(_))) {
+                        self.driver.update_placement(|placement, now| placement.request_assignment(now));
+                    }
+                    continue;
+                }
                 operation = operations.recv() => operation,
                 () = tokio::time::sleep(STORE_IDLE_TIMEOUT), if self.client.as_ref().is_some_and(FillClient::is_connected) => {
                     self.client.iter_mut().for_each(FillClient::close_connection);
@@ -158,12 +167,19 @@ impl CacheWriter {
         let piece_bytes = self.options.cluster.venue.geometry.piece_bytes() as usize;
         for chunk in split_batch(batch, self.options.cluster.venue.geometry) {
             let parts: Vec<_> = chunk.iter().map(ChunkPart::as_fill_part).collect();
-            let download = match received {
-                None => client.download_parts(&parts, grant).await,
-                Some(received) => {
-                    let data = read_chunk(received.clone(), &chunk, piece_bytes).await?;
-                    let result = client.find_wrong_pieces(&parts, &data, grant).await;
-                    result.map(|wrong_pieces| progress.wrong_pieces.extend(wrong_pieces)).map(|()| data)
+            let received_data = match received {
+                Some(received) => Some(read_chunk(received.clone(), &chunk, piece_bytes).await?),
+                None => None,
+            };
+            let download = loop {
+                let transfer = async {
+                    let Some(data) = &received_data else { return client.download_parts(&parts, grant).await };
+                    progress.wrong_pieces.extend(client.find_wrong_pieces(&parts, data, grant).await?);
+                    Ok(data.clone())
+                };
+                tokio::select! {
+                    download = transfer => break download,
+                    Ok(()) = self.network_changes.changed() => client = self.create_client()?,
                 }
             };
             let mut data = download.map_err(|error| FillError::Origin(error.to_string()))?;

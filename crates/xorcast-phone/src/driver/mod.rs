@@ -51,7 +51,6 @@ pub(crate) struct Driver {
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
     network_changes: watch::Sender<()>,
-    has_requests: watch::Sender<bool>,
     credentials: watch::Sender<Arc<Credentials>>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
@@ -111,7 +110,6 @@ impl Driver {
             consent_resets: watch::Sender::default(),
             directory_lock: Mutex::default(),
             network_changes: watch::Sender::default(),
-            has_requests: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),

@@ -146,3 +146,37 @@ async fn download_survives_a_change_of_interface() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn each_change_of_the_route_is_found_without_an_open_request() -> Result<()> {
+    const CHANGE_COUNT: u32 = 8;
+    if isolation::run_in_namespaces() {
+        return Ok(());
+    }
+    let set_source_address = async |number: u32| {
+        let route = format!("ip route replace 192.0.2.1 dev lo src 198.51.100.{number}");
+        let script = format!("ip link set lo up; ip address add 198.51.100.{number}/32 dev lo; {route}");
+        ensure!(Command::new("sh").args(["-ec", &script]).status().await?.success());
+        Ok(())
+    };
+    set_source_address(100).await?;
+    let (server, changes) = ("192.0.2.1:7400".parse::<std::net::SocketAddr>()?.into(), tokio::sync::Notify::new());
+    let change_routes = async {
+        let mut total_delay = Duration::ZERO;
+        // The monitor must have read the first route.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        for number in 1..=CHANGE_COUNT {
+            set_source_address(number).await?;
+            let changed_at = Instant::now();
+            tokio::time::timeout(TIMEOUT, changes.notified()).await?;
+            total_delay += changed_at.elapsed();
+        }
+        assert!(total_delay / CHANGE_COUNT < Duration::from_secs(1), "{total_delay:?} in total");
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        () = xorcast_net::watch_route(&server, || changes.notify_one()) => unreachable!("the server is on loopback"),
+        result = change_routes => result,
+    }
+}
