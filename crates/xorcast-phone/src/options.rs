@@ -20,6 +20,8 @@ pub struct PhoneOptions {
     pub ticket_cell: CellId,
     /// Limit on everything stored except requested clips and the catalog's listing. Posters take precedence.
     pub quota_bytes: u64,
+    /// Replaces `quota_bytes` with the `typical_quota_bytes` of the latest configuration, until the app sets a quota.
+    pub follows_typical_quota: bool,
     /// The fill leaves this much of the file system free.
     pub min_free_bytes: u64,
     /// The index of the origin from which the phone tries to fill first. By default, phones spread evenly.
@@ -48,6 +50,7 @@ impl PhoneOptions {
             data_directory,
             ticket_cell,
             quota_bytes,
+            follows_typical_quota: false,
             fill_origin: None,
             gateway_port: 0,
             radio: RadioBackEnd::default(),

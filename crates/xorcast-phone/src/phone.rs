@@ -94,7 +94,7 @@ impl Phone {
 
     /// A smaller quota takes effect when a coordinator majority has recorded the evictions.
     pub fn set_quota(&self, quota_bytes: u64) {
-        self.driver.update_quota(|quota| quota.total_bytes = quota_bytes);
+        self.driver.update_quota(|quota| (quota.total_bytes, quota.follows_typical_quota) = (quota_bytes, false));
     }
 
     /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.

@@ -29,6 +29,9 @@ impl Credentials {
 /// Replaces the app's configuration and token with the stored ones, if those are later.
 pub(super) fn load_latest_credentials(mut options: PhoneOptions) -> PhoneOptions {
     options.cluster = options.cluster.load_latest(&options.data_directory);
+    if options.follows_typical_quota {
+        options.quota_bytes = options.cluster.venue.typical_quota_bytes;
+    }
     let renewed_token = Token::load(&options.data_directory.join(RENEWED_TOKEN_FILE)).ok();
     options.token = select_token(&options.cluster, &options.token, renewed_token);
     options
@@ -101,8 +104,14 @@ impl Driver {
                 delivery.set_venue(venue, origins.len(), trust.origin_key);
                 self.credentials.send_replace(credentials);
             }
-            Ok(())
-        })
+            Ok::<_, ConfigError>(())
+        })?;
+        self.update_quota(|quota| {
+            if quota.follows_typical_quota {
+                quota.total_bytes = self.get_credentials().cluster.venue.typical_quota_bytes;
+            }
+        });
+        Ok(())
     }
 
     pub(super) async fn run_credential_writer(self: Arc<Self>, options: PhoneOptions) {

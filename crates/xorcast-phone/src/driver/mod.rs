@@ -100,6 +100,7 @@ impl Driver {
             catalog: Catalog::open(&options, &storage, gateway.get_registry()).await,
             quota: Mutex::new(Quota {
                 total_bytes: options.quota_bytes,
+                follows_typical_quota: options.follows_typical_quota,
                 poster_bytes: 0,
                 used_cache_bytes: storage.cache.count_quota_bytes(0, 0),
             }),

@@ -3,6 +3,7 @@
 #[derive(Clone, Copy)]
 pub(crate) struct Quota {
     pub total_bytes: u64,
+    pub follows_typical_quota: bool,
     /// The part that is reserved for posters.
     pub poster_bytes: u64,
     /// What the cache takes on disk, or can take after its current batch. Posters can use the rest.
@@ -21,7 +22,7 @@ impl super::Driver {
         let mut quota = self.quota.lock();
         let previous_bytes = quota.get_cache_bytes();
         update(&mut quota);
-        let Quota { total_bytes, poster_bytes, used_cache_bytes } = *quota;
+        let Quota { total_bytes, poster_bytes, used_cache_bytes, .. } = *quota;
         self.catalog.set_poster_limits(total_bytes.saturating_sub(used_cache_bytes), poster_bytes.min(total_bytes));
         if quota.get_cache_bytes() != previous_bytes {
             self.update_placement(|placement, now| placement.set_quota(now, quota.get_cache_bytes()));

@@ -101,6 +101,7 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<PhoneOptions> {
     };
     let quota_bytes = arguments.quota_bytes.unwrap_or(cluster.venue.typical_quota_bytes);
     Ok(PhoneOptions {
+        follows_typical_quota: arguments.quota_bytes.is_none(),
         fill_origin: arguments.fill_origin,
         gateway_port: arguments.gateway_port,
         fill_fraction: arguments.fill_fraction,

@@ -3,8 +3,10 @@
 mod app_api;
 mod cache_faults;
 mod current_version;
+mod fill_changes;
 mod network_change;
 mod posters;
+mod revocation;
 mod storage_recovery;
 mod streams;
 
