@@ -5,7 +5,7 @@ use std::time::Duration;
 use slab::Slab;
 use xorcast_admission::time_budget::get_delivery_deadline;
 use xorcast_admission::{ArrivalForecast, Envelope};
-use xorcast_proto::timing::estimate_decode_time;
+use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, estimate_decode_time};
 use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
@@ -161,6 +161,25 @@ impl Cell {
         self.requeue_request(slot);
     }
 
+    /// A phone that stays silent beyond its stall reserve may be suspended. Its remaining work then stays equally far
+    /// in the future. That delays no other request, and keeps new ones from the capacity that it needs on its return.
+    fn shift_silent_requests(&mut self, now: Timestamp) {
+        let max_silence = Duration::from_secs_f64(self.parameters.tolerated_stall_s) + MAX_PROGRESS_INTERVAL;
+        let silent = self.requests.iter().filter(|(_, request)| request.is_active());
+        let shifts = silent.map(|(slot, request)| (slot, now - (request.reported_at + max_silence)));
+        let shifts: Vec<_> = shifts.filter(|(_, shift)| !shift.is_zero()).collect();
+        shifts.into_iter().for_each(|(slot, shift)| self.set_silence_shift(slot, shift));
+    }
+
+    pub fn set_silence_shift(&mut self, slot: RequestSlot, shift: Duration) {
+        let request = &mut self.requests[slot];
+        if request.silence_shift != shift {
+            request.delivery_deadline = request.delivery_deadline + shift - request.silence_shift;
+            request.silence_shift = shift;
+            self.requeue_request(slot);
+        }
+    }
+
     /// Gives `slot` as much of its stall reserve as a stall of `duration` has taken from it.
     pub fn record_stall(&mut self, slot: RequestSlot, duration: Duration) {
         let request = &mut self.requests[slot];
@@ -226,6 +245,7 @@ impl Cell {
 
     /// Brings leases, delivery ratios and piece availability up to date.
     pub fn update_estimates(&mut self, now: Timestamp) {
+        self.shift_silent_requests(now);
         self.phones.expire_leases(now, !self.requests.is_empty());
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);

@@ -118,6 +118,8 @@ pub struct Request {
     pub stall_reserve: Duration,
     /// The part of that reserve that stalls have used. Rounds regain it if they can, for a further stall.
     pub recovery_time: Duration,
+    /// How far `delivery_deadline` has followed the phone's silence. The next report undoes it.
+    pub silence_shift: Duration,
     /// From the last report.
     pub stalled_ms: u32,
     /// What the phone needs to decode the clip once.
@@ -183,6 +185,7 @@ impl Request {
             delivery_deadline: spec.deadline,
             stall_reserve: Duration::ZERO,
             recovery_time: Duration::ZERO,
+            silence_shift: Duration::ZERO,
             stalled_ms: 0,
             decode_time: Duration::ZERO,
             playback_start: now + STARTUP_TIME,

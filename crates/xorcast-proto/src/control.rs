@@ -310,7 +310,7 @@ pub struct Progress {
     /// The pieces of which the phone has more than half of the symbols. Always present in `Resume`.
     /// While no origin is usable, it holds the pieces of the least complete stripe instead.
     pub pieces: Option<PieceSet>,
-    /// A lower bound on how long the phone has stalled since the acceptance, in milliseconds.
+    /// A lower bound on how long the phone has stalled, less the request's postponements, in milliseconds.
     pub stalled_ms: u32,
 }
 

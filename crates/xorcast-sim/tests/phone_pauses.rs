@@ -66,6 +66,17 @@ fn resumed_phones_make_no_other_request_late() {
 }
 
 #[test]
+fn suspension_in_an_overloaded_venue_adds_at_most_its_duration() {
+    (1..=6).into_par_iter().for_each(|seed| {
+        let options =
+            GeneratorOptions { demand: 4.0, ..GeneratorOptions::from_seeded_preset(Preset::RandomPauses, seed) };
+        if let Some(report) = test_fault_schedule(&options, true).unwrap() {
+            panic!("seed {seed}:\n{report}");
+        }
+    });
+}
+
+#[test]
 fn tolerated_stalls_of_every_requester_and_radio_make_no_request_late() {
     (1..=6).into_par_iter().for_each(|seed| {
         let demo = GeneratorOptions::from_seeded_preset(Preset::Demo, seed);

@@ -84,6 +84,9 @@ impl OpenRequests {
         let acceptance = &mut self.active_requests.get_mut(&id).expect("the request is active").accepted.acceptance;
         let has_peering = acceptance.payload.has_peering;
         let spec = RequestSpec { has_peering, ..build_request_spec(id, version, acceptance.payload.deadline) };
+        // The phone subtracts a postponement from its stalls only when it receives the `Rescheduled`.
+        let postponed_ms = u32::try_from((spec.deadline - presented_deadline).as_millis()).unwrap_or(u32::MAX);
+        let progress = &Progress { stalled_ms: progress.stalled_ms.saturating_sub(postponed_ms), ..progress.clone() };
         let deadline = self.planner.resume_request(context.now, context.state, spec, progress, was_suspended);
         if has_new_allowance || deadline != acceptance.payload.deadline {
             let resumptions = self.resumption_counts.entry(id).or_default();

@@ -49,8 +49,8 @@ pub(super) struct ProgressState {
     /// Until then, a `Resume` reports a suspension.
     pub suspension_reported_until: Timestamp,
     pub next_report_at: Timestamp,
-    /// The sum of the delays of the reports that a stall has made late.
-    stalled_time: Duration,
+    /// The sum of the delays of the reports that a stall has made late, less the postponements of the deadline.
+    pub stalled_time: Duration,
     /// The time of the first periodic report since the last acknowledgement or `Resume`.
     unacknowledged_since: Option<Timestamp>,
     is_piece_set_requested: bool,
@@ -58,12 +58,12 @@ pub(super) struct ProgressState {
 }
 
 impl ProgressState {
-    pub fn new(now: Timestamp, was_suspended: bool) -> Self {
+    pub fn new(now: Timestamp, stalled_time: Duration) -> Self {
         Self {
             frames: FrameCounter::default(),
-            suspension_reported_until: if was_suspended { now + RESCHEDULING_TIMEOUT } else { now },
+            suspension_reported_until: if stalled_time.is_zero() { now } else { now + RESCHEDULING_TIMEOUT },
             next_report_at: now + PROGRESS_INTERVAL,
-            stalled_time: Duration::ZERO,
+            stalled_time,
             unacknowledged_since: None,
             is_piece_set_requested: false,
             is_resume_due: false,

@@ -225,6 +225,7 @@ impl Phone {
         }
         let deadline = undecided.requested_at + self.config.deadline;
         let was_suspended = now > undecided.get_timeout();
+        let stalled_time = if was_suspended { now - undecided.requested_at } else { Duration::ZERO };
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
         let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
         let request = AcceptedRequest {
@@ -235,7 +236,7 @@ impl Phone {
             deadline,
             final_fetch_at: deadline,
             is_final_fetch_due: false,
-            progress: ProgressState::new(now, was_suspended),
+            progress: ProgressState::new(now, stalled_time),
             unconfirmed: Some(Box::new(unconfirmed)),
             readable_bytes: 0,
             readable_ranges: Vec::new(),
@@ -350,6 +351,7 @@ impl Phone {
             (request.acceptance, request.is_final_fetch_due) = (acceptance, false);
             request.deadline += delay;
             request.final_fetch_at += delay;
+            request.progress.stalled_time = request.progress.stalled_time.saturating_sub(delay);
             self.cancel_fetches(now, |fetch| fetch.content == content, outputs);
         } else if acceptance.payload == request.acceptance.payload {
             // The planner has signed it with a new key.

@@ -27,8 +27,12 @@ use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal
 
 /// A cell refuses new requests above this many open ones.
 pub const MAX_OPEN_REQUESTS: usize = 2048;
-/// The postponements that rescheduling tries, as multiples of the venue's deadline.
+/// The postponements of a request that is late in any case, as multiples of the venue's deadline.
 const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
+/// The postponements for a suspension, as shares of its part beyond the stall reserve.
+const SUSPENSION_SHARES: [f64; 4] = [0.25, 0.5, 0.75, 1.0];
+/// Longer suspensions can accumulate more work than a cell's reserves, so their requests resume only if they fit.
+const MAX_BRIEF_SUSPENSION: Duration = Duration::from_secs(30);
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -247,7 +251,7 @@ impl Planner {
         &mut self,
         now: Timestamp,
         view: &dyn PlacementView,
-        mut spec: RequestSpec,
+        spec: RequestSpec,
         progress: &Progress,
         was_suspended: bool,
     ) -> Timestamp {
@@ -269,17 +273,46 @@ impl Planner {
             self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.get_deadline();
         }
         self.handle_progress(now, slot, progress);
-        if was_suspended || spec.deadline <= now {
-            let start = spec.deadline.max(now);
-            for postponement in POSTPONEMENTS {
-                if self.check_request(now, view, slot, Occasion::Resumption).is_ok() {
-                    break;
-                }
-                spec.deadline = start + self.cell.parameters.get_deadline().mul_f64(postponement);
-                self.cell.postpone_request(slot, spec.deadline);
-            }
+        let is_late = if was_suspended { !self.absorb_suspension(now, view, slot) } else { spec.deadline <= now };
+        if is_late {
+            self.postpone_late_request(now, view, slot);
         }
-        spec.deadline
+        let request = &mut self.cell.requests[slot];
+        // As the phone will.
+        request.stalled_ms = request.stalled_ms.saturating_sub((request.deadline - spec.deadline).as_millis() as u32);
+        request.deadline
+    }
+
+    /// Postpones the request by at most the part of its suspension beyond the stall reserve, and returns whether it
+    /// fits. While the planner has the request, [`Cell::update_estimates`] reserves its capacity at that time. A
+    /// forgotten one takes the reserves for faults, like one that has moved into the cell.
+    fn absorb_suspension(&mut self, now: Timestamp, view: &dyn PlacementView, slot: RequestSlot) -> bool {
+        let Request { deadline, stalled_ms, .. } = self.cell.requests[slot];
+        let (stalled_time, parameters) = (Duration::from_millis(stalled_ms.into()), &self.cell.parameters);
+        if deadline + stalled_time <= now {
+            return false;
+        }
+        let excess_time = stalled_time.saturating_sub(Duration::from_secs_f64(parameters.tolerated_stall_s));
+        let max_postponement = excess_time.min(now + parameters.get_deadline() - deadline);
+        for share in SUSPENSION_SHARES {
+            if self.check_request(now, view, slot, Occasion::Suspension).is_ok() {
+                return true;
+            }
+            self.cell.postpone_request(slot, deadline + max_postponement.mul_f64(share));
+        }
+        stalled_time <= MAX_BRIEF_SUSPENSION
+            || self.admission.fits_without_faults(now, view, (&mut self.cell, &self.clock))
+    }
+
+    /// Postpones the request until it takes no capacity from others.
+    fn postpone_late_request(&mut self, now: Timestamp, view: &dyn PlacementView, slot: RequestSlot) {
+        let start = self.cell.requests[slot].deadline.max(now);
+        for postponement in POSTPONEMENTS {
+            if self.check_request(now, view, slot, Occasion::Resumption).is_ok() {
+                break;
+            }
+            self.cell.postpone_request(slot, start + self.cell.parameters.get_deadline().mul_f64(postponement));
+        }
     }
 
     pub fn has_request(&self, request: RequestId) -> bool {
@@ -401,6 +434,7 @@ impl Planner {
     }
 
     fn handle_progress(&mut self, now: Timestamp, slot: RequestSlot, progress: &Progress) {
+        self.cell.set_silence_shift(slot, Duration::ZERO);
         let stalled_ms = self.cell.requests[slot].stalled_ms;
         if progress.stalled_ms > stalled_ms {
             self.cell.requests[slot].stalled_ms = progress.stalled_ms;

@@ -28,8 +28,8 @@ pub(crate) struct RequestSummary<'a> {
     pub cell: CellId,
     /// The workload cancels the request, or crashes its phone, before the deadline.
     pub is_abandoned: bool,
-    /// The workload pauses the request's own phone before the deadline, for more than a tolerated stall in all.
-    is_paused: bool,
+    /// The deadline, plus the pauses of the request's own phone if those before it exceed a tolerated stall in all.
+    extended_deadline_s: f64,
     /// The time of the first cancel or crash that can end the request.
     abandoned_at_s: Option<f64>,
     /// Present exactly if the request was played.
@@ -81,11 +81,19 @@ pub(super) fn check_requests<'a>(
         let times = [Some(clip), None].into_iter().filter_map(|clip| end_times.get(&(phone, clip))).flatten();
         let abandoned_at_s = times.copied().filter(|&time_s| time_s >= start_s).reduce(f64::min);
         let is_abandoned = abandoned_at_s.as_ref().is_some_and(is_before_deadline);
-        let own_pauses = pauses.get(&phone).into_iter().flatten().filter(|pause| is_before_deadline(&pause.start));
-        let is_paused = own_pauses.map(|pause| pause.end - pause.start).sum::<f64>() > max_stall_s;
+        let own_pauses = pauses.get(&phone).map_or(&[][..], Vec::as_slice);
+        let extended_deadline_s = extend_deadline_s(start_s, workload.scenario.deadline_s, own_pauses, max_stall_s);
         let cell = cells[phone].get_value(start_s);
-        let mut summary =
-            RequestSummary { record, start_s, clip, cell, is_abandoned, is_paused, abandoned_at_s, startup_s: None };
+        let mut summary = RequestSummary {
+            record,
+            start_s,
+            clip,
+            cell,
+            is_abandoned,
+            extended_deadline_s,
+            abandoned_at_s,
+            startup_s: None,
+        };
         let versions = versions.get(&(clip, record.rendition)).map_or(&[][..], Vec::as_slice);
         let progress = progress.get(&index).map_or(&[][..], Vec::as_slice);
         let late_count = findings.count_violations(Deadline);
@@ -108,6 +116,18 @@ pub(super) fn check_requests<'a>(
         findings.0[Deadline as usize].envelope_excess = excesses.reduce(|first, other| other.and(first)).flatten();
     }
     Ok(summaries)
+}
+
+/// Returns [`RequestSummary::extended_deadline_s`]. `pauses` are in time order.
+fn extend_deadline_s(start_s: f64, deadline_s: f64, pauses: &[Range<f64>], max_stall_s: f64) -> f64 {
+    let mut paused_s = 0.0;
+    let get_deadline_s = |paused_s: f64| start_s + deadline_s + if paused_s > max_stall_s { paused_s } else { 0.0 };
+    for pause in pauses.iter().filter(|pause| pause.start >= start_s) {
+        if pause.start <= get_deadline_s(paused_s) {
+            paused_s += pause.end - pause.start;
+        }
+    }
+    get_deadline_s(paused_s)
 }
 
 /// Returns the periods in which each phone is paused. A crash also ends a pause.
@@ -176,15 +196,16 @@ fn check_request(
             require(byte_count >= size_bytes, ConsistentRecords, "missing_bytes");
             let has_valid_progress = is_progress_valid(progress, start_s, finish_s, size_bytes);
             require(has_valid_progress, ConsistentRecords, "invalid_playback_record");
-            require(is_on_time || summary.is_paused, Deadline, "late");
+            require(finish_s <= summary.extended_deadline_s, Deadline, "late");
         }
         Outcome::Refused => {
             let is_prompt = record.decided_at_s.is_some_and(|time_s| time_s - start_s <= MAX_REFUSAL_DELAY_S);
             require(is_prompt, NoSilentDrop, "slow_refusal");
         }
         Outcome::Cancelled | Outcome::Interrupted => {
-            let has_cause = summary.abandoned_at_s.is_some_and(|time_s| time_s <= finish_s);
-            require(summary.is_abandoned || summary.is_paused && has_cause, Deadline, "late");
+            let has_cause =
+                summary.abandoned_at_s.is_some_and(|time_s| time_s <= finish_s.min(summary.extended_deadline_s));
+            require(summary.is_abandoned || has_cause, Deadline, "late");
         }
         Outcome::Unfinished => require(false, NoSilentDrop, "dropped"),
     }
