@@ -263,13 +263,22 @@ fn late_completion_breaks_the_deadline() {
 #[test]
 fn own_pause_excuses_a_late_request_which_is_not_served() {
     let mut records = build_valid_records();
-    records.extra_events =
-        "6,phone_pause,1,,,\n7,phone_resume,1,,,\n21.9,phone_pause,1,,,\n22.401,phone_resume,1,,,\n30,cancel,1,goal,,";
+    records.extra_events = "6,phone_pause,1,,,\n7,phone_resume,1,,,\n21.9,phone_pause,1,,,\n22.401,phone_resume,1,,,\n23.5,cancel,1,goal,,";
     for outcome in [Outcome::Completed, Outcome::Cancelled] {
-        (records.requests[0].outcome, records.requests[0].finished_at_s) = (outcome, Some(30.0));
+        (records.requests[0].outcome, records.requests[0].finished_at_s) = (outcome, Some(23.5));
         let report = check_records(&records);
         assert!(report.has_passed(), "{report}");
         assert_eq!((report.figures.served_count, report.figures.request_count), (0, 2));
+    }
+}
+
+#[test]
+fn own_pause_excuses_no_more_than_its_duration() {
+    for outcome in [Outcome::Completed, Outcome::Cancelled] {
+        assert_violation(Promise::Deadline, "late", |records| {
+            records.extra_events = "6,phone_pause,1,,,\n9,phone_resume,1,,,\n25.1,cancel,1,goal,,";
+            (records.requests[0].outcome, records.requests[0].finished_at_s) = (outcome, Some(25.1));
+        });
     }
 }
 
