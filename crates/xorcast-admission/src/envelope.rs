@@ -8,6 +8,8 @@ use crate::time_budget::get_usable_time_s;
 /// The share of the origin's cap that admission may book in any scenario. The remainder carries framing, symbol
 /// hashes and repairs, and absorbs the error of the measurements (journal/admission.md).
 pub const HEADROOM: f64 = 0.8;
+/// The share of a small cap that framing, keepalives, handshakes and the standby origins can take.
+const FRAMING_SHARE: f64 = 0.1;
 /// The frame loss that the envelope tolerates at a receiver.
 pub(crate) const MAX_RECEIVER_LOSS: f64 = 0.4;
 /// A cell in which fewer sharers than this are expected cannot be said to have lost them.
@@ -53,6 +55,12 @@ pub struct Envelope {
     pub(crate) sufficient_sharer_count: f64,
 }
 
+/// The cap holds over every second, and a message has whole pieces, so the origin loses a fraction of a piece in each
+/// second. Returns the part of `piece_rate` whose [`HEADROOM`] it can still send. That is all of it from 10 pieces on.
+fn limit_to_whole_pieces(piece_rate: f64) -> f64 {
+    piece_rate.min((piece_rate * (1.0 - FRAMING_SHARE)).floor() / HEADROOM)
+}
+
 impl Envelope {
     /// Without peering no radio can fail, and a phone's cell does not matter.
     pub fn new(parameters: &VenueParameters, is_peering: bool) -> Self {
@@ -62,7 +70,8 @@ impl Envelope {
         let sufficient_share = if surviving_share > 0.0 { surviving_share } else { sharing_share };
         let cell_count = parameters.cell_count;
         Self {
-            origin_share_rate: to_bytes_per_second(parameters.origin_mbit_s) / piece_bytes / f64::from(cell_count),
+            origin_share_rate: limit_to_whole_pieces(to_bytes_per_second(parameters.origin_mbit_s) / piece_bytes)
+                / f64::from(cell_count),
             piece_bytes,
             cell_count,
             outage_count: if is_peering { parameters.tolerated_cell_outages.min(cell_count) } else { 0 },

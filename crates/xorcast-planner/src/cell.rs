@@ -141,9 +141,11 @@ impl Cell {
         };
         let others = others.filter(|other| other.phone == request.phone && other.clip != request.clip);
         let decode_time = others.fold(request.decode_time.mul_f64(1.5), add_overlap);
+        let stall_time = Duration::from_secs_f64(self.parameters.tolerated_stall_s);
+        request.cache_hit_time = decode_time - request.decode_time / 2 + stall_time;
         // The phone and the radio can both stall. The origin makes up for a radio only if it is booked for an outage.
         let stall_count = 1 + u32::from(request.has_peering && !self.envelope.has_outage_reserve());
-        request.stall_reserve = stall_count * Duration::from_secs_f64(self.parameters.tolerated_stall_s);
+        request.stall_reserve = stall_count * stall_time;
         request.delivery_deadline =
             get_delivery_deadline(request.deadline, decode_time + request.stall_reserve, self.parameters.control_rtt());
     }

@@ -90,8 +90,15 @@ impl GrantIssuer {
             let missing_count = (work.piece_count - self.open.count_covered(now, cell, work, false)).ceil();
             let count = missing_count.min((window - used_count).ceil());
             if count >= 1.0 && count >= missing_count.min(MIN_GRANT_PIECES.max(window / 4.0)) {
+                // Failed deadline grants are not refunded, so single pieces find the end of an outage.
+                let is_probe = work.class == Class::Deadline && cell.requests[work.part.request].has_failed_grant;
+                if is_probe && self.open.has_deadline_grant(work.part.request) {
+                    continue;
+                }
+                let (mut work, count) = (*work, if is_probe { 1.0 } else { count });
+                work.is_relayed &= !is_probe;
                 self.advance_count += f64::from(work.class == Class::Deadline) * count;
-                self.issue_work(now, cell, (work, due_at), count as usize, outputs);
+                self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
             }
         }
     }

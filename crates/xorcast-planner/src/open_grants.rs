@@ -78,7 +78,9 @@ impl OpenGrants {
         let can_wait = !is_same_class && work.time_left_s >= OUTCOME_TIME_S;
         let is_counted = |grant: &OpenGrant| (grant.work.class <= work.class || can_wait) && grant.is_expected(now);
         if !work.is_relayed {
-            return self.count_own_pieces(cell, work.part, is_counted);
+            // An overdue grant has started, and waits for the origin or for the phone's link. So would another one.
+            let is_ahead = |grant: &OpenGrant| grant.work.class <= work.class;
+            return self.count_own_pieces(cell, work.part, |grant| is_ahead(grant) || is_counted(grant));
         }
         let request = &cell.requests[work.part.request];
         let count_useful = |grant: &OpenGrant| {
@@ -94,6 +96,10 @@ impl OpenGrants {
             }
         };
         self.grants.iter().filter(|grant| is_counted(grant)).map(count_useful).sum::<usize>() as f64
+    }
+
+    pub fn has_deadline_grant(&self, slot: RequestSlot) -> bool {
+        self.grants.iter().any(|grant| grant.request == Some(slot) && grant.work.class == Class::Deadline)
     }
 
     /// Returns the open pieces of `class` that are due by `due_at`.
@@ -147,6 +153,8 @@ impl OpenGrants {
         }
         match grant.request.map(|slot| &mut cell.requests[slot]) {
             Some(request) => {
+                request.has_failed_grant =
+                    fetched.is_empty() && (request.has_failed_grant || grant.work.class == Class::Deadline);
                 request.record_fetch(grant.work.part.segment, fetched.len() as u32);
                 unfetched.iter().for_each(|&piece| bits::insert(&mut request.unsent, piece.into()));
             }
@@ -164,6 +172,9 @@ impl OpenGrants {
         let clip = &cell.clips[request.clip];
         let mut lacking = request.unsent.clone();
         bits::intersect(&mut lacking, clip.segments.get_mask(part.segment));
+        // An overdue grant's pieces can still arrive over a slow link, so the next grant has different ones.
+        let open = self.grants.iter().filter(|grant| !is_relayed && grant.is_fetched_for(part));
+        open.flat_map(|grant| &grant.pieces).for_each(|&piece| bits::remove(&mut lacking, piece.into()));
         let mut unavailable = lacking.clone();
         bits::subtract(&mut unavailable, &clip.available);
         let relaying = self.grants.iter().filter(|grant| grant.is_relaying(cell, request.clip));

@@ -124,6 +124,8 @@ pub struct Request {
     pub stalled_ms: u32,
     /// What the phone needs to decode the clip once.
     pub decode_time: Duration,
+    /// What it needs to finish from its cache: that, the decoding of its other clips, and a stall.
+    pub cache_hit_time: Duration,
     /// The time from which the schedule lets the player run without a stall.
     pub playback_start: Timestamp,
     /// Whether admission has removed the playback times of its segments.
@@ -142,6 +144,8 @@ pub struct Request {
     pub piece_set_reported_at: Timestamp,
     /// Transmissions and granted pieces that the request may still cost.
     pub allowances: Allowances,
+    /// Whether a deadline grant has ended without a piece, and no later grant has delivered one.
+    pub has_failed_grant: bool,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
@@ -188,6 +192,7 @@ impl Request {
             silence_shift: Duration::ZERO,
             stalled_ms: 0,
             decode_time: Duration::ZERO,
+            cache_hit_time: Duration::ZERO,
             playback_start: now + STARTUP_TIME,
             has_lost_playback: false,
             has_peering: spec.has_peering,
@@ -204,6 +209,7 @@ impl Request {
                 grant: get_allowance(GRANT_ALLOWANCE),
                 relay: get_allowance(GRANT_ALLOWANCE),
             },
+            has_failed_grant: false,
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,

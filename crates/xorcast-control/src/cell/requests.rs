@@ -49,9 +49,10 @@ pub(super) struct ActiveRequest {
     pub(super) last_progress_at: Timestamp,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct ResumptionCount {
     pub(super) count: u32,
+    pub(super) postponement_count: u32,
     pub(super) expires_at: Timestamp,
 }
 

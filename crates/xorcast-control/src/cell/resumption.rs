@@ -10,9 +10,11 @@ use super::context::Context;
 use super::renewal::renew_acceptance;
 use super::requests::{ACCEPTANCE_GRACE_PERIOD, ActiveRequest, OpenRequests, build_request_spec, get_request_range};
 
-/// One planner takes over or reschedules one request at most this often. A takeover resets the planner's limit on the
-/// request's airtime, so without this limit a phone could replay an acceptance for unbounded airtime.
+/// One planner gives one request new allowances at most this often. Without this limit, a phone could replay an
+/// acceptance for unbounded airtime. A request that returns with its previous allowances does not count.
 const MAX_RESUMPTION_COUNT: u32 = 8;
+/// After this many postponements, a planner ignores the request's suspensions, which keep its capacity reserved.
+const MAX_POSTPONEMENT_COUNT: u32 = 64;
 
 /// Returns whether the cluster's previous key has signed `acceptance`, and this replica can sign with the current one.
 /// A late or postponed request then outlasts the retirement of that key.
@@ -57,10 +59,12 @@ impl OpenRequests {
             });
         let (presented_deadline, has_previous_key) =
             (acceptance.payload.deadline, has_previous_key(context, &acceptance));
-        if self.resumption_counts.get(&id).is_some_and(|resumptions| resumptions.count >= MAX_RESUMPTION_COUNT) {
+        let has_new_allowance = !is_known && !self.planner.is_returning(id);
+        let resumptions = self.resumption_counts.get(&id).copied().unwrap_or_default();
+        if has_new_allowance && resumptions.count >= MAX_RESUMPTION_COUNT {
             return false;
         }
-        let has_new_allowance = !is_known && !self.planner.is_returning(context.now, id);
+        let was_suspended = was_suspended && resumptions.postponement_count < MAX_POSTPONEMENT_COUNT;
         if !is_known {
             if !self.authorize_resumption(context, &acceptance) {
                 return renew_acceptance(context, &acceptance)
@@ -90,7 +94,8 @@ impl OpenRequests {
         let deadline = self.planner.resume_request(context.now, context.state, spec, progress, was_suspended);
         if has_new_allowance || deadline != acceptance.payload.deadline {
             let resumptions = self.resumption_counts.entry(id).or_default();
-            resumptions.count += 1;
+            resumptions.count += u32::from(has_new_allowance);
+            resumptions.postponement_count += u32::from(deadline != acceptance.payload.deadline);
             resumptions.expires_at = resumptions.expires_at.max(deadline + ACCEPTANCE_GRACE_PERIOD);
         }
         if deadline != presented_deadline || has_previous_key {

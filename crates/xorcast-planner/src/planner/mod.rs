@@ -39,7 +39,6 @@ const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 struct DepartedRequest {
     id: RequestId,
-    deadline: Timestamp,
     allowances: Allowances,
 }
 
@@ -63,7 +62,7 @@ pub struct Planner {
     /// When a request of another planner last arrived.
     resumed_at: Timestamp,
     prober: Prober,
-    /// The requests of phones that have left. A phone that returns gets no new allowances.
+    /// The requests of phones that have left or fallen silent. A phone that returns gets no new allowances.
     departed_requests: Vec<DepartedRequest>,
     random: fastrand::Rng,
     counters: PlannerStatistics,
@@ -118,13 +117,7 @@ impl Planner {
         if requests.clone().next().is_some() {
             self.admission.record_departure((&self.cell, &self.clock), slot);
         }
-        self.departed_requests.extend(requests.map(|(_, &Request { id, deadline, allowances, .. })| DepartedRequest {
-            id,
-            deadline,
-            allowances,
-        }));
-        self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
-        self.remove_requests(|request| request.phone == slot);
+        self.suspend_requests(|request| request.phone == slot);
         self.issuer.open.remove_phone(slot);
         self.cell.clips.iter_mut().for_each(|(_, clip)| clip.remove_fetched_pieces(slot));
         self.cell.phones.remove_phone(slot);
@@ -258,11 +251,7 @@ impl Planner {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
-        for departed in self
-            .departed_requests
-            .extract_if(.., |departed| departed.id == spec.id)
-            .filter(|departed| now < departed.deadline)
-        {
+        for departed in self.departed_requests.extract_if(.., |departed| departed.id == spec.id) {
             self.cell.requests[slot].allowances = departed.allowances;
         }
         if !self.cell.requests[slot].is_active() {
@@ -320,8 +309,8 @@ impl Planner {
     }
 
     /// Returns whether [`Self::resume_request`] would continue the allowances that `request` had when its phone left.
-    pub fn is_returning(&self, now: Timestamp, request: RequestId) -> bool {
-        self.departed_requests.iter().any(|departed| departed.id == request && now < departed.deadline)
+    pub fn is_returning(&self, request: RequestId) -> bool {
+        self.departed_requests.iter().any(|departed| departed.id == request)
     }
 
     /// Forgets a request, whether admitted or active. Idempotent.
@@ -415,6 +404,15 @@ impl Planner {
         while let Some((slot, _)) = self.cell.requests.iter().find(|(_, request)| is_removed(request)) {
             self.remove_request(slot);
         }
+    }
+
+    /// Removes requests, and keeps their allowances for a resumption.
+    fn suspend_requests(&mut self, is_suspended: impl Fn(&Request) -> bool) {
+        let requests = self.cell.requests.iter().filter(|(_, request)| is_suspended(request));
+        self.departed_requests
+            .extend(requests.map(|(_, &Request { id, allowances, .. })| DepartedRequest { id, allowances }));
+        self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
+        self.remove_requests(is_suspended);
     }
 
     /// Tells the other requesters of each sender against which the report counts.

@@ -38,7 +38,7 @@ impl Planner {
         if now < self.next_round_at {
             return;
         }
-        self.remove_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
+        self.suspend_requests(|request| now - request.reported_at > ABANDON_TIMEOUT);
         let is_peering = self.cell.is_peering();
         // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
         self.remove_requests(|request| {

@@ -1,0 +1,15 @@
+# Requests were accepted under a cap that cannot send a piece
+
+State: fixed
+
+An independent model tester (deadline) found it. With `origin_mbit_s = 0.5`, which is less than one piece per second, a request was accepted
+and never got a piece. With 1.05, the origin sent half of what admission had counted on.
+
+**Cause.** The cap holds over every second, and a message has whole pieces. Admission treated the cap as divisible.
+
+**Fix.** Admission books at most the whole pieces that fit into 90% of one second's cap. Below one piece it refuses what needs an origin,
+as it does for a cap of 0. Dividing a piece among several seconds was not tried: it needs partial messages in the origin and its driver.
+
+**Cost.** None from 10 pieces per second on (5.4 Mbit/s with the default geometry).
+
+**Test.** `admission_counts_only_the_whole_pieces_that_the_cap_carries_in_a_second` (xorcast-planner), seen failing without the fix.
