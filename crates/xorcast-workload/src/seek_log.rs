@@ -42,10 +42,11 @@ impl SeekLog {
         seek.extend_buffer(time_s, if end_share < 1.0 { (end_share - seek.share) * duration_s } else { f64::INFINITY });
     }
 
-    /// Returns no rows unless `request` was accepted.
+    /// Returns no rows unless `request` was accepted, and none for a seek that another replaced before the acceptance.
     pub fn list_records(&self, request_index: usize, request: &RequestRecord) -> impl Iterator<Item = SeekRecord> {
         let is_accepted = request.decided_at_s.is_some() && request.outcome != crate::Outcome::Refused;
-        self.0.iter().copied().filter(move |_| is_accepted).map(move |mut seek| {
+        let early_count = self.0.iter().filter(|seek| Some(seek.time_s) < request.decided_at_s).count();
+        self.0.iter().copied().skip(early_count.saturating_sub(1)).filter(move |_| is_accepted).map(move |mut seek| {
             if let Some(time_s) = request.finished_at_s {
                 seek.extend_buffer(time_s, f64::INFINITY);
                 // The next seek can be later than the end of the request.
@@ -53,5 +54,21 @@ impl SeekLog {
             }
             SeekRecord { request_index, time_s: seek.time_s, playable_at_s: seek.playable_at_s }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seek_that_is_replaced_before_the_acceptance_has_no_row() {
+        let mut log = SeekLog::default();
+        [0.1, 0.2, 0.5].into_iter().for_each(|time_s| log.start_seek(time_s, 0.5));
+        let outcome = crate::Outcome::Completed;
+        let request =
+            RequestRecord { outcome, decided_at_s: Some(0.3), finished_at_s: Some(0.6), ..Default::default() };
+        let rows: Vec<_> = log.list_records(0, &request).map(|row| (row.time_s, row.playable_at_s)).collect();
+        assert_eq!(rows, [(0.2, 0.5), (0.5, 0.6)]);
     }
 }
