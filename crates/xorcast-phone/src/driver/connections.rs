@@ -67,7 +67,8 @@ impl super::Driver {
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
         let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
         loop {
-            let credentials = self.get_credentials();
+            let (credentials, mut retries) = (self.get_credentials(), self.connection_retries.subscribe());
+            let mut is_unreachable = false;
             match credentials.replica_connector.connect(address, MAX_MESSAGE_BYTES).await {
                 Ok((reader, writer)) => {
                     backoff.record_connection(get_timestamp());
@@ -90,11 +91,19 @@ impl super::Driver {
                     tracing::debug!(%replica, %error, "lost the connection to a replica");
                     sender.close();
                     self.set_replica_sender(replica, None);
+                    self.connection_retries.send_replace(());
                 }
                 Err(ConnectError::Rejected(rejection)) => self.handle_rejection(replica, &credentials.token, rejection),
-                Err(error) => tracing::debug!(%replica, %error, "cannot connect to a replica"),
+                Err(error) => {
+                    tracing::debug!(%replica, %error, "cannot connect to a replica");
+                    is_unreachable = true;
+                }
             }
-            tokio::time::sleep(backoff.draw_delay(get_timestamp())).await;
+            // The delay after a connection always passes, or two devices with one token would never back off.
+            tokio::select! {
+                () = tokio::time::sleep(backoff.draw_delay(get_timestamp())) => {}
+                _ = retries.changed(), if is_unreachable => {}
+            }
         }
     }
 
@@ -151,6 +160,9 @@ impl super::Driver {
     }
 
     fn pass_message_to_delivery(&self, replica: ReplicaIndex, message: CoordinatorMessage) {
+        if matches!(message, CoordinatorMessage::CheckConnection { .. }) {
+            self.connection_retries.send_replace(());
+        }
         self.update_delivery(|delivery, now, outputs| {
             delivery.handle_coordinator_message(now, replica, message, outputs)
         });

@@ -146,6 +146,9 @@ impl Driver {
             let (registry, control) = (self.gateway.get_registry().clone(), Arc::downgrade(self));
             let (publisher, request) = RequestPublisher::new(registry, serial, Some(control));
             state.requests.insert(serial, publisher);
+            if state.replicas.is_empty() {
+                self.connection_retries.send_replace(());
+            }
             state.machine.request_clip(now, serial, clip_id.to_owned(), allows_low_rendition, &mut state.outputs);
             request
         });

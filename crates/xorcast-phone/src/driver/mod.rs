@@ -51,6 +51,8 @@ pub(crate) struct Driver {
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
     network_changes: watch::Sender<()>,
+    /// Notified when a replica that the phone could not reach is needed, or has probably returned.
+    connection_retries: watch::Sender<()>,
     credentials: watch::Sender<Arc<Credentials>>,
     runtime: tokio::runtime::Handle,
     delivery: Mutex<DeliveryState>,
@@ -111,6 +113,7 @@ impl Driver {
             consent_resets: watch::Sender::default(),
             directory_lock: Mutex::default(),
             network_changes: watch::Sender::default(),
+            connection_retries: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
             runtime: tokio::runtime::Handle::current(),
             cell: watch::Sender::new(options.ticket_cell),

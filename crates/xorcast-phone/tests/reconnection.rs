@@ -1,0 +1,54 @@
+//! What ends a phone's wait between its attempts to reach a replica.
+
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+use xorcast_net::{Acceptor, ClusterSetup, Scope, Topology};
+use xorcast_phone::{CellId, Phone, PhoneOptions};
+use xorcast_proto::{CoordinatorMessage, PhoneId, ReplicaIndex, VenueParameters};
+
+const ATTEMPT_COUNT: u32 = 50;
+/// The backoff alone waits at least 200 ms after each attempt.
+const TIMEOUT: Duration = Duration::from_millis(200).saturating_mul(ATTEMPT_COUNT - 1);
+
+/// Returns a phone, and the listeners of replicas 0 and 1.
+async fn start_phone(directory: &std::path::Path) -> (Phone, ClusterSetup, [TcpListener; 2]) {
+    let venue = VenueParameters::reference(50);
+    let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+    let setup = ClusterSetup::generate(venue, topology).unwrap();
+    let listeners = [0, 1].map(|index| setup.config.coordinators[index].phone_address.listen().unwrap());
+    let (config, token) = (setup.config.clone(), setup.issue_token(Scope::Phone(PhoneId(1))));
+    let config = xorcast_net::ClusterConfig { emulate_control_rtt: false, ..config };
+    let options = PhoneOptions::new(config, token, directory.to_owned(), CellId(0), 1 << 20);
+    (Phone::start(options).await.unwrap(), setup, listeners)
+}
+
+/// Fails each of the phone's attempts, and expects `trigger` to cause the next one.
+async fn check_attempts(listener: &TcpListener, mut trigger: impl AsyncFnMut()) {
+    let fail_attempts = async {
+        for _ in 0..ATTEMPT_COUNT {
+            drop(listener.accept().await.unwrap());
+            trigger().await;
+        }
+    };
+    timeout(TIMEOUT, fail_attempts).await.expect("the phone has waited for its backoff");
+}
+
+#[tokio::test]
+async fn request_without_a_replica_ends_the_backoff() {
+    let directory = tempfile::tempdir().unwrap();
+    let (phone, _, [listener, _]) = start_phone(directory.path()).await;
+    check_attempts(&listener, async || drop(phone.request_clip("goal"))).await;
+}
+
+#[tokio::test]
+async fn notice_of_a_restart_ends_the_backoff() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_phone, setup, [listener, planner_listener]) = start_phone(directory.path()).await;
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let (stream, _) = planner_listener.accept().await.unwrap();
+    let (_, _reader, mut writer) = acceptor.accept(stream, 1 << 20, Ok).await.unwrap();
+    let notice = CoordinatorMessage::CheckConnection { replica: ReplicaIndex(0) };
+    check_attempts(&listener, async || writer.send(&notice).await.unwrap()).await;
+}
