@@ -3,6 +3,14 @@
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, PhoneId};
 
+pub const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
+
+/// Returns the ID whose revocation covers the phone tokens that the token `issuer_id` has issued. Like any token's ID,
+/// it is random and below 2^53.
+pub fn get_phone_group_id(issuer_id: u64) -> u64 {
+    issuer_id ^ ((1 << f64::MANTISSA_DIGITS) - 1)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 #[cfg_attr(feature = "client", derive(clap::ValueEnum))]

@@ -37,6 +37,8 @@ pub enum Command {
     RevokeToken {
         token_id: u64,
         kept_token_ids: Vec<u64>,
+        /// Otherwise, the phone tokens that any of the revoked tokens has issued are revoked too.
+        keeps_phone_tokens: bool,
     },
     /// Records a new staff token, with the public key that verifies it, unless its issuer has been revoked.
     RecordToken {
@@ -64,6 +66,7 @@ pub enum Command {
         /// The request's claim on the origin ledger. The admission is refused if the ledger cannot meet it.
         booking: Option<Booking>,
     },
+    /// Closes requests that their phones have ended.
     CloseRequests(Vec<RequestId>),
     /// Closes the requests that no planner has closed, such as those of crashed phones.
     ExpireRequests {

@@ -149,7 +149,7 @@ impl Context {
     }
 
     pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {
-        let is_revoked = self.venue.read_state().get_revoked_token_ids().contains(&claims.id);
+        let is_revoked = claims.is_revoked(|id| self.venue.read_state().get_revoked_token_ids().contains(id));
         if is_revoked { Err(TokenError::Revoked) } else { Ok(()) }
     }
 

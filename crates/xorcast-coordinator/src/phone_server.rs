@@ -182,7 +182,7 @@ async fn close_unauthorized_connections(context: Arc<Context>) {
         tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
         let (now, revoked_ids) = (get_timestamp(), context.venue.read_state().get_revoked_token_ids().clone());
         context.phones.visit_connections(|Connection { claims, sender, .. }| {
-            if claims.expires_at <= now || revoked_ids.contains(&claims.id) {
+            if claims.expires_at <= now || claims.is_revoked(|id| revoked_ids.contains(id)) {
                 sender.close();
             }
         });

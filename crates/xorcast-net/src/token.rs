@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Signable, SigningKey, VerifyingKey};
 use xorcast_proto::wire::{decode_message, encode_message};
@@ -17,6 +18,8 @@ use crate::{ConfigError, get_timestamp};
 
 /// Identifies the token format.
 const TOKEN_PREFIX: &str = "xc1.";
+/// Identifies the format of a token with a group.
+const GROUP_TOKEN_PREFIX: &str = "xc2.";
 
 /// The lifetime of every token with [`Scope::Recovery`], from which its time of issue follows.
 pub const RECOVERY_TOKEN_LIFETIME: Duration = Duration::from_hours(1);
@@ -50,6 +53,17 @@ pub struct Claims {
     pub id: u64,
     pub scope: Scope,
     pub expires_at: Timestamp,
+    /// Revoking this ID revokes the token too. The phone tokens of one issuer share it. [`GroupClaims`] encodes it.
+    #[serde(skip)]
+    pub group_id: Option<u64>,
+}
+
+/// The payload of a token with a group. Any other token has the format of earlier releases.
+#[derive(Serialize, Deserialize)]
+struct GroupClaims(Claims, u64);
+
+impl Signable for GroupClaims {
+    const DOMAIN: &'static str = "xorcast token v2";
 }
 
 impl Signable for Claims {
@@ -60,7 +74,11 @@ impl Claims {
     /// Returns claims with a new ID that expire `lifetime` from now.
     pub fn new(scope: Scope, lifetime: Duration) -> Self {
         let id = u64::from_le_bytes(generate_random_bytes()) >> 11;
-        Self { id, scope, expires_at: get_timestamp() + lifetime }
+        Self { id, scope, expires_at: get_timestamp() + lifetime, group_id: None }
+    }
+
+    pub fn is_revoked(&self, is_revoked_id: impl Fn(&u64) -> bool) -> bool {
+        is_revoked_id(&self.id) || self.group_id.as_ref().is_some_and(is_revoked_id)
     }
 
     /// Checks that the scope includes `required`.
@@ -113,7 +131,11 @@ pub struct Token(String);
 
 impl Token {
     pub fn issue(claims: Claims, token_key: &SigningKey) -> Self {
-        Self(format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(encode_message(&token_key.sign(claims)))))
+        let (prefix, bytes) = match claims.group_id {
+            Some(group_id) => (GROUP_TOKEN_PREFIX, encode_message(&token_key.sign(GroupClaims(claims, group_id)))),
+            None => (TOKEN_PREFIX, encode_message(&token_key.sign(claims))),
+        };
+        Self(format!("{prefix}{}", URL_SAFE_NO_PAD.encode(bytes)))
     }
 
     /// Reads a file that holds one token.
@@ -126,20 +148,35 @@ impl Token {
     }
 
     pub fn verify(&self, token_key: &VerifyingKey, now: Timestamp) -> Result<Claims, TokenError> {
-        let signed = self.decode()?;
-        token_key.verify(&signed).map_err(|_| TokenError::InvalidSignature)?;
-        if now < signed.payload.expires_at { Ok(signed.payload) } else { Err(TokenError::Expired) }
+        let claims = self.read_claims(Some(token_key))?;
+        if now < claims.expires_at { Ok(claims) } else { Err(TokenError::Expired) }
     }
 
     /// Returns the claims without checking them. A phone reads its own ID this way.
     pub fn read_unverified_claims(&self) -> Result<Claims, TokenError> {
-        Ok(self.decode()?.payload)
+        self.read_claims(None)
     }
 
-    fn decode(&self) -> Result<Signed<Claims>, TokenError> {
-        let text = self.0.strip_prefix(TOKEN_PREFIX).ok_or(TokenError::Malformed)?;
-        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| TokenError::Malformed)?;
-        decode_message(&bytes).map_err(|_| TokenError::Malformed)
+    fn read_claims(&self, token_key: Option<&VerifyingKey>) -> Result<Claims, TokenError> {
+        if let Some(text) = self.0.strip_prefix(GROUP_TOKEN_PREFIX) {
+            let GroupClaims(claims, group_id) = decode_payload(text, token_key)?;
+            return Ok(Claims { group_id: Some(group_id), ..claims });
+        }
+        decode_payload(self.0.strip_prefix(TOKEN_PREFIX).ok_or(TokenError::Malformed)?, token_key)
+    }
+}
+
+/// Checks the signature if there is a `token_key`.
+fn decode_payload<T: Signable + DeserializeOwned>(
+    text: &str,
+    token_key: Option<&VerifyingKey>,
+) -> Result<T, TokenError> {
+    let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| TokenError::Malformed)?;
+    let signed: Signed<T> = decode_message(&bytes).map_err(|_| TokenError::Malformed)?;
+    if token_key.is_some_and(|key| key.verify(&signed).is_err()) {
+        Err(TokenError::InvalidSignature)
+    } else {
+        Ok(signed.payload)
     }
 }
 

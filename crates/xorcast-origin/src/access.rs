@@ -86,7 +86,7 @@ impl AccessControl {
         if get_timestamp() >= claims.expires_at {
             return Err(TokenError::Expired);
         }
-        if lock_mutex(&self.policy).revoked_token_ids.contains(&claims.id) {
+        if claims.is_revoked(|id| lock_mutex(&self.policy).revoked_token_ids.contains(id)) {
             return Err(TokenError::Revoked);
         }
         Ok(claims)
@@ -96,7 +96,7 @@ impl AccessControl {
     pub async fn wait_for_revocation(&self, claims: Claims) -> TokenError {
         loop {
             let next_revocation = self.revocation_signal.notified();
-            if lock_mutex(&self.policy).revoked_token_ids.contains(&claims.id) {
+            if claims.is_revoked(|id| lock_mutex(&self.policy).revoked_token_ids.contains(id)) {
                 return TokenError::Revoked;
             }
             next_revocation.await;

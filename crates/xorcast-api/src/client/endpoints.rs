@@ -147,6 +147,12 @@ impl ApiClient {
         Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
     }
 
+    /// Like [`Self::revoke_token`], but the phone tokens that those tokens have issued stay valid.
+    pub async fn revoke_staff_tokens(&self, token_id: u64) -> Result<Revocation, ApiError> {
+        let path = format!("/v1/tokens/{token_id}?keep_phone_tokens=true");
+        Ok(self.send_with_failover(Method::DELETE, &path, |request| request).await?.json().await?)
+    }
+
     /// Returns the text of the committed cluster configuration.
     pub async fn get_config(&self) -> Result<String, ApiError> {
         Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)

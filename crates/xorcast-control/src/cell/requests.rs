@@ -111,9 +111,9 @@ impl OpenRequests {
             let deadline = request.accepted.acceptance.payload.deadline;
             now > (request.last_progress_at + PROGRESS_TIMEOUT).clamp(deadline, deadline + ACCEPTANCE_GRACE_PERIOD)
         };
+        // The leader expires these requests, so that the state remembers that they can still be resumed.
         for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
             self.planner.close_request(id);
-            self.closed_requests.push(id);
         }
         if !self.closed_requests.is_empty() {
             let serial = context.allocate_proposal_serial();

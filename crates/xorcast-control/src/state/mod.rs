@@ -9,6 +9,7 @@ mod catalog;
 mod clock_steps;
 mod configuration;
 mod demand;
+mod expired_requests;
 mod legacy;
 mod listing;
 mod match_history;
@@ -28,6 +29,7 @@ use allocation::CommittedAllocation;
 use api_writes::AppliedWrites;
 pub use api_writes::{WriteConditions, WriteId};
 use catalog::{Catalog, validate_catalog_command};
+use expired_requests::ExpiredRequest;
 pub use legacy::LegacyState;
 pub use listing::CatalogSnapshot;
 use operations::Operations;
@@ -66,6 +68,7 @@ pub struct VenueState {
     allocation: CommittedAllocation,
     phones: PhoneTable,
     open_requests: BTreeMap<RequestId, OpenRequest>,
+    expired_requests: BTreeMap<RequestId, ExpiredRequest>,
     origin_ledger: OriginLedger,
     arrivals: ArrivalHistory,
     /// Counts the recorded placement reports.
@@ -93,6 +96,7 @@ impl Default for VenueState {
             allocation: CommittedAllocation::default(),
             phones: PhoneTable::default(),
             open_requests: BTreeMap::new(),
+            expired_requests: BTreeMap::new(),
             origin_ledger: OriginLedger::default(),
             arrivals: ArrivalHistory::default(),
             placement_revision: 0,
@@ -147,8 +151,8 @@ impl VenueState {
             Command::TakeDown { ref clip_ids } => self.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
             Command::ImportSeats(ref seats) => self.seats = build_seat_map(seats)?,
-            Command::RevokeToken { token_id, ref kept_token_ids } => {
-                return Ok(Response::Revoked(self.revoke_token_tree(token_id, kept_token_ids)));
+            Command::RevokeToken { token_id, ref kept_token_ids, keeps_phone_tokens } => {
+                return Ok(Response::Revoked(self.revoke_token_tree(token_id, kept_token_ids, keeps_phone_tokens)));
             }
             Command::RecordToken { ref token, signer } => self.record_token(token, signer)?,
             Command::SetAllocation(ref update) => self.set_allocation(update)?,
@@ -167,7 +171,7 @@ impl VenueState {
             Command::SetOriginHealth(ref origins) => self.origin_health.clone_from(origins),
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
-            Command::CloseRequests(ref ids) => ids.iter().for_each(|id| _ = self.open_requests.remove(id)),
+            Command::CloseRequests(ref ids) => self.close_requests(ids),
             Command::Restore { restored_at, now } => {
                 if self.operations.require_confirmation(restored_at) {
                     self.skip_identifiers(now);
@@ -183,9 +187,7 @@ impl VenueState {
             Command::ResumeAdmission { revision } => {
                 self.operations.is_paused_for_rollout &= revision != self.config.revision;
             }
-            Command::ExpireRequests { deadline_before } => {
-                self.open_requests.retain(|_, request| request.deadline >= deadline_before);
-            }
+            Command::ExpireRequests { deadline_before } => self.expire_requests(deadline_before),
             Command::RecordRequests { replica, now, ref reports } => {
                 self.totals.demand.follow_catalog(&self.catalog);
                 self.totals.record_reports(replica, now, reports);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{Revocation, StaffToken};
+use xorcast_api::{MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenScope, get_phone_group_id};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::Timestamp;
 
@@ -91,13 +91,23 @@ impl VenueState {
         if tokens.get(&token.token_id).is_none_or(|(other, _)| other.expires_at_unix_s <= token.expires_at_unix_s) {
             tokens.insert(token.token_id, (token.clone(), signer));
         }
-        // An expired token still links its issuer to the tokens that it has issued.
+        // An expired token still links its issuer to the tokens that it has issued, and phones' are not listed.
         let issuer_ids: BTreeSet<_> = tokens.values().map(|(other, _)| other.issuer_token_id).collect();
-        tokens.retain(|id, (other, _)| other.expires_at_unix_s >= token.issued_at_unix_s || issuer_ids.contains(id));
+        tokens.retain(|id, (other, _)| {
+            let can_issue = matches!(other.scope, TokenScope::Operator | TokenScope::PhoneIssuer);
+            let last_use_unix_s =
+                other.expires_at_unix_s.saturating_add(if can_issue { MAX_TOKEN_LIFETIME_S } else { 0 });
+            last_use_unix_s >= token.issued_at_unix_s || issuer_ids.contains(id)
+        });
         Ok(())
     }
 
-    pub(super) fn revoke_token_tree(&mut self, token_id: u64, kept_token_ids: &[u64]) -> Revocation {
+    pub(super) fn revoke_token_tree(
+        &mut self,
+        token_id: u64,
+        kept_token_ids: &[u64],
+        keeps_phone_tokens: bool,
+    ) -> Revocation {
         let mut issued_tokens = BTreeMap::<_, Vec<_>>::new();
         for (token, _) in self.operations.staff_tokens.values() {
             issued_tokens.entry(token.issuer_token_id).or_default().push(token);
@@ -105,6 +115,7 @@ impl VenueState {
         let (mut revocation, mut pending_ids) = (Revocation::default(), vec![token_id]);
         while let Some(token_id) = pending_ids.pop() {
             self.revoked_token_ids.insert(token_id);
+            self.revoked_token_ids.extend((!keeps_phone_tokens).then(|| get_phone_group_id(token_id)));
             for token in issued_tokens.remove(&token_id).unwrap_or_default() {
                 if kept_token_ids.contains(&token.token_id) {
                     revocation.kept_tokens.push(token.clone());

@@ -21,7 +21,10 @@ fn write_is_rejected_if_what_its_handler_checked_has_changed() {
     let (key, none) = (SigningKey::generate().verifying_key(), WriteConditions::default());
     let config = StoredConfig { revision: 1, text: String::new() };
     for (conditions, concurrent_command) in [
-        (WriteConditions { token_id: Some(7), ..none }, Command::RevokeToken { token_id: 7, kept_token_ids: vec![] }),
+        (
+            WriteConditions { token_id: Some(7), ..none },
+            Command::RevokeToken { token_id: 7, kept_token_ids: vec![], keeps_phone_tokens: false },
+        ),
         (WriteConditions { config_revision: Some(0), ..none }, Command::SetConfig { config, needs_allocation: false }),
         (WriteConditions { phase: Some(Phase::Placement), ..none }, Command::SetPhase(Phase::Live)),
         (WriteConditions { manifest_key: Some((ContentId(1), key)), ..none }, create_publish("b", 2)),

@@ -15,3 +15,4 @@ mod renditions;
 mod requests;
 mod stored_format;
 mod venue;
+mod withdrawn_credentials;

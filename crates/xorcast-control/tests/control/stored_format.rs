@@ -99,7 +99,7 @@ fn list_commands() -> Vec<Command> {
         },
         Command::RecordRequests { replica: ReplicaIndex(1), now: deadline, reports: list_reports() },
         Command::RecordToken { token, signer: [6; 32] },
-        Command::RevokeToken { token_id: 9, kept_token_ids: vec![8] },
+        Command::RevokeToken { token_id: 9, kept_token_ids: vec![8], keeps_phone_tokens: false },
         Command::Restore { restored_at: deadline, now: deadline },
         Command::MergeOriginMemory {
             now: deadline,

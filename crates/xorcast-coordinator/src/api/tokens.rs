@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use xorcast_api::{IssuedToken, Revocation, StaffToken, TokenRequest, TokenScope};
+use serde::Deserialize;
+use xorcast_api::{
+    IssuedToken, MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenRequest, TokenScope, get_phone_group_id,
+};
 use xorcast_control::{Command, Response};
 use xorcast_csv::normalize_id;
 use xorcast_net::{Claims, Scope, Token, get_timestamp};
@@ -17,7 +20,12 @@ use super::handler::{ContextState, JsonResult, fetch_survey};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::origin_tokens::TOKEN_REMEDY;
 
-const MAX_TOKEN_LIFETIME_S: u64 = 10 * 365 * 24 * 3600;
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevocationQuery {
+    #[serde(default)]
+    keep_phone_tokens: bool,
+}
 
 fn to_unix_seconds(time: Timestamp) -> u64 {
     time.0 / 1_000_000
@@ -57,6 +65,7 @@ pub async fn issue_token(
     };
     let ticket_cell = seat.map(find_cell).transpose()?;
     let mut claims = Claims::new(claimed_scope, Duration::from_secs(lifetime_s));
+    claims.group_id = (scope == TokenScope::Phone).then(|| get_phone_group_id(caller.id));
     // A retry must not leave a second listed token that nobody holds.
     if let Some(write_id) = committer.conditions.write_id.filter(|_| scope != TokenScope::Phone) {
         claims.id = (u128::from_le_bytes(write_id) >> (u128::BITS - f64::MANTISSA_DIGITS)) as u64;
@@ -78,11 +87,16 @@ pub async fn list_tokens(State(context): ContextState) -> JsonResult<Vec<StaffTo
     Ok(Json(context.venue.read_state().list_valid_tokens(to_unix_seconds(get_timestamp()), &token_key)))
 }
 
+pub async fn list_revoked_ids(State(context): ContextState) -> Json<Vec<u64>> {
+    Json(context.venue.read_state().get_revoked_token_ids().iter().copied().collect())
+}
+
 pub async fn revoke_token(
     State(context): ContextState,
     Extension(caller): Extension<Claims>,
     committer: Committer,
     Path(token_id): Path<u64>,
+    Query(RevocationQuery { keep_phone_tokens }): Query<RevocationQuery>,
 ) -> JsonResult<Revocation> {
     // An origin without a valid token cannot serve the requests that have been accepted.
     let survey = fetch_survey(&context.get_latest_config()).await?;
@@ -100,12 +114,16 @@ pub async fn revoke_token(
         return Err(HttpError::new(StatusCode::CONFLICT, reason));
     }
     let kept_token_ids = origin_tokens.iter().map(|&(_, origin_token_id)| origin_token_id).chain([caller.id]).collect();
-    let Response::Revoked(revocation) =
-        committer.commit_command(Command::RevokeToken { token_id, kept_token_ids }).await?
+    let Response::Revoked(revocation) = committer
+        .commit_command(Command::RevokeToken { token_id, kept_token_ids, keeps_phone_tokens: keep_phone_tokens })
+        .await?
     else {
         unreachable!("the response to RevokeToken is Revoked");
     };
     let issued_ids = Vec::from_iter(revocation.revoked_tokens.iter().map(|token| token.token_id));
-    committer.audit_entry.describe_request(format!("revoke token {token_id} and the tokens it issued: {issued_ids:?}"));
+    let exception = if keep_phone_tokens { ", but no phone token" } else { "" };
+    committer
+        .audit_entry
+        .describe_request(format!("revoke token {token_id} and the tokens it issued: {issued_ids:?}{exception}"));
     Ok(Json(revocation))
 }

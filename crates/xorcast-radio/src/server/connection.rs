@@ -7,8 +7,8 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::mpsc;
 use xorcast_net::{
-    AcceptedStream, Claims, ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Scope,
-    split_stream,
+    AcceptedStream, Claims, ConnectError, HANDSHAKE_TIMEOUT, MessageReader, MessageWriter, ReceiveError, Rejection,
+    Scope, TokenError, split_stream,
 };
 use xorcast_proto::{CellId, PhoneId};
 
@@ -28,7 +28,15 @@ enum Client {
 }
 
 pub(super) async fn serve_connection(server: &ServerState, stream: AcceptedStream) -> Result<(), ConnectError> {
-    let (phone, (reader, writer)) = match authenticate_client(server, stream).await? {
+    let (claims, client) = authenticate_client(server, stream).await?;
+    tokio::select! {
+        result = serve_client(server, client) => result,
+        () = server.revocations.wait_for_revocation(claims) => Err(ConnectError::Rejected(Rejection::Token(TokenError::Revoked))),
+    }
+}
+
+async fn serve_client(server: &ServerState, client: Client) -> Result<(), ConnectError> {
+    let (phone, (reader, writer)) = match client {
         Client::Phone(phone, stream) => (phone, stream.into_split()),
         Client::Operator(mut reader, mut writer) => loop {
             writer.send(&server.handle_control_request(reader.receive().await?)).await?;
@@ -45,16 +53,16 @@ pub(super) async fn serve_connection(server: &ServerState, stream: AcceptedStrea
     }
 }
 
-async fn authenticate_client(server: &ServerState, stream: AcceptedStream) -> Result<Client, ConnectError> {
-    let authorize = |claims: Claims| match claims.scope {
-        Scope::Phone(phone) => Ok(Some(phone)),
-        _ => claims.require_scope(Scope::Operator).map(|()| None),
+async fn authenticate_client(server: &ServerState, stream: AcceptedStream) -> Result<(Claims, Client), ConnectError> {
+    let authorize = |claims: Claims| match server.revocations.check_claims(claims)?.scope {
+        Scope::Phone(phone) => Ok((claims, Some(phone))),
+        _ => claims.require_scope(Scope::Operator).map(|()| (claims, None)),
     };
     Ok(match server.acceptor.accept_stream(stream, authorize).await? {
-        (Some(phone), stream) => Client::Phone(phone, stream.into_inner().0.into_socket()),
-        (None, stream) => {
+        ((claims, Some(phone)), stream) => (claims, Client::Phone(phone, stream.into_inner().0.into_socket())),
+        ((claims, None), stream) => {
             let (reader, writer) = split_stream(stream, MAX_MESSAGE_BYTES);
-            Client::Operator(reader, writer)
+            (claims, Client::Operator(reader, writer))
         }
     })
 }

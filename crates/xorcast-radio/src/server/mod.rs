@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use xorcast_net::{AcceptPolicy, Acceptor, ClusterConfig, RadioSecrets, RecordLog, accept_client};
+use xorcast_net::{AcceptPolicy, Acceptor, ClusterConfig, RadioSecrets, RecordLog, RevocationList, accept_client};
 use xorcast_proto::{CellId, PhoneId};
 
 use self::cell::{Cell, Logs};
@@ -50,6 +50,7 @@ struct PhoneSettings {
 struct ServerState {
     config: ClusterConfig,
     acceptor: Acceptor,
+    revocations: RevocationList,
     cell_ids: Range<u32>,
     cells: Vec<Cell>,
     phones: Mutex<FxHashMap<PhoneId, watch::Sender<PhoneSettings>>>,
@@ -104,7 +105,8 @@ impl BusServer {
         };
         let cells = cell_ids.clone().map(create_cell).collect();
         let acceptor = Acceptor::new(&config, &secrets.tls).map_err(io::Error::other)?;
-        let state = ServerState { config, acceptor, cell_ids, cells, phones: Mutex::default() };
+        let revocations = RevocationList::spawn(&config).map_err(io::Error::other)?;
+        let state = ServerState { config, acceptor, revocations, cell_ids, cells, phones: Mutex::default() };
         Ok(Self { listener, state: Arc::new(state) })
     }
 

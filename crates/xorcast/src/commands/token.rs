@@ -50,7 +50,7 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         secrets: Option<PathBuf>,
     },
-    /// Revoke a token and the staff tokens that it has issued, and close the connections that use them.
+    /// Revoke a token and the tokens that it has issued, and close the connections that use them.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]
@@ -58,6 +58,9 @@ enum Action {
         /// A file that holds the token to revoke.
         #[arg(long)]
         file: Option<PathBuf>,
+        /// Leave the phone tokens valid that it and its descendants have issued, as when an issuer is only replaced.
+        #[arg(long)]
+        keep_phone_tokens: bool,
     },
 }
 
@@ -84,7 +87,7 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
             let token = Token::issue(Claims::new(Scope::Recovery, RECOVERY_TOKEN_LIFETIME), &secrets.token_key);
             api.print_result(&serde_json::json!({ "token": token }), |_| token.as_str().to_owned())
         }
-        Action::Revoke { token_id, file } => {
+        Action::Revoke { token_id, file, keep_phone_tokens } => {
             let token_id = match file {
                 Some(path) => {
                     Token::load(&path)?.read_unverified_claims().with_context(|| path.display().to_string())?.id
@@ -96,8 +99,10 @@ pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
                 token_id != own_id,
                 "token {token_id} authenticates this command; revoke it with another operator token"
             );
-            let Revocation { revoked_tokens, kept_tokens } =
-                api.call_api(async |client| client.revoke_token(token_id).await)?;
+            let Revocation { revoked_tokens, kept_tokens } = api.call_api(async |client| match keep_phone_tokens {
+                true => client.revoke_staff_tokens(token_id).await,
+                false => client.revoke_token(token_id).await,
+            })?;
             let result = serde_json::json!({ "token_id": token_id, "revoked_tokens": revoked_tokens, "kept_tokens": kept_tokens });
             let sections = [
                 ("Also revoked, because it issued them", revoked_tokens),

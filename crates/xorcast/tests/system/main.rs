@@ -14,6 +14,7 @@ mod options;
 mod origin_health;
 mod phone;
 mod placement_durability;
+mod revocations;
 mod run_command;
 mod shell;
 mod stress;

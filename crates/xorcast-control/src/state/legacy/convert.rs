@@ -37,6 +37,7 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
             holder_counts: state.phones.holder_counts,
         },
         open_requests: state.open_requests.into_iter().map(convert_request).collect(),
+        expired_requests: Default::default(),
         origin_ledger,
         arrivals: transcode_value(arrivals),
         placement_revision: state.placement_changes.revision,
