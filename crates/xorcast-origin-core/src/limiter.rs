@@ -27,6 +27,11 @@ impl RateLimiter {
         Self { bytes_per_second, burst, empty_at: now, window: VecDeque::new(), window_bytes: 0 }
     }
 
+    /// Returns the limit in bytes per second.
+    pub fn get_rate(&self) -> u64 {
+        self.bytes_per_second
+    }
+
     /// Continues the limit of another process, which can have sent a burst and a message just before `now`.
     pub fn take_over(&mut self, now: Timestamp, max_message_bytes: u64) {
         self.empty_at = now + self.burst + self.get_cost(max_message_bytes);

@@ -410,6 +410,8 @@ impl<S: PieceSource> Origin<S> {
             }
             let chunk_bytes = transfer.measure_chunk(self.max_chunk_bytes);
             let handshake_bytes = self.uncharged_handshake_bytes.min(chunk_bytes / CHUNK_BYTES_PER_HANDSHAKE_BYTE);
+            // Under a small cap, the chunk must still fit into one second beside the keepalives.
+            let handshake_bytes = handshake_bytes.min(self.lease_limiter.get_rate().saturating_sub(chunk_bytes) / 2);
             let charged_bytes = chunk_bytes + handshake_bytes;
             self.lease_limiter.try_charge(now, charged_bytes)?;
             read_bytes += transfer.measure_read(self.max_chunk_bytes);

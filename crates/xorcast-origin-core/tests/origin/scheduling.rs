@@ -164,6 +164,20 @@ fn handshake_bytes_are_charged() {
 }
 
 #[test]
+fn handshakes_leave_room_for_a_piece_that_nearly_fills_the_cap() {
+    let mut source = MemorySource::default();
+    source.insert_clip(CLIP.clone());
+    let config = OriginConfig::new(&VenueParameters { origin_mbit_s: 0.6, ..VenueParameters::reference(1) }, 0, 1, 3);
+    let charged_geometry = Geometry { symbol_bytes: 33_600, stripe_count: 2 };
+    let origin = Origin::new(START, OriginConfig { charged_geometry, ..config }, source);
+    let mut driver = Driver { origin, ..Driver::new() };
+    driver.origin.handle_handshake(START, 40_000);
+    driver.fetch_pieces(1, 3, Priority::Rescue, 0);
+    driver.run_until(get_time(8000));
+    assert_eq!(driver.collect_symbols(1).len(), 3 * 8);
+}
+
+#[test]
 fn responses_hold_the_queried_stripes_in_piece_order() {
     let mut driver = Driver::new();
     let (grant, pieces, key) = (sign_grant(create_grant(1, 3, Priority::Rescue, START)), vec![4999, 3, 1000], [9; 16]);
