@@ -121,3 +121,23 @@ fn planner_orders_nothing_while_its_lease_requests_are_overdue() {
     cluster.send_to_planner(1, renewal);
     assert!(count_orders(&mut cluster, 200) > 0);
 }
+
+/// The opt-out never arrives, as behind an uplink that has been cut. The phone is the only one that shares.
+#[test]
+#[should_panic(expected = "known bug: an order follows an opt-out that is still in the network")]
+fn phone_with_a_cut_uplink_gets_no_order_250_ms_after_its_opt_out() {
+    let mut cluster = Cluster::start();
+    for phone in 2..PHONES_PER_CELL {
+        cluster.phones[phone].is_sharing = false;
+        cluster.send_status(phone, 0);
+    }
+    cluster.advance_ms(100);
+    cluster.phones[1].is_sharing = false;
+    cluster.advance_ms(250);
+    cluster.send_request(0, 1, "clip-0");
+    cluster.advance_ms(100);
+    assert!(cluster.list_decisions(0)[0].is_ok());
+    report_progress(&mut cluster, 500);
+    let order_count = count_messages(&mut cluster, is_order);
+    assert_eq!(order_count, 0, "known bug: an order follows an opt-out that is still in the network");
+}
