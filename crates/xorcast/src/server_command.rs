@@ -130,16 +130,20 @@ impl Server<'_> {
     }
 
     async fn wait_for_change(&self, config: &ClusterConfig) -> Result<Change, ConfigError> {
-        let mut surveyor = Surveyor::spawn(config, ServerRole::Coordinator)?;
+        let (mut surveyor, mut latest) = (Surveyor::spawn(config, ServerRole::Coordinator)?, Arc::new(config.clone()));
         loop {
             _ = surveyor.surveys.changed().await;
-            let survey = surveyor.surveys.borrow();
+            let survey = surveyor.surveys.borrow().clone();
             // A simulated radio may differ on purpose, as a real one does from its forecast.
             if self.role != ServerRole::Radio {
                 survey.check_agreement(config)?;
             }
-            if let Some(next) = survey.find_later_config(config).filter(|next| self.is_affected(config, next)) {
-                return Ok(Change::Config(next));
+            if let Some(next) = survey.find_later_config(&latest) {
+                if self.is_affected(config, &next) {
+                    return Ok(Change::Config(next));
+                }
+                // A revision that needs no restart can still move a replica.
+                (surveyor, latest) = (Surveyor::spawn(&next, ServerRole::Coordinator)?, next);
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });
             }
