@@ -128,6 +128,16 @@ pub enum Command {
         /// That of a request that is made at `now`.
         deadline: Timestamp,
     },
+    /// Opens the requests that a planner serves after their first deadline, as if they were due at `now`.
+    ReopenRequests {
+        now: Timestamp,
+        requests: Vec<(RequestId, ContentId)>,
+    },
+    /// Records that phones are connected at `now`, each with the ID of its token.
+    RecordAttendance {
+        now: Timestamp,
+        phones: Vec<(PhoneId, u64)>,
+    },
 }
 
 /// The optimizer's result, with what it assumed.

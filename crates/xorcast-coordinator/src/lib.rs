@@ -13,6 +13,7 @@
 
 mod admission_pause;
 mod api;
+mod attendance;
 mod catalog_feed;
 mod cell_driver;
 mod cell_inputs;

@@ -20,6 +20,7 @@ use xorcast_net::{
 };
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
+use crate::attendance::record_attendance;
 use crate::catalog_feed::CatalogFeed;
 use crate::context::Context;
 use crate::input_lag::measure_input_lag;
@@ -53,6 +54,7 @@ pub async fn serve_phones(
     tokio::spawn(close_unauthorized_connections(context.clone()));
     tokio::spawn(measure_input_lag(context.clone()));
     tokio::spawn(push_configs(context.clone()));
+    handshake_runtime.spawn(record_attendance(context.clone()));
     if let (Ok(address), context) = (listener.local_addr(), context.clone()) {
         tokio::spawn(async move {
             let forward = |connection: &_, message| forward_datagram(&context, connection, message);

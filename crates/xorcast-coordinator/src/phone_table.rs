@@ -61,6 +61,10 @@ impl PhoneTable {
         self.connections.read().by_phone.len()
     }
 
+    pub fn list_token_ids(&self) -> Vec<(PhoneId, u64)> {
+        self.connections.read().by_phone.iter().map(|(&phone, connection)| (phone, connection.claims.id)).collect()
+    }
+
     pub fn visit_connections(&self, visit: impl FnMut(&Connection)) {
         self.connections.read().by_phone.values().for_each(visit);
     }

@@ -39,6 +39,10 @@ impl MatchRecord {
 pub(super) struct MatchHistory(VecDeque<Arc<MatchRecord>>);
 
 impl MatchHistory {
+    pub(super) fn get_last_match(&self) -> Option<&MatchRecord> {
+        self.0.back().map(Arc::as_ref)
+    }
+
     pub(super) fn add_match(&mut self, record: MatchRecord) {
         if record.count_viewers() > 0 {
             self.0.push_back(Arc::new(record));

@@ -5,6 +5,7 @@
 
 mod allocation;
 mod api_writes;
+mod attendance;
 mod catalog;
 mod clock_steps;
 mod configuration;
@@ -18,6 +19,7 @@ mod origins;
 mod phones;
 mod queries;
 mod readiness;
+mod reopening;
 mod restoration;
 mod totals;
 mod write_revisions;
@@ -28,6 +30,7 @@ pub use allocation::AllocationJob;
 use allocation::CommittedAllocation;
 use api_writes::AppliedWrites;
 pub use api_writes::{WriteConditions, WriteId};
+use attendance::Attendance;
 use catalog::{Catalog, validate_catalog_command};
 use expired_requests::ExpiredRequest;
 pub use legacy::LegacyState;
@@ -82,6 +85,9 @@ pub struct VenueState {
     origin_health: Vec<OriginHealth>,
     operations: Operations,
     restoration: Restoration,
+    attendance: Attendance,
+    /// The time of the first [`Command::ReopenRequests`] since the phase became `closed`.
+    first_reopening_at: Option<Timestamp>,
 }
 
 impl Default for VenueState {
@@ -108,6 +114,8 @@ impl Default for VenueState {
             origin_health: Vec::new(),
             operations: Operations::default(),
             restoration: Restoration::default(),
+            attendance: Attendance::default(),
+            first_reopening_at: None,
         }
     }
 }
@@ -121,6 +129,7 @@ impl VenueState {
         match *command {
             Command::SetPhase(phase) => {
                 self.restoration.lost_changes.clear();
+                self.first_reopening_at.take_if(|_| phase != Phase::Closed);
                 if self.phase != Phase::Live {
                     self.first_live_content = self.catalog.next_content;
                 }
@@ -192,6 +201,8 @@ impl VenueState {
                 self.totals.demand.follow_catalog(&self.catalog);
                 self.totals.record_reports(replica, now, reports);
             }
+            Command::ReopenRequests { now, ref requests } => self.reopen_requests(now, requests),
+            Command::RecordAttendance { now, ref phones } => self.record_attendance(now, phones),
             Command::CorrectTimes { now, deadline } => self.correct_times(now, deadline),
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),

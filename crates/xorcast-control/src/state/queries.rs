@@ -149,11 +149,11 @@ impl VenueState {
         let mut progress = PlacementProgress {
             allocation_revision: self.allocation.revision,
             is_allocation_current: self.is_allocation_current(),
-            enrolled_phone_count: self.count_enrolled_phones(),
+            enrolled_phone_count: self.list_expected_phones().count(),
             ..PlacementProgress::default()
         };
         let mut phones: Vec<_> =
-            self.phones.entries.iter().map(|(&phone, entry)| ((entry.role, entry.quota_bytes), phone)).collect();
+            self.list_expected_phones().map(|(phone, entry)| ((entry.role, entry.quota_bytes), phone)).collect();
         phones.sort_unstable();
         let count_pieces =
             |entries: &[AssignmentEntry]| entries.iter().map(|entry| u64::from(entry.piece_count)).sum::<u64>();

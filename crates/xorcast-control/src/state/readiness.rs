@@ -56,7 +56,7 @@ impl VenueState {
         };
         let mut cells: Vec<_> = (0..parameters.cell_count).map(create_cell).collect();
         let mut phones_by_role: BTreeMap<Role, Vec<&PhoneEntry>> = BTreeMap::new();
-        for phone in self.phones.entries.values().filter(|phone| phone.ticket_cell.0 < parameters.cell_count) {
+        for (_, phone) in self.list_expected_phones().filter(|(_, phone)| phone.ticket_cell.0 < parameters.cell_count) {
             cells[phone.ticket_cell.0 as usize].enrolled_phone_count += 1;
             phones_by_role.entry(phone.role).or_default().push(phone);
         }

@@ -1,6 +1,7 @@
 //! Tests of the coordinator's state machines on a virtual clock.
 
 mod api_writes;
+mod attendance;
 mod catalog;
 mod clock_steps;
 mod cluster;
@@ -12,6 +13,7 @@ mod ownership;
 mod placement;
 mod prefetch;
 mod renditions;
+mod reopening;
 mod requests;
 mod stored_format;
 mod venue;

@@ -84,6 +84,11 @@ fn list_commands() -> Vec<Command> {
         Command::SetPeering(false),
         Command::Admit { request, clip_id: "a".into(), content: Some(content), deadline, booking: Some(booking) },
         Command::CloseRequests(vec![RequestId { phone, serial: RequestSerial(2) }]),
+        Command::ReopenRequests {
+            now: deadline,
+            requests: vec![(RequestId { phone, serial: RequestSerial(1) }, content)],
+        },
+        Command::RecordAttendance { now: deadline, phones: vec![(phone, 4)] },
         Command::ExpireRequests { deadline_before: deadline },
         Command::TakeDown { clip_ids: vec!["b".into()] },
         Command::ApiWrite {

@@ -39,6 +39,8 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         open_requests: state.open_requests.into_iter().map(convert_request).collect(),
         expired_requests: Default::default(),
         origin_ledger,
+        attendance: Default::default(),
+        first_reopening_at: None,
         arrivals: transcode_value(arrivals),
         placement_revision: state.placement_changes.revision,
         changed_phones: transcode_value(state.placement_changes.phones),

@@ -71,7 +71,7 @@ pub fn describe_readiness(
         Figure::with_share(
             "Phones filled",
             progress.complete_phone_count as u64,
-            status.enrolled_phone_count as u64,
+            progress.enrolled_phone_count as u64,
             "enrolled",
         ),
         Figure::with_share("Pieces recorded", progress.recorded_piece_count, progress.assigned_piece_count, "assigned"),

@@ -1,0 +1,52 @@
+//! Keeps a request open in the replicated state while its planner serves it after its first deadline.
+//!
+//! The state drops such a request, and a resumption needs no commit. Operator commands that wait for open requests
+//! would otherwise take its capacity, and the placement its version.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use xorcast_proto::{Progress, RequestId, Timestamp};
+
+use super::context::Context;
+use super::requests::{ActiveRequest, OpenRequests};
+use crate::Command;
+
+/// The state's deadline of a served request is renewed at this age. The leader keeps a request for twice as long.
+const RENEWAL_AGE: Duration = Duration::from_secs(5);
+/// A late request whose deficit has not fallen for this long is not renewed: it can be waiting for the very command.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct RequestReopener {
+    /// For each late request, its lowest deficit and the time of that report.
+    deficits: FxHashMap<RequestId, (u32, Timestamp)>,
+}
+
+impl RequestReopener {
+    pub(super) fn record_progress(&mut self, now: Timestamp, request: &ActiveRequest, progress: &Progress) {
+        let acceptance = &request.accepted.acceptance.payload;
+        if now > acceptance.deadline {
+            let lowest = self.deficits.entry(acceptance.request).or_insert((u32::MAX, now));
+            *lowest = (progress.sum_deficits(), now).min(*lowest);
+        }
+    }
+
+    /// A lost proposal is repeated by the next call.
+    pub(super) fn propose_reopenings(&mut self, context: &mut Context, requests: &OpenRequests) {
+        let now = context.now;
+        self.deficits.retain(|id, _| requests.active_requests.contains_key(id));
+        let is_advancing = |id| self.deficits.get(&id).is_some_and(|&(_, time)| now - time < STALL_TIMEOUT);
+        let needs_renewal = |id| context.state.get_request_deadline(id).is_none_or(|time| now - time >= RENEWAL_AGE);
+        let acceptances = requests.active_requests.values().map(|request| &request.accepted.acceptance.payload);
+        let requests: Vec<_> = acceptances
+            .filter(|acceptance| now <= acceptance.deadline || is_advancing(acceptance.request))
+            .filter(|acceptance| needs_renewal(acceptance.request))
+            .map(|acceptance| (acceptance.request, acceptance.content))
+            .collect();
+        if !requests.is_empty() {
+            let serial = context.allocate_proposal_serial();
+            context.propose_command(serial, Command::ReopenRequests { now, requests });
+        }
+    }
+}

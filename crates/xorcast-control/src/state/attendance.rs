@@ -1,0 +1,66 @@
+//! Which enrolled phones are expected at the next match. The others keep their roles and records, but count in no figure.
+//!
+//! A phone is expected if it has connected in the current period, and its token has not been revoked. A period begins
+//! when a match with a viewer ends, and another one [`DEPARTURE_DURATION`] after that match's last viewer, because its
+//! crowd stays connected for a while.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_proto::{PhoneId, Timestamp};
+
+use super::VenueState;
+use super::phones::PhoneEntry;
+
+const DEPARTURE_DURATION: Duration = Duration::from_hours(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Period {
+    /// The number of the latest match that has ended, or 0.
+    match_number: u64,
+    has_crowd_departed: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Attendance {
+    /// The number of the latest match whose crowd has departed, or 0.
+    departed_match_number: u64,
+    /// The period and the token ID of each phone's latest recorded connection.
+    connections: FxHashMap<PhoneId, (Period, u64)>,
+}
+
+impl VenueState {
+    fn get_period(&self) -> Period {
+        let match_number = self.totals.history.get_last_match().map_or(0, |record| record.number);
+        Period { match_number, has_crowd_departed: match_number == self.attendance.departed_match_number }
+    }
+
+    /// Returns whether a [`crate::Command::RecordAttendance`] at `now` begins a period.
+    pub fn is_attendance_period_over(&self, now: Timestamp) -> bool {
+        let last_viewer_at = self.totals.history.get_last_match().and_then(|record| record.last_viewer_at);
+        !self.get_period().has_crowd_departed && last_viewer_at.is_none_or(|time| now - time >= DEPARTURE_DURATION)
+    }
+
+    pub fn is_attendance_recorded(&self, phone: PhoneId, token_id: u64) -> bool {
+        self.attendance.connections.get(&phone) == Some(&(self.get_period(), token_id))
+    }
+
+    pub(super) fn record_attendance(&mut self, now: Timestamp, phones: &[(PhoneId, u64)]) {
+        if self.is_attendance_period_over(now) {
+            self.attendance.departed_match_number = self.get_period().match_number;
+        }
+        let period = self.get_period();
+        self.attendance.connections.extend(phones.iter().map(|&(phone, token_id)| (phone, (period, token_id))));
+    }
+
+    /// Before the first match, an enrolment alone shows that a phone has connected in the current period.
+    pub(super) fn list_expected_phones(&self) -> impl Iterator<Item = (PhoneId, &PhoneEntry)> {
+        let current_period = self.get_period();
+        let is_expected = move |phone: &PhoneId| match self.attendance.connections.get(phone) {
+            Some((period, token_id)) => *period == current_period && !self.revoked_token_ids.contains(token_id),
+            None => current_period.match_number == 0,
+        };
+        self.phones.entries.iter().filter(move |(phone, _)| is_expected(phone)).map(|(&phone, entry)| (phone, entry))
+    }
+}

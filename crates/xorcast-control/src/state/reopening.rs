@@ -1,0 +1,27 @@
+//! Requests that are open again after their first deadline.
+
+use std::time::Duration;
+
+use xorcast_proto::{ContentId, RequestId, Timestamp};
+
+use super::{OpenRequest, VenueState};
+use crate::Phase;
+
+/// A closed match reopens requests for this long. A phone could otherwise keep it from ending by feigning suspensions.
+const MAX_REOPENING_DURATION: Duration = Duration::from_secs(600);
+
+impl VenueState {
+    pub(crate) fn get_request_deadline(&self, id: RequestId) -> Option<Timestamp> {
+        self.open_requests.get(&id).map(|request| request.deadline)
+    }
+
+    pub(super) fn reopen_requests(&mut self, now: Timestamp, requests: &[(RequestId, ContentId)]) {
+        if self.phase == Phase::Closed && now - *self.first_reopening_at.get_or_insert(now) > MAX_REOPENING_DURATION {
+            return;
+        }
+        for &(id, content) in requests.iter().filter(|(_, content)| self.catalog.versions.contains_key(content)) {
+            let request = self.open_requests.entry(id).or_insert(OpenRequest { content, deadline: now, booking: None });
+            request.deadline = request.deadline.max(now);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Operator commands wait for a request that a planner serves after its first deadline.
+
+use std::time::Duration;
+
+use xorcast_control::{Command, CommandError, Phase, Response};
+use xorcast_proto::*;
+
+use crate::cluster::{Cluster, create_progress};
+
+fn start_with_request() -> (Cluster, Signed<Acceptance>) {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    let acceptance = cluster.list_decisions(0).pop().unwrap().unwrap();
+    (cluster, acceptance)
+}
+
+fn end_match(cluster: &mut Cluster) -> Response {
+    let command = Box::new(Command::SetPhase(Phase::Placement));
+    cluster.state.apply(&Command::WhileIdle { command, pauses_admission: false })
+}
+
+/// Sends one `Progress` a second, with each of `deficits`.
+fn report_deficits(cluster: &mut Cluster, acceptance: &Signed<Acceptance>, deficits: impl Iterator<Item = u32>) {
+    for deficit in deficits {
+        let segments = [SegmentProgress { deficit, open_fetch_piece_count: 0 }].into_iter().collect();
+        cluster.send_to_planner(0, PhoneMessage::Progress(Progress { segments, ..create_progress(acceptance) }));
+        cluster.advance_ms(1000);
+    }
+}
+
+#[test]
+fn request_that_resumes_after_a_long_suspension_is_open_until_it_closes() {
+    let (mut cluster, acceptance) = start_with_request();
+    cluster.advance_ms(45_000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
+    let (serial, progress) = (acceptance.payload.request.serial, create_progress(&acceptance));
+    cluster.send_to_planner(0, PhoneMessage::Resume { acceptance: acceptance.into(), progress, was_suspended: true });
+    cluster.advance_ms(200);
+    assert_eq!(end_match(&mut cluster), Response::Rejected(CommandError::OpenRequests(1)));
+    cluster.send_to_planner(0, PhoneMessage::Close { serial });
+    cluster.advance_ms(1200);
+    assert_eq!(end_match(&mut cluster), Response::Done);
+}
+
+#[test]
+fn late_request_is_open_while_its_deficit_falls() {
+    let (mut cluster, acceptance) = start_with_request();
+    report_deficits(&mut cluster, &acceptance, (1940..2000).rev());
+    assert_eq!(end_match(&mut cluster), Response::Rejected(CommandError::OpenRequests(1)));
+    report_deficits(&mut cluster, &acceptance, std::iter::repeat_n(1940, 35));
+    assert_eq!(end_match(&mut cluster), Response::Done);
+}
+
+#[test]
+fn reopened_requests_do_not_keep_a_closed_match_from_ending() {
+    let (mut cluster, acceptance) = start_with_request();
+    let Acceptance { request, content, .. } = acceptance.payload;
+    for (phase, minutes, expected) in [(Phase::Closed, 0, 1), (Phase::Closed, 11, 0), (Phase::Live, 12, 1)] {
+        cluster.state.apply(&Command::SetPhase(phase));
+        cluster.state.apply(&Command::CloseRequests(vec![request]));
+        let now = cluster.now + Duration::from_mins(minutes);
+        cluster.state.apply(&Command::ReopenRequests { now, requests: vec![(request, content)] });
+        assert_eq!(cluster.state.count_open_requests(), expected, "after {minutes} minutes");
+    }
+}
