@@ -3,6 +3,7 @@
 mod catalog;
 #[cfg(feature = "client")]
 mod client;
+mod connectivity;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
 mod demand;
@@ -15,6 +16,7 @@ mod types;
 pub use catalog::*;
 #[cfg(feature = "client")]
 pub use client::{ApiClient, ApiError, DASHBOARD_PATH, DEFAULT_WAIT_TIMEOUT};
+pub use connectivity::*;
 #[cfg(feature = "client")]
 pub use dashboard_proxy::DashboardProxy;
 pub use demand::*;

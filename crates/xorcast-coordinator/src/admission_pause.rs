@@ -33,7 +33,8 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
             }
             let survey = sampler.fetch_survey().await;
             let needs_pause = match survey.find_next_restart(&target) {
-                None if is_paused => {
+                // A replica that has moved still commits for a moment, but is not part of the new majority.
+                None if is_paused && survey.replicas.list_samples().count() > target.coordinators.len() / 2 => {
                     context.proposer.submit_command(&Command::ResumeAdmission { revision: target.revision }, drop);
                     false
                 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -83,6 +84,8 @@ pub struct Context {
     pub replica_mailbox: Mailbox<ReplicaInput>,
     pub replica_view: watch::Sender<ReplicaView>,
     pub is_shutting_down: watch::Sender<bool>,
+    /// See [`crate::log_lag`].
+    pub is_lagging: AtomicBool,
     /// Indexed by replica.
     pub links: Vec<PeerLink>,
     pub lease_voter: Mutex<LeaseVoter>,
@@ -103,7 +106,11 @@ impl Context {
 
     /// Returns whether the replica may plan cells and answer requests.
     pub fn is_available(&self) -> bool {
-        !*self.is_shutting_down.borrow() && !self.clock_state.borrow().is_wrong()
+        !*self.is_shutting_down.borrow() && !self.clock_state.borrow().is_wrong() && !self.is_lagging()
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging.load(Ordering::Relaxed)
     }
 
     pub fn get_latest_config(&self) -> Arc<ClusterConfig> {
@@ -145,7 +152,21 @@ impl Context {
         // Until the replica has caught up, its state can be that of an earlier rollout.
         let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
         let report = NodeReport::new(self.get_config_revision(), &self.get_latest_config(), self.started_at);
-        NodeReport { is_clock_confirmed, is_ready, is_admission_paused, ..report }
+        let connected_replicas = self.replica_view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
+        let is_origin_alive = match is_ready {
+            true => self.venue.read_state().get_origin_health().iter().map(|origin| origin.is_alive).collect(),
+            false => Vec::new(),
+        };
+        NodeReport {
+            is_clock_confirmed,
+            is_ready,
+            is_admission_paused,
+            connected_replicas,
+            is_origin_alive,
+            applied_log_index: self.raft.get_status().applied_log_index,
+            log_write_s: self.raft.get_write_duration().as_secs_f64(),
+            ..report
+        }
     }
 
     pub fn check_revocation(&self, claims: &Claims) -> Result<(), TokenError> {

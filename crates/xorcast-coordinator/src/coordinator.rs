@@ -28,7 +28,7 @@ use crate::order_log::OrderLog;
 use crate::peer_server::serve_peers;
 use crate::peers::Peers;
 use crate::phone_server::serve_phones;
-use crate::raft::{ClusterIdentity, Proposer, RaftNode};
+use crate::raft::{ClusterIdentity, Proposer, RaftNode, has_replica_state};
 use crate::replica_driver::drive_replica;
 use crate::supervision::{Stop, supervise_replica};
 use crate::threads::RuntimeThread;
@@ -54,6 +54,12 @@ pub struct CoordinatorOptions {
 pub enum CoordinatorError {
     #[error("replica {replica} does not exist; the configuration has {replica_count} replicas, numbered from 0")]
     UnknownReplica { replica: ReplicaIndex, replica_count: usize },
+    #[error(
+        "{} has no state, but the cluster is at revision {revision} and has no other replica. Copy the data directory \
+         from the previous host, or run `xorcast restore`. To begin an empty cluster, set `revision = 0`",
+        directory.display()
+    )]
+    MissingState { directory: PathBuf, revision: u64 },
     #[error("cannot open the order log {}: {cause}", path.display())]
     OrderLog { path: PathBuf, cause: io::Error },
     #[error(transparent)]
@@ -82,6 +88,9 @@ impl Coordinator {
         let replica_count = config.coordinators.len();
         let addresses = config.coordinators.get(usize::from(replica.0));
         let addresses = addresses.ok_or(CoordinatorError::UnknownReplica { replica, replica_count })?;
+        if replica_count == 1 && config.revision > 0 && !has_replica_state(&data_directory) {
+            return Err(CoordinatorError::MissingState { directory: data_directory, revision: config.revision });
+        }
 
         warn_about_file_limit(&config, replica);
         let worker_count = std::thread::available_parallelism()?.get().min(config.venue.cell_count as usize);
@@ -133,6 +142,7 @@ impl Coordinator {
             replica_mailbox,
             replica_view: watch::Sender::default(),
             is_shutting_down: watch::Sender::default(),
+            is_lagging: Default::default(),
             links: peers.list_replicas().map(|_| Default::default()).collect(),
             lease_voter: Mutex::new(LeaseVoter::new(get_timestamp())),
             order_log: order_log_path.map(open_order_log).transpose()?,

@@ -21,9 +21,9 @@ pub async fn rebalance_leadership(context: Arc<Context>) {
     loop {
         sleep_until(get_timestamp().find_next_multiple(REPLICA_HEARTBEAT_INTERVAL)).await;
         // A leader with a wrong clock discards the other replicas' commands as expired.
-        let is_clock_wrong = context.clock_state.borrow().is_wrong();
+        let is_faulty = context.clock_state.borrow().is_wrong() || context.is_lagging();
         let min_link_count =
-            if is_clock_wrong { context.peers.count_replicas() / 2 } else { count_working_links(&context) + 1 };
+            if is_faulty { context.peers.count_replicas() / 2 } else { count_working_links(&context) + 1 };
         match find_successor(&context, min_link_count) {
             Some(_) if get_timestamp() - balanced_at < REPLICA_TIMEOUT => continue,
             Some(successor) => context.raft.transfer_leadership(successor).await,

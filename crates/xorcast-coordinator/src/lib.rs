@@ -22,6 +22,7 @@ mod coordinator;
 mod heartbeats;
 mod input_lag;
 mod leadership;
+mod log_lag;
 mod mailbox;
 mod metrics;
 mod monitor;

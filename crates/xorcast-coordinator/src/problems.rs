@@ -36,6 +36,12 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         ),
     }));
 
+    if context.is_lagging() {
+        problems.push(Problem {
+            summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),
+            remedy: format!("Check the disk and the network of replica {own_index}; it returns when it has caught up"),
+        });
+    }
     let (survey, config) = (context.get_survey(), context.get_latest_config());
     if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
         problems.push(describe_unconfirmed_restore());
@@ -105,6 +111,9 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
         let remedy = match dependency {
             Some(Dependency::Start(other) | Dependency::Readiness(other)) => {
                 Some(format!("Repair {other}, or close the match with `xorcast phase closed`"))
+            }
+            Some(Dependency::Link(first, second)) => {
+                Some(format!("Connect {first} and {second}, or close the match with `xorcast phase closed`"))
             }
             Some(Dependency::NoOpenRequest) => Some("Wait, or close the match with `xorcast phase closed`".to_owned()),
             None if config_age >= ROLLOUT_TIMEOUT => Some(format!("Read the log of {server}, and restart or stop it")),

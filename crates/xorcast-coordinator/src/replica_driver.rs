@@ -12,6 +12,7 @@ use xorcast_net::{get_timestamp, sleep_until};
 
 use crate::context::{ClockState, Context, ReplicaView};
 use crate::leadership::rebalance_leadership;
+use crate::log_lag::monitor_log_lag;
 use crate::mailbox::MailboxReceiver;
 use crate::restore::{check_geometry, finish_restore};
 
@@ -42,6 +43,7 @@ pub async fn drive_replica(
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}
     tokio::spawn(rebalance_leadership(context.clone()));
+    tokio::spawn(monitor_log_lag(context.clone()));
 
     let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
     let (mut next_input, mut outputs) = (None, Vec::new());

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use xorcast_control::{Command, StoredConfig};
 use xorcast_net::{
-    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, NodeSample, ServerId, ServerRole, Surveyor, get_timestamp,
-    measure_system_clock_offset, wait_for_restart_turn,
+    ClusterConfig, ConfigError, MAX_CLOCK_OFFSET_S, MIN_REDUNDANT_REPLICA_COUNT, NodeSample, ServerId, ServerRole,
+    Surveyor, get_timestamp, measure_system_clock_offset, wait_for_restart_turn,
 };
 
 use crate::admission_pause::control_admission;
@@ -19,6 +19,9 @@ use crate::restore::is_config_usable;
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
+/// Without a majority of others, only the replica that has moved can tell servers and phones its new addresses. It
+/// stays for this long, which covers three of the servers' samples. Admission is paused meanwhile.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 
 pub enum Stop {
     Restart { clock_step_s: f64 },
@@ -86,6 +89,10 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
             current.check_server_addresses(&next, ServerRole::Coordinator, context.peers.own_index.0.into())
         {
             tracing::info!("{reason}");
+            if next.coordinators.len() < MIN_REDUNDANT_REPLICA_COUNT {
+                context.latest_config.send_replace(next);
+                tokio::time::sleep(ANNOUNCEMENT_DURATION).await;
+            }
             return Ok(());
         }
         if next.coordinators != current.coordinators {

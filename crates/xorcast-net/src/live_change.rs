@@ -11,6 +11,8 @@ pub enum ChangeCondition {
     NoOpenRequest,
     /// The condition is likely to become true by itself.
     Wait(Dependency),
+    /// The decision depends on a running server that this observer cannot reach. Another replica may reach it.
+    Unreachable(ServerId),
     /// The operator must act first. The text names the cause and the remedy.
     Refusal(String),
 }
@@ -26,8 +28,8 @@ impl ClusterSurvey {
         let is_moved =
             |ServerId { role, index }| current.list_addresses(role, index) != next.list_addresses(role, index);
         // A moved server exits. One that is down can always move, because that stops nothing.
-        let exiting_servers: Vec<_> =
-            self.list_running_servers().map(|(server, _)| server).filter(|&server| is_moved(server)).collect();
+        let running_servers = self.list_servers().map(|(server, _)| server).filter(|&server| self.is_running(server));
+        let exiting_servers: Vec<_> = running_servers.clone().filter(|&server| is_moved(server)).collect();
         let mut unsafe_changes = current.list_unsafe_changes(next);
         let mut dependency = None;
         if exiting_servers.len() > 1 {
@@ -36,6 +38,9 @@ impl ClusterSurvey {
             match self.find_missing_replacement(server) {
                 Some(Dependency::NoOpenRequest) => {
                     unsafe_changes.push(format!("move {server}, which no other replaces,"))
+                }
+                Some(Dependency::Start(missing)) if self.is_running(missing) => {
+                    return ChangeCondition::Unreachable(missing);
                 }
                 Some(Dependency::Start(missing)) => {
                     return ChangeCondition::Refusal(format!(
@@ -46,8 +51,11 @@ impl ClusterSurvey {
                 other => dependency = other.or_else(|| self.find_outdated_server(current).map(Dependency::Restart)),
             }
         } else if is_live && current.describe_differences(next, "").is_some() {
-            for (server, _) in self.list_running_servers() {
+            for server in running_servers {
                 match self.find_missing_replacement(server) {
+                    Some(Dependency::Start(missing)) if self.is_running(missing) => {
+                        return ChangeCondition::Unreachable(missing);
+                    }
                     Some(Dependency::Start(missing)) => {
                         return ChangeCondition::Refusal(format!(
                             "cannot restart {server} for this change in the phase live while {missing} is down; \
@@ -223,5 +231,43 @@ mod tests {
             let condition = find_condition(states, edits, is_live);
             assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains(expected)), "{condition:?}");
         }
+    }
+
+    /// Makes every replica report the origins' liveness, and then finds the condition of `edit` in the phase live.
+    fn find_condition_with_health(states: &str, is_origin_alive: [bool; 2], edit: Edit) -> ChangeCondition {
+        let (current, mut survey) = create_survey(states);
+        for sample in survey.replicas.0.iter_mut().flatten() {
+            sample.report.is_origin_alive = is_origin_alive.into();
+        }
+        let mut next = current.clone();
+        edit(&mut next);
+        survey.find_change_condition(&current, &next, true)
+    }
+
+    #[test]
+    fn origin_that_reports_to_a_replica_runs_although_the_observer_cannot_reach_it() {
+        use ChangeCondition::{Refusal, Unreachable};
+        let condition = find_condition_with_health("-- NNN", [true, false], MOVE_ORIGIN);
+        assert!(matches!(&condition, Refusal(text) if text.contains("while origin 1 is down")), "{condition:?}");
+        assert_eq!(find_condition_with_health("-- NNN", [true, true], MOVE_ORIGIN), Unreachable(ORIGINS[1]));
+        assert_eq!(find_condition_with_health("-- NNN", [true, true], RAISE_CAP), Unreachable(ORIGINS[1]));
+        assert_eq!(find_condition_with_health("-N NNN", [true, true], MOVE_ORIGIN), ChangeCondition::None);
+        assert_eq!(find_condition_with_health("-- NNN", [false, false], MOVE_ORIGIN), ChangeCondition::None);
+    }
+
+    #[test]
+    fn origin_that_reaches_no_replica_is_no_replacement() {
+        let condition = find_condition_with_health("NN NNN", [true, false], MOVE_ORIGIN);
+        assert_eq!(condition, ChangeCondition::Wait(Dependency::Readiness(ORIGINS[1])));
+    }
+
+    #[test]
+    fn replica_with_heartbeats_runs_although_the_observer_cannot_reach_it() {
+        let (current, mut survey) = create_survey("NN -NNN-");
+        survey.replicas.0[1].as_mut().unwrap().report.connected_replicas.push(0);
+        let mut next = current.clone();
+        MOVE_REPLICA(&mut next);
+        let condition = survey.find_change_condition(&current, &next, true);
+        assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
     }
 }

@@ -14,7 +14,7 @@ pub const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 /// Phones get this long to reconnect to a server before the next restarts. It covers their first two attempts.
 const RECONNECTION_DELAY: Duration = Duration::from_millis(1500);
 /// With fewer replicas, a majority needs all of them.
-const MIN_REDUNDANT_REPLICA_COUNT: usize = 3;
+pub const MIN_REDUNDANT_REPLICA_COUNT: usize = 3;
 
 /// What must happen before a server can stop. The text continues "waiting for".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +25,8 @@ pub enum Dependency {
     Start(ServerId),
     #[error("{0} to become ready")]
     Readiness(ServerId),
+    #[error("a connection between {0} and {1}")]
+    Link(ServerId, ServerId),
     #[error("phones to reconnect to {0}")]
     Reconnection(ServerId),
     /// The configuration has too few servers of the role for one to replace another.
@@ -40,16 +42,59 @@ impl Dependency {
 }
 
 impl ClusterSurvey {
-    /// Returns `None` if the others can serve without `server`: all other replicas, or one other origin, are ready.
+    /// Returns whether the replicas are in contact with `server`, or `None` if no sampled replica can tell.
+    fn has_replica_contact(&self, server: ServerId) -> Option<bool> {
+        let reports = self.replicas.list_samples().map(|(_, sample)| &sample.report);
+        let has_contact = |report: &NodeReport| match server.role {
+            ServerRole::Origin => report.is_origin_alive.get(server.index).copied(),
+            _ => report.connected_replicas.contains(&server.index).then_some(true),
+        };
+        reports.filter_map(has_contact).max()
+    }
+
+    /// Returns whether `server` answers this observer, or is in contact with a replica.
+    pub(crate) fn is_running(&self, server: ServerId) -> bool {
+        self.get_report(server).is_some() || self.has_replica_contact(server) == Some(true)
+    }
+
+    /// Returns whether `server` is an origin whose reports reach no replica. No planner counts on it, and it may be
+    /// unable to learn of a change, so it is down for a rollout even if it answers.
+    pub fn is_silent_origin(&self, server: ServerId) -> bool {
+        self.has_replica_contact(server) == Some(false)
+    }
+
+    fn list_working_servers(&self) -> impl Iterator<Item = (ServerId, &NodeReport)> + Clone {
+        self.list_running_servers().filter(|&(server, _)| !self.is_silent_origin(server))
+    }
+
+    /// Returns a link that the replica `other` lacks, if it reaches no majority without the replica `server`.
+    fn find_missing_link(&self, server: ServerId, other: ServerId, report: &NodeReport) -> Option<Dependency> {
+        let replica_count = self.replicas.0.len();
+        let peers = (0..replica_count).filter(|&index| index != server.index && index != other.index);
+        let (connected, missing): (Vec<_>, Vec<_>) = peers.partition(|index| report.connected_replicas.contains(index));
+        let index = *missing.first().filter(|_| connected.len() < replica_count / 2)?;
+        Some(Dependency::Link(other, ServerId { index, ..other }))
+    }
+
+    /// Returns `None` if the others can serve without `server`: one other origin is ready, or all other replicas are
+    /// ready and keep a majority.
     pub(crate) fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
         let others = self.list_servers().filter(|&(other, _)| other.role == server.role && other != server);
         let find_dependency = |(other, report): (ServerId, Option<&NodeReport>)| match report {
             None => Some(Dependency::Start(other)),
-            Some(report) if !report.is_ready => Some(Dependency::Readiness(other)),
-            Some(report) => is_reconnecting(report).then_some(Dependency::Reconnection(other)),
+            Some(report) if !report.is_ready || self.is_silent_origin(other) => Some(Dependency::Readiness(other)),
+            Some(report) if is_reconnecting(report) => Some(Dependency::Reconnection(other)),
+            Some(report) if other.role == ServerRole::Coordinator => self.find_missing_link(server, other, report),
+            Some(_) => None,
         };
         let rank_dependency = |dependency: &Option<Dependency>| {
-            dependency.map(|dependency| (dependency.is_stall(), matches!(dependency, Dependency::Start(_))))
+            dependency.map(|dependency| match dependency {
+                Dependency::Start(_) => 3,
+                Dependency::Readiness(_) => 2,
+                // A replica that has just restarted can still lack its links.
+                Dependency::Reconnection(_) => 1,
+                _ => 0,
+            })
         };
         let dependencies = others.map(find_dependency);
         let dependency = match server.role {
@@ -62,7 +107,7 @@ impl ClusterSurvey {
 
     /// Returns the first running server in the order of restarts that has an earlier revision than `target`.
     pub fn find_outdated_server(&self, target: &ClusterConfig) -> Option<ServerId> {
-        self.list_running_servers()
+        self.list_working_servers()
             .find(|(_, report)| report.config_revision < target.revision)
             .map(|(server, _)| server)
     }
@@ -75,14 +120,15 @@ impl ClusterSurvey {
     pub fn find_restart_dependency(&self, server: ServerId, target: &ClusterConfig) -> Option<Dependency> {
         let is_paused = self.is_admission_paused();
         let is_ready = self.get_report(server).is_none_or(|report| report.is_ready);
-        let earlier_servers = self.list_running_servers().take_while(|&(other, _)| other != server);
+        let earlier_servers = self.list_working_servers().take_while(|&(other, _)| other != server);
         let find_predecessor = |(other, report): (ServerId, &NodeReport)| {
             // An origin that is not ready can itself be waiting for a later one.
             let is_awaited = is_paused || report.is_ready || other.role != server.role;
             (is_awaited && report.config_revision < target.revision).then_some(Dependency::Restart(other))
         };
         match server.role {
-            ServerRole::Origin if is_paused => None,
+            // A silent origin can need the addresses in `target` to report again.
+            ServerRole::Origin if is_paused || self.is_silent_origin(server) => None,
             ServerRole::Origin if !is_ready => self.find_missing_replacement(server),
             // A replica that is not ready serves nobody.
             ServerRole::Coordinator if !is_ready => None,
@@ -98,7 +144,7 @@ impl ClusterSurvey {
     /// Returns the server that restarts next, and what it waits for. `None` if every running server has `target`.
     pub fn find_next_restart(&self, target: &ClusterConfig) -> Option<(ServerId, Option<Dependency>)> {
         let outdated_servers =
-            self.list_running_servers().filter(|(_, report)| report.config_revision < target.revision);
+            self.list_working_servers().filter(|(_, report)| report.config_revision < target.revision);
         let restarts = outdated_servers.map(|(server, _)| (server, self.find_restart_dependency(server, target)));
         restarts.min_by_key(|(_, dependency)| dependency.is_some())
     }
@@ -171,6 +217,7 @@ pub(crate) mod tests {
         let create_sample = |state: char| {
             let mut report = NodeReport::new((!"Oo".contains(state)).into(), &config, Timestamp(0));
             (report.is_ready, report.is_admission_paused) = (state.is_uppercase(), words.len() > 2);
+            report.connected_replicas = words[1].match_indices(|state| state != '-').map(|(index, _)| index).collect();
             report.started_at = if state == 'R' { report.timestamp } else { Timestamp(0) };
             let sample =
                 NodeSample { report, config: Arc::new(config.clone()), clock_offset_s: 0.0, clock_error_s: 0.0 };

@@ -65,6 +65,18 @@ pub struct NodeReport {
     pub is_admission_paused: bool,
     /// The token with which an origin authenticates.
     pub token_id: Option<u64>,
+    /// The indexes of the other replicas with which a replica exchanges heartbeats.
+    #[serde(default)]
+    pub connected_replicas: Vec<usize>,
+    /// For each origin, whether its reports reach any replica. Empty unless the server is a ready replica.
+    #[serde(default)]
+    pub is_origin_alive: Vec<bool>,
+    /// Zero for an origin.
+    #[serde(default)]
+    pub applied_log_index: u64,
+    /// The duration so far of the write to a replica's log that is in progress, or zero.
+    #[serde(default)]
+    pub log_write_s: f64,
 }
 
 impl NodeReport {
@@ -80,6 +92,10 @@ impl NodeReport {
             started_at,
             is_admission_paused: false,
             token_id: None,
+            connected_replicas: Vec::new(),
+            is_origin_alive: Vec::new(),
+            applied_log_index: 0,
+            log_write_s: 0.0,
         }
     }
 }

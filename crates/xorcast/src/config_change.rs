@@ -73,7 +73,12 @@ impl<'a> ConfigChange<'a> {
             if is_new(server) {
                 let host = &config.list_addresses(server.role, server.index)[0].host;
                 lines.push(format!("Start {server} on {host} with the new {}.", self.api.config.display()));
-            } else if server.role != ServerRole::Radio && survey.get_report(server).is_none() {
+                if server.role != ServerRole::Radio && config.list_http_addresses(server.role).len() == 1 {
+                    lines.push("Copy its data directory there first, once it has exited: it is the only copy.".into());
+                }
+            } else if server.role != ServerRole::Radio
+                && (survey.get_report(server).is_none() || survey.is_silent_origin(server))
+            {
                 lines.push(format!("Warning: {server} is down; it follows when it starts."));
             }
         }

@@ -1,9 +1,11 @@
 //! One method for each endpoint of docs/http-api.md.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
+use tokio::task::JoinSet;
 use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
 
 use super::{ApiClient, ApiError, MIN_PROBE_TIMEOUT, send_once};
@@ -109,8 +111,30 @@ impl ApiClient {
         statuses
     }
 
-    /// Returns the dashboard's HTML, after one attempt at each replica.
+    /// Directs the next request to a replica that reaches a majority, if one answers.
+    async fn prefer_ready_replica(&self) {
+        let timeout = Duration::from_secs(self.probe_timeout_s.load(Ordering::Relaxed));
+        let probe_replica = |index| {
+            let request = self.build_request(index, Method::GET, "/readyz").timeout(timeout);
+            async move { send_once(request).await.is_ok().then_some(index) }
+        };
+        let preferred_index = self.preferred_index.load(Ordering::Relaxed);
+        if probe_replica(preferred_index).await.is_some() {
+            return;
+        }
+        let other_indexes = (0..self.base_urls.len()).filter(|&index| index != preferred_index);
+        let mut probes = JoinSet::from_iter(other_indexes.map(probe_replica));
+        while let Some(result) = probes.join_next().await {
+            if let Ok(Some(index)) = result {
+                return self.preferred_index.store(index, Ordering::Relaxed);
+            }
+        }
+    }
+
+    /// Returns the dashboard's HTML, after one attempt at each replica. A replica without a majority also has a page,
+    /// but its state is frozen, so it answers only if no other is ready.
     pub async fn get_dashboard_page(&self) -> Result<String, ApiError> {
+        self.prefer_ready_replica().await;
         let client = self.clone().with_retry_timeout(Duration::ZERO);
         Ok(client.send_with_failover(Method::GET, crate::DASHBOARD_PATH, |request| request).await?.text().await?)
     }

@@ -73,6 +73,9 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
         ChangeCondition::Wait(dependency) => return Err(HttpError::for_wait(dependency)),
+        ChangeCondition::Unreachable(server) => {
+            return Err(HttpError::for_unavailable_service(format!("{server} runs, but this replica cannot reach it")));
+        }
         ChangeCondition::Refusal(reason) => return Err(HttpError::new(StatusCode::CONFLICT, reason)),
     };
     if next.trust != current.trust {

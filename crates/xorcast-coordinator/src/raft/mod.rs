@@ -16,5 +16,5 @@ mod types;
 pub use backup::restore_backup;
 pub use node::RaftNode;
 pub use proposer::Proposer;
-pub use storage::{ClusterIdentity, FORMAT_VERSION};
+pub use storage::{ClusterIdentity, FORMAT_VERSION, has_replica_state};
 pub use types::{Application, StateEncoder};

@@ -99,6 +99,10 @@ impl<A: Application> RaftNode<A> {
         }
     }
 
+    pub fn get_write_duration(&self) -> Duration {
+        self.log_store.get_write_duration()
+    }
+
     pub fn get_status(&self) -> RaftStatus {
         self.raft.get().map_or_else(RaftStatus::default, |raft| {
             let receiver = raft.metrics();

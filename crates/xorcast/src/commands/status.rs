@@ -1,6 +1,5 @@
 //! `xorcast status`
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -86,9 +85,13 @@ async fn fetch_reports(client: ApiClient, replica_count: usize) -> Result<Vec<Re
 }
 
 fn get_serving_status(report: &ReplicaReport) -> Option<&Status> {
-    let status = get_status(report)?;
-    let reachable_count = status.replicas.iter().filter(|replica| replica.is_reachable).count();
-    (status.is_ready && reachable_count > status.replicas.len() / 2).then_some(status)
+    get_status(report).filter(|status| status.is_serving())
+}
+
+fn list_network_problems(reports: &[ReplicaReport]) -> Vec<Problem> {
+    let statuses = Vec::from_iter(reports.iter().filter_map(get_status));
+    let unreachable = xorcast_api::list_unreachable_replicas(&statuses).into_iter();
+    unreachable.map(Problem::for_unreachable_replica).chain(xorcast_api::list_link_problems(&statuses)).collect()
 }
 
 fn get_status(report: &ReplicaReport) -> Option<&Status> {
@@ -98,14 +101,8 @@ fn get_status(report: &ReplicaReport) -> Option<&Status> {
 /// Shows the replicas that nobody reaches, and the problems that each replica knows, those of `newest` first.
 fn format_problems(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {
     let problems = xorcast_api::merge_problems(newest.into_iter().chain(reports.iter().filter_map(get_status)));
-    let statuses = reports.iter().filter_map(get_status);
-    let replicas = statuses.flat_map(|status| &status.replicas);
-    let is_reached = |index| replicas.clone().any(|replica| replica.replica == index && replica.is_reachable);
-    let unreachable =
-        BTreeSet::from_iter(replicas.clone().map(|replica| replica.replica).filter(|&index| !is_reached(index)));
-    let replica_problems = Vec::from_iter(unreachable.into_iter().map(Problem::for_unreachable_replica));
     let format_problem = |Problem { summary, remedy }: &Problem| format!("Problem: {summary}.\nRemedy:  {remedy}.\n\n");
-    replica_problems.iter().chain(problems).map(format_problem).collect()
+    list_network_problems(reports).iter().chain(problems).map(format_problem).collect()
 }
 
 fn format_versions(newest: Option<&Status>, reports: &[ReplicaReport]) -> String {

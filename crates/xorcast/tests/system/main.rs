@@ -12,6 +12,7 @@ mod match_week;
 mod operations;
 mod options;
 mod origin_health;
+mod partitioned_replica;
 mod phone;
 mod placement_durability;
 mod revocations;

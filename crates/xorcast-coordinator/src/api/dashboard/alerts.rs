@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_api::{Phase, Problem, Status, merge_problems};
+use xorcast_api::{Phase, Problem, Status, list_link_problems, merge_problems};
 use xorcast_control::RadioState;
 use xorcast_dashboard::Severity::{Critical, Warning};
 use xorcast_dashboard::{Alert, CellView, format_count};
@@ -39,12 +39,10 @@ pub fn list_alerts(status: &Status, observations: &Observations, cells: &[CellVi
 fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Alert> {
     let mut alerts = Vec::new();
     let statuses = observations.replicas.iter().map(|sample| Some(&sample.as_ref()?.status));
-    let count_reachable = |status: &Status| status.replicas.iter().filter(|replica| replica.is_reachable).count();
-    let is_serving = |status: &Status| status.is_ready && count_reachable(status) > status.replicas.len() / 2;
     let (serving_count, replica_count) =
-        (statuses.clone().flatten().filter(|status| is_serving(status)).count(), observations.replicas.len());
+        (statuses.clone().flatten().filter(|status| status.is_serving()).count(), observations.replicas.len());
     // Without their API addresses, the heartbeats still show that the others run.
-    let has_majority = serving_count > replica_count / 2 || (is_serving(status) && status.leader.is_some());
+    let has_majority = serving_count > replica_count / 2 || (status.is_serving() && status.leader.is_some());
     if !has_majority {
         alerts.push(Alert::new(
             Critical,
@@ -52,7 +50,16 @@ fn list_replica_alerts(status: &Status, observations: &Observations) -> Vec<Aler
             "Start or reconnect the replicas below. Accepted requests continue. The totals on this page stand still, \
              and catch up when a majority returns.",
         ));
+    } else if !status.is_serving() {
+        alerts.push(Alert::new(
+            Critical,
+            format!("Replica {} reaches no majority, so the phase and the totals here are outdated", status.replica),
+            "Open the page of another replica, or run `xorcast dashboard`.",
+        ));
     }
+    // The loop below names this replica's own links.
+    let others = Vec::from_iter(statuses.clone().flatten().filter(|other| other.replica != status.replica));
+    alerts.extend(list_link_problems(&others).iter().map(Alert::from));
     for (index, other) in statuses.enumerate() {
         let has_heartbeats = status.replicas.get(index).is_some_and(|replica| replica.is_reachable);
         let (summary, remedy) = match other {

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -42,6 +43,8 @@ pub struct LogStore {
     mutations: mpsc::Sender<(Mutation, Completion)>,
     /// Held until a change of the lineage is durable.
     lineage_lock: Arc<tokio::sync::Mutex<()>>,
+    /// `None` between two writes.
+    write_started_at: Arc<Mutex<Option<Instant>>>,
     /// Declared after `mutations`, whose drop ends the thread.
     _writer: Arc<JoinOnDrop>,
 }
@@ -50,13 +53,21 @@ impl LogStore {
     pub fn open(directory: &Path, identity: ClusterIdentity) -> io::Result<Self> {
         let (database, content) = LogDatabase::open(directory, identity)?;
         let (mutations, receiver) = mpsc::channel(MAX_QUEUED_MUTATIONS);
-        let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver))?;
+        let write_started_at = Arc::<Mutex<_>>::default();
+        let started_at = write_started_at.clone();
+        let writer = JoinOnDrop::spawn("raft-log", move || write_mutations(database, receiver, &started_at))?;
         Ok(Self {
             content: Arc::new(Mutex::new(content)),
             mutations,
             lineage_lock: Arc::default(),
+            write_started_at,
             _writer: Arc::new(writer),
         })
+    }
+
+    /// Returns the duration of the write in progress, or zero.
+    pub fn get_write_duration(&self) -> Duration {
+        self.write_started_at.lock().map(|started_at| started_at.elapsed()).unwrap_or_default()
     }
 
     pub fn get_position(&self) -> LogPosition {
@@ -141,12 +152,18 @@ fn apply_mutation(content: &mut LogContent, mutation: &Mutation) {
 }
 
 /// After one failure, every later mutation fails with the same error, so the stored log has no gap.
-fn write_mutations(mut database: LogDatabase, mut receiver: mpsc::Receiver<(Mutation, Completion)>) {
+fn write_mutations(
+    mut database: LogDatabase,
+    mut receiver: mpsc::Receiver<(Mutation, Completion)>,
+    started_at: &Mutex<Option<Instant>>,
+) {
     let mut group = Vec::new();
     let mut result = Ok(());
     while receiver.blocking_recv_many(&mut group, MAX_QUEUED_MUTATIONS) > 0 {
         let (mutations, completions): (Vec<_>, Vec<_>) = group.drain(..).unzip();
+        *started_at.lock() = Some(Instant::now());
         result = result.and_then(|()| database.commit_mutations(mutations).map_err(|error| error.to_string()));
+        *started_at.lock() = None;
         for completion in completions {
             completion(result.clone().map_err(io::Error::other));
         }

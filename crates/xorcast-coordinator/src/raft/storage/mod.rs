@@ -32,3 +32,8 @@ pub use log_store::{LogPosition, LogStore};
 pub use pending_backup::PendingBackup;
 pub use snapshot_file::{decode_snapshot, encode_snapshot};
 pub use state_machine::{Raft, ResponseSlot, StateMachine, restore_application};
+
+/// Returns whether a replica has run in `directory`, or a backup has been restored into it.
+pub fn has_replica_state(directory: &std::path::Path) -> bool {
+    [format::DATABASE_FILE, pending_backup::PENDING_BACKUP_FILE].iter().any(|name| directory.join(name).exists())
+}

@@ -11,7 +11,7 @@ use super::format::describe_error;
 use super::snapshot_file::{decode_snapshot, get_partial_path, replace_file};
 use crate::raft::types::{LogId, Snapshot};
 
-const PENDING_BACKUP_FILE: &str = "pending-backup";
+pub(super) const PENDING_BACKUP_FILE: &str = "pending-backup";
 
 pub struct PendingBackup {
     path: PathBuf,

@@ -1,13 +1,18 @@
 //! Changes of the configuration and of the keys in a running cluster, wrong clocks, and servers that disagree.
 
 mod access;
+mod attendance;
 mod histories;
+#[cfg(target_os = "linux")]
+mod moves;
 mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]
 mod restore_sequences;
 mod restores;
 mod safe_changes;
+#[cfg(target_os = "linux")]
+mod stalled_disk;
 mod trust_changes;
 mod under_load;
 

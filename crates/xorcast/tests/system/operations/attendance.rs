@@ -1,0 +1,28 @@
+//! `readiness` counts the phones that can attend the next match.
+
+use super::run_cluster_script;
+
+#[tokio::test]
+async fn readiness_omits_a_phone_that_has_departed_or_is_revoked() {
+    run_cluster_script(
+        r#"
+        wait_for_readiness() { timeout 30 bash -c "until xorcast readiness | grep '$1 phones complete.*recorded.$'; do sleep 0.2; done"; }
+        start_cluster
+        start_phone --no-radio
+        wait_for_readiness '1 of 1'
+        xorcast phase live
+        watch_clip goal --retry 20
+        wait_until "call_api ${replica_urls[0]}/v1/matches | grep 'viewer_count.:1'"
+        stop_process $phone_pid
+        xorcast phase placement
+        wait_for_readiness '0 of 0'
+        call_api ${replica_urls[0]}/v1/phones/1 | grep prefix_length
+
+        start_phone --no-radio
+        wait_for_readiness '1 of 1'
+        xorcast token revoke --file phone.token
+        wait_for_readiness '0 of 0'
+        "#,
+    )
+    .await;
+}

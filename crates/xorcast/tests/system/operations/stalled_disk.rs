@@ -1,0 +1,43 @@
+//! A replica whose disk stalls counts as failed.
+
+use super::run_cluster_script;
+
+/// A preloaded library blocks a replica's flushes while its file `$STALL_FILE` exists.
+#[tokio::test]
+async fn replica_with_a_stalled_disk_gives_up_its_cells_until_it_recovers() {
+    run_cluster_script(
+        r#"
+        cat > stall.c << 'END'
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (access(getenv("STALL_FILE"), F_OK) == 0) usleep(10000);
+    return syscall(SYS_fdatasync, file);
+}
+END
+        cc -shared -fPIC -o stall.so stall.c
+        for index in 0 1 2; do LD_PRELOAD=$PWD/stall.so STALL_FILE=stall-$index start_replica $index; done
+        for index in 0 1; do start_origin $index; done
+        for index in 0 1 2; do wait_for_replica $index; done
+        wait_for_status 'Origins: +2 of 2'
+        for role in follower leader; do publish_clip $role; done
+        xorcast phase live
+        for role in follower leader; do
+            index=$(xorcast status | awk "/$role\$/"' { print $1; exit }')
+            touch stall-$index
+            timeout 30 bash -c "until xorcast status | grep 'Problem: Replica $index has fallen behind'; do
+                xorcast peering on; done"
+            wait_until "call_api ${replica_urls[index]}/readyz 2>&1 | grep 503"
+            wait_for_status "^$index +0 "
+            phone=$role
+            xorcast token issue phone --phone-id $((++phone_id)) > $phone.token
+            start_phone --ticket-cell $index --quota-bytes 0 --no-radio
+            watch_clip $role --retry 20
+            rm stall-$index
+            wait_for_status "^$index +1 .*(follower|leader)"
+        done
+        "#,
+    )
+    .await;
+}
