@@ -133,12 +133,15 @@ pub enum Command {
         now: Timestamp,
         requests: Vec<(RequestId, ContentId)>,
     },
-    /// Records that phones are connected at `now`, each with the ID of its token.
+    /// Records that phones are connected at `now`, each with the ID and the group ID of its token.
     RecordAttendance {
         now: Timestamp,
-        phones: Vec<(PhoneId, u64)>,
+        phones: Vec<(PhoneId, TokenIds)>,
     },
 }
+
+/// A token's ID and its group's ID. Revoking either revokes the token.
+pub type TokenIds = (u64, Option<u64>);
 
 /// The optimizer's result, with what it assumed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

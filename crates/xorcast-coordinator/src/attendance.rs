@@ -18,7 +18,7 @@ pub async fn record_attendance(context: Arc<Context>) {
         let (now, mut phones) = (get_timestamp(), context.phones.list_token_ids());
         let is_period_over = {
             let state = context.venue.read_state();
-            phones.retain(|&(phone, token_id)| !state.is_attendance_recorded(phone, token_id));
+            phones.retain(|&(phone, token_ids)| !state.is_attendance_recorded(phone, token_ids));
             state.is_attendance_period_over(now)
         };
         phones.truncate(MAX_PHONES_PER_COMMAND);

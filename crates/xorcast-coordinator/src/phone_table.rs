@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use xorcast_control::{Session, SessionId};
+use xorcast_control::{Session, SessionId, TokenIds};
 use xorcast_net::{Claims, DatagramPath, DatagramServer, MessageSender};
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
@@ -61,8 +61,13 @@ impl PhoneTable {
         self.connections.read().by_phone.len()
     }
 
-    pub fn list_token_ids(&self) -> Vec<(PhoneId, u64)> {
-        self.connections.read().by_phone.iter().map(|(&phone, connection)| (phone, connection.claims.id)).collect()
+    pub fn list_token_ids(&self) -> Vec<(PhoneId, TokenIds)> {
+        self.connections
+            .read()
+            .by_phone
+            .iter()
+            .map(|(&phone, Connection { claims, .. })| (phone, (claims.id, claims.group_id)))
+            .collect()
     }
 
     pub fn visit_connections(&self, visit: impl FnMut(&Connection)) {

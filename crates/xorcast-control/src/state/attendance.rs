@@ -12,6 +12,7 @@ use xorcast_proto::{PhoneId, Timestamp};
 
 use super::VenueState;
 use super::phones::PhoneEntry;
+use crate::TokenIds;
 
 const DEPARTURE_DURATION: Duration = Duration::from_hours(3);
 
@@ -26,8 +27,8 @@ struct Period {
 pub(super) struct Attendance {
     /// The number of the latest match whose crowd has departed, or 0.
     departed_match_number: u64,
-    /// The period and the token ID of each phone's latest recorded connection.
-    connections: FxHashMap<PhoneId, (Period, u64)>,
+    /// The period and the token of each phone's latest recorded connection.
+    connections: FxHashMap<PhoneId, (Period, TokenIds)>,
 }
 
 impl VenueState {
@@ -42,23 +43,26 @@ impl VenueState {
         !self.get_period().has_crowd_departed && last_viewer_at.is_none_or(|time| now - time >= DEPARTURE_DURATION)
     }
 
-    pub fn is_attendance_recorded(&self, phone: PhoneId, token_id: u64) -> bool {
-        self.attendance.connections.get(&phone) == Some(&(self.get_period(), token_id))
+    pub fn is_attendance_recorded(&self, phone: PhoneId, token_ids: TokenIds) -> bool {
+        self.attendance.connections.get(&phone) == Some(&(self.get_period(), token_ids))
     }
 
-    pub(super) fn record_attendance(&mut self, now: Timestamp, phones: &[(PhoneId, u64)]) {
+    pub(super) fn record_attendance(&mut self, now: Timestamp, phones: &[(PhoneId, TokenIds)]) {
         if self.is_attendance_period_over(now) {
             self.attendance.departed_match_number = self.get_period().match_number;
         }
         let period = self.get_period();
-        self.attendance.connections.extend(phones.iter().map(|&(phone, token_id)| (phone, (period, token_id))));
+        self.attendance.connections.extend(phones.iter().map(|&(phone, token_ids)| (phone, (period, token_ids))));
     }
 
     /// Before the first match, an enrolment alone shows that a phone has connected in the current period.
     pub(super) fn list_expected_phones(&self) -> impl Iterator<Item = (PhoneId, &PhoneEntry)> {
         let current_period = self.get_period();
         let is_expected = move |phone: &PhoneId| match self.attendance.connections.get(phone) {
-            Some((period, token_id)) => *period == current_period && !self.revoked_token_ids.contains(token_id),
+            Some((period, (token_id, group_id))) => {
+                *period == current_period
+                    && !group_id.iter().chain([token_id]).any(|id| self.revoked_token_ids.contains(id))
+            }
             None => current_period.match_number == 0,
         };
         self.phones.entries.iter().filter(move |(phone, _)| is_expected(phone)).map(|(&phone, entry)| (phone, entry))

@@ -8,12 +8,16 @@ use xorcast_proto::*;
 
 use crate::venue::create_filled_state;
 
+const GROUP_ID: u64 = 1000;
 const MATCH_END: Timestamp = Timestamp(1_000_000_000);
 
 /// Each phone's token has the phone's ID.
 fn connect_phones(state: &mut VenueState, hours_after_match: u64, phones: Range<u64>) {
     let now = MATCH_END + Duration::from_hours(hours_after_match);
-    state.apply(&Command::RecordAttendance { now, phones: phones.map(|id| (PhoneId(id), id)).collect() });
+    state.apply(&Command::RecordAttendance {
+        now,
+        phones: phones.map(|id| (PhoneId(id), (id, Some(GROUP_ID)))).collect(),
+    });
 }
 
 #[test]
@@ -47,6 +51,8 @@ fn phones_of_an_earlier_match_count_only_when_they_return_and_keep_their_records
 
     connect_phones(&mut state, 100, 0..200);
     assert_eq!(get_counts(&state), (200, 30));
-    state.apply(&Command::RevokeToken { token_id: 7, kept_token_ids: Vec::new() });
-    assert_eq!(get_counts(&state).0, 199);
+    for (token_id, expected_count) in [(7, 199), (GROUP_ID, 0)] {
+        state.apply(&Command::RevokeToken { token_id, kept_token_ids: Vec::new(), keeps_phone_tokens: false });
+        assert_eq!(get_counts(&state).0, expected_count);
+    }
 }

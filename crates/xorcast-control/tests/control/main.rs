@@ -6,6 +6,7 @@ mod catalog;
 mod clock_steps;
 mod cluster;
 mod consent;
+mod delayed_reports;
 mod demand;
 mod legacy;
 mod origins;

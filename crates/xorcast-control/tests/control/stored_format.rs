@@ -88,7 +88,7 @@ fn list_commands() -> Vec<Command> {
             now: deadline,
             requests: vec![(RequestId { phone, serial: RequestSerial(1) }, content)],
         },
-        Command::RecordAttendance { now: deadline, phones: vec![(phone, 4)] },
+        Command::RecordAttendance { now: deadline, phones: vec![(phone, (4, Some(3)))] },
         Command::ExpireRequests { deadline_before: deadline },
         Command::TakeDown { clip_ids: vec!["b".into()] },
         Command::ApiWrite {
