@@ -105,7 +105,7 @@ define_subcommands! {
     Status => status,
     /// Show the placement's progress, and which clips each cell could rebuild.
     Readiness => readiness,
-    /// List how many phones requested each clip, and export the counts as the next forecast.
+    /// List how many phones requested each clip, and export the next forecast.
     Demand => demand,
     /// Serve the live dashboard to a browser on this machine.
     Dashboard => dashboard,

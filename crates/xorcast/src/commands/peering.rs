@@ -14,7 +14,7 @@ pub struct Arguments {
 enum Setting {
     /// Phones serve each other.
     On,
-    /// No phone transmits. The origin serves as many requests as its cap allows.
+    /// Accepted requests finish; then no phone transmits, and the origin serves as many requests as its cap allows.
     Off,
 }
 

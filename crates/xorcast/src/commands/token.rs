@@ -40,7 +40,7 @@ enum Action {
         #[arg(long, requires = "phone_id")]
         seat: Option<String>,
     },
-    /// List the valid tokens that `token issue` has printed, except those of phones.
+    /// List the valid tokens that `token issue` has printed, except those of phones and those that a restore has dropped.
     List,
     /// Print an operator token for one hour, signed with the coordinators' key.
     ///
