@@ -30,7 +30,8 @@ const FUNCTIONS: &str = r#"
     # Only what an origin has learned of survives the loss of all replicas.
     wait_for_origins() {
         publish_clip marker-$1; wait_for_record "marker-$1\""
-        wait_until "[[ \$(cat hosts/origin-?/origin-?/revoked-tokens | wc -l) == $(( 2 * ${#revoked_names[@]} )) ]]"
+        # Both origins store two IDs for each revocation: that of the token, and that of its phone tokens.
+        wait_until "[[ \$(cat hosts/origin-?/origin-?/revoked-tokens | wc -l) == $(( 4 * ${#revoked_names[@]} )) ]]"
     }
 "#;
 
