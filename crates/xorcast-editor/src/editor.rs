@@ -42,6 +42,11 @@ impl Editor {
         Ok(Self { api, max_body_bytes: MAX_BODY_BYTES, publisher, geometry: config.venue.geometry })
     }
 
+    /// Commits a file that only one of several origins has stored.
+    pub fn allow_single_copy(self) -> Self {
+        Self { publisher: self.publisher.allow_single_copy(), ..self }
+    }
+
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
     /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
     pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {

@@ -54,7 +54,9 @@ impl Operator {
     pub fn new(setup: &ClusterSetup) -> Result<Self> {
         let (config, token) = (&setup.config, setup.issue_token(Scope::Operator));
         let api = ApiClient::for_cluster(config, &token)?;
-        Ok(Self { api, publisher: Publisher::new(config, &token)?, replica_count: config.coordinators.len() })
+        // Workloads publish during their origin faults.
+        let publisher = Publisher::new(config, &token)?.allow_single_copy();
+        Ok(Self { api, publisher, replica_count: config.coordinators.len() })
     }
 
     /// Stores a file at the origins. The caller commits a publication with the returned manifest.

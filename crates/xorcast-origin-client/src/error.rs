@@ -12,6 +12,12 @@ pub enum PublishError {
     Manifest(#[from] ManifestError),
     #[error("no origin stored the clip: {}", causes.join("; "))]
     Upload { causes: Vec<String> },
+    #[error(
+        "only one origin stored the clip, so the loss of its disk would lose it ({}). \
+         Repeat the command when another origin has recovered, or now with --allow-single-copy",
+        causes.join("; ")
+    )]
+    SingleCopy { causes: Vec<String> },
     #[error("no origin sent the clip: {}", causes.join("; "))]
     Download { causes: Vec<String> },
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::fs::File;
@@ -22,8 +22,13 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Each failed probe doubles the timeout, because a new connection needs three round trips on a link that is busy.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
-/// While no origin has the clip, a transfer ends after this many consecutive failed probes; otherwise after one.
+/// While the clip has too few copies, a transfer ends after this many consecutive failed probes; otherwise after one.
 const MAX_FAILED_PROBES: u32 = 4;
+/// With several origins, an upload succeeds only if it survives the loss of one.
+const MIN_COPY_COUNT: usize = 2;
+/// An upload with one copy waits this long for an origin that restarts, as each does in a change of the configuration.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -32,8 +37,16 @@ pub struct Publisher {
     addresses: Arc<[Address]>,
     origin_key: VerifyingKey,
     pub(crate) geometry: Geometry,
-    /// The error of each origin whose last upload failed. Uploads do not wait for these origins.
-    failures: Arc<Mutex<BTreeMap<Address, String>>>,
+    min_copy_count: usize,
+    failures: Arc<Mutex<Failures>>,
+}
+
+#[derive(Default)]
+struct Failures {
+    /// The latest error of each origin that has missed an upload.
+    causes: BTreeMap<Address, String>,
+    /// The origins whose last upload failed. An upload with enough copies does not wait for them.
+    addresses: BTreeSet<Address>,
 }
 
 impl Publisher {
@@ -44,8 +57,14 @@ impl Publisher {
             addresses: config.origins.iter().map(|origin| origin.http_address.clone()).collect(),
             origin_key: config.trust.origin_key,
             geometry: config.venue.geometry,
+            min_copy_count: MIN_COPY_COUNT.min(config.origins.len()),
             failures: Arc::default(),
         })
+    }
+
+    /// Lets an upload succeed with one copy, although the cluster has several origins.
+    pub fn allow_single_copy(self) -> Self {
+        Self { min_copy_count: 1, ..self }
     }
 
     /// Stores `content` on every origin that answers, without changing the catalog.
@@ -56,36 +75,51 @@ impl Publisher {
     ) -> Result<Signed<Manifest>, PublishError> {
         validate_clip_size(self.geometry, content.get_size()?)?;
         let (clip_hash, is_stored) = (content.compute_hash().await?, AtomicBool::new(false));
-        let mut uploads = FuturesUnordered::new();
-        for address in self.addresses.iter() {
+        let attempt_upload = async |address, delay| {
+            tokio::time::sleep(delay).await;
             let upload = self.upload_to_origin(address, &clip_hash, content, playback);
             let probe = self.wait_until_unresponsive(address, &is_stored);
-            uploads.push(async move {
-                (address, tokio::select! { result = upload => result, cause = probe => Err(cause) })
-            });
-        }
-        let failures = self.list_failed_origins();
-        let mut awaited: BTreeSet<_> =
-            self.addresses.iter().filter(|address| !failures.contains_key(address)).collect();
-        let (mut manifest, mut causes) = (None, Vec::new());
-        while (manifest.is_none() || !awaited.is_empty())
+            (address, tokio::select! { result = upload => result, cause = probe => Err(cause) })
+        };
+        let mut uploads =
+            FuturesUnordered::from_iter(self.addresses.iter().map(|address| attempt_upload(address, Duration::ZERO)));
+        let mut awaited = BTreeSet::from_iter(self.addresses.iter());
+        awaited
+            .retain(|address| !self.failures.lock().expect("no holder of the map panics").addresses.contains(address));
+        let (mut manifests, mut causes, mut first_stored_at) = (Vec::new(), BTreeMap::new(), None);
+        while (manifests.len() < self.min_copy_count || !awaited.is_empty())
             && let Some((address, result)) = uploads.next().await
         {
             awaited.remove(address);
             let mut failures = self.failures.lock().expect("no holder of the map panics");
             match result {
                 Ok(signed) => {
-                    failures.remove(address);
-                    is_stored.store(true, Ordering::Relaxed);
-                    manifest = Some(signed);
+                    failures.addresses.remove(address);
+                    causes.remove(address);
+                    manifests.push(signed);
+                    first_stored_at.get_or_insert_with(Instant::now);
+                    is_stored.store(manifests.len() >= self.min_copy_count, Ordering::Relaxed);
                 }
                 Err(cause) => {
-                    causes.push(format!("{address}: {cause}"));
-                    failures.insert(address.clone(), cause);
+                    failures.addresses.insert(address.clone());
+                    causes.insert(address.clone(), cause);
                 }
             }
+            if uploads.is_empty()
+                && manifests.len() < self.min_copy_count
+                && first_stored_at.is_some_and(|time| time.elapsed() < RESTART_TIMEOUT)
+            {
+                let failed_addresses = self.addresses.iter().filter(|address| causes.contains_key(address));
+                uploads.extend(failed_addresses.map(|address| attempt_upload(address, RETRY_INTERVAL)));
+            }
         }
-        manifest.ok_or(PublishError::Upload { causes })
+        self.failures.lock().expect("no holder of the map panics").causes.extend(causes.clone());
+        let causes = causes.into_iter().map(|(address, cause)| format!("{address}: {cause}")).collect();
+        match manifests.len() {
+            0 => Err(PublishError::Upload { causes }),
+            count if count < self.min_copy_count => Err(PublishError::SingleCopy { causes }),
+            _ => Ok(manifests.remove(0)),
+        }
     }
 
     /// Writes the published file of `clip` to `output_path`, from the first origin that has it intact.
@@ -119,9 +153,9 @@ impl Publisher {
         }
     }
 
-    /// Returns the error of each origin whose last upload failed.
+    /// Returns the error of each origin that has missed an upload.
     pub fn list_failed_origins(&self) -> BTreeMap<Address, String> {
-        self.failures.lock().expect("no holder of the map panics").clone()
+        self.failures.lock().expect("no holder of the map panics").causes.clone()
     }
 
     async fn upload_to_origin(

@@ -208,7 +208,7 @@ impl Cluster {
     }
 
     pub fn create_publisher(&self) -> Publisher {
-        Publisher::new(&self.setup.config, &self.setup.issue_token(Scope::Editor)).unwrap()
+        Publisher::new(&self.setup.config, &self.setup.issue_token(Scope::Editor)).unwrap().allow_single_copy()
     }
 
     pub fn create_fill_client(&self) -> FillClient {

@@ -2,6 +2,7 @@
 
 mod access;
 mod cluster;
+mod copies;
 mod delivery;
 mod handover;
 mod health;

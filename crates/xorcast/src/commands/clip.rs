@@ -22,6 +22,9 @@ const MAX_COMMIT_ATTEMPTS: usize = 20;
 pub struct Arguments {
     #[command(flatten)]
     api: ApiArguments,
+    /// Commit files that only one of several origins has stored. Keep them until another origin has copied them.
+    #[arg(long, global = true)]
+    allow_single_copy: bool,
     #[command(subcommand)]
     action: Action,
 }
@@ -129,9 +132,10 @@ fn parse_weight_option(text: &str) -> anyhow::Result<f64> {
     Ok(validate_weight(weight).map(|()| weight)?)
 }
 
-pub fn run(Arguments { api, action }: Arguments) -> anyhow::Result<()> {
+pub fn run(Arguments { api, allow_single_copy, action }: Arguments) -> anyhow::Result<()> {
     let (config, token) = api.load_credentials()?;
-    block_on(run_action(&api, &Editor::new(&config, &token)?, action))?
+    let editor = Editor::new(&config, &token)?;
+    block_on(run_action(&api, &if allow_single_copy { editor.allow_single_copy() } else { editor }, action))?
 }
 
 async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyhow::Result<()> {
