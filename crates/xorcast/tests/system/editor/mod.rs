@@ -210,7 +210,9 @@ async fn killed_origin_gets_the_clip_that_was_published_in_its_absence() -> Resu
     let origin = editor.cluster.list_nodes(ProcessKind::Origin)[0];
     editor.cluster.kill_node(origin).await;
     editor.write_file("goal.mp4", "1")?;
-    editor.run_command(&["publish", "goal.mp4"]).await?;
+    editor.assert_failures(&[("publish goal.mp4", "only one origin stored the clip")]).await;
+    assert_eq!(editor.list_clips().await?, json!({}));
+    editor.run_command(&["publish", "goal.mp4", "--allow-single-copy"]).await?;
     editor.cluster.recover_node(origin).await?;
     let clip_directory = editor.cluster.get_data_directory(origin).join("clips");
     let wait_for_clip = async {
