@@ -4,6 +4,8 @@ State: fixed
 
 Found by three independent model testers (history, storage, record). Accepted requests stayed open while the lease holder could not be
 reached by phones, lacked the clip, had a full disk or failed every read, and while an origin that had lost the lease sent keepalives.
+An earlier tester's find has the same cause: after a partition had ended, origin 0 took the lease back before its phones had reconnected.
+It now yields to the origin to which they return; `lease_leaves_an_origin_that_no_phone_reaches_and_stays_away` covers a holder without phones.
 
 **Cause.** The lease went to the lowest index that answered other servers. Whether that origin served any phone never entered the decision.
 An origin without the lease redirected phones only when it voted for a lower index, which origin 0 never does.
