@@ -14,4 +14,4 @@ replica that had moved.
 Each origin sends every replica five more requests a second. With an origin down, the confirmation waits about 3 s.
 
 In `operations::restores`, `restore_gets_the_revocations_and_the_configuration_from_origins_that_have_moved` failed on 0.3.0, and
-`restore_on_a_replica_that_has_moved_forms_a_cluster_without_the_origins` timed out.
+`restore_on_a_replica_that_has_moved_forms_a_cluster_without_the_origins` waits for a message that 0.3.0 lacks.

@@ -11,8 +11,9 @@ use xorcast_admission::{ArrivalReport, Booking, CellLoad};
 use xorcast_api::{CatalogRecord, ClipUpdate, Forecast, Phase, Publication, Revocation, StaffToken};
 use xorcast_placement::Allocation;
 use xorcast_proto::{
-    CellId, ClipError, ContentId, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest, MediaType, PhoneId,
-    RefusalReason, Rendition, ReplicaIndex, RequestId, RequestStage, Role, Signed, Timestamp, format_unknown_clips,
+    CellId, ClipError, ContentId, EnrolmentOptions, Holding, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, Manifest,
+    MediaType, PhoneId, RefusalReason, Rendition, ReplicaIndex, RequestId, RequestStage, Role, Signed, Timestamp,
+    format_unknown_clips,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +51,7 @@ pub enum Command {
         phone: PhoneId,
         ticket_cell: CellId,
         quota_bytes: u64,
+        options: EnrolmentOptions,
     },
     RecordPlacement {
         phone: PhoneId,

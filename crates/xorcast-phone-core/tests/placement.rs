@@ -170,21 +170,25 @@ impl Model {
                 }
                 CoordinatorMessage::PlacementRecorded { sequence }
             }
-            PhoneMessage::RefreshAssignment { .. } if self.is_live => {
-                let mut assignment = self.build_assignment();
+            PhoneMessage::RefreshAssignment { options, .. } if self.is_live => {
+                let mut assignment = self.build_assignment(options.serial);
                 assignment.omit_old_entries();
                 CoordinatorMessage::Assignment(Box::new(assignment))
             }
-            _ => CoordinatorMessage::Assignment(Box::new(self.build_assignment())),
+            PhoneMessage::Enrol { options, .. } | PhoneMessage::RefreshAssignment { options, .. } => {
+                CoordinatorMessage::Assignment(Box::new(self.build_assignment(options.serial)))
+            }
+            _ => panic!("{request:?} is no placement request"),
         };
         self.responses.push((replica, response));
     }
 
-    fn build_assignment(&self) -> Assignment {
+    fn build_assignment(&self, enrolment_serial: u64) -> Assignment {
         let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
         Assignment {
             kept_lengths: Vec::new(),
             retired_contents: Vec::new(),
+            enrolment_serial,
             role: ROLE,
             first_live_content: self.is_live.then_some(ContentId(3)),
             revision: self.revision,
@@ -310,6 +314,39 @@ fn record_from_a_backup_is_replaced() {
         model.change_allocation(&[(1, 20), (3, 10)]);
         model.complete_fill();
     }
+}
+
+#[test]
+fn delayed_answer_for_an_earlier_quota_evicts_nothing() {
+    let mut model = Model::new(&[(1, 5)], 1.0);
+    model.placement.set_quota(model.now, count_cache_bytes(PIECE_BYTES, &[build_entry(ContentId(1), 5)]));
+    model.poll_phone();
+    model.deliver_request(0);
+    let delayed_response = model.responses[0].clone();
+    model.complete_fill();
+    model.assigned = build_lengths(&[(1, 20)]);
+    model.placement.set_quota(model.now, AMPLE_QUOTA_BYTES);
+    model.complete_fill();
+
+    model.responses.push(delayed_response);
+    model.complete_fill();
+    assert_eq!((&model.stored, model.downloaded_count), (&model.assigned, 20));
+}
+
+#[test]
+fn lower_revision_takes_effect_only_after_a_commit() {
+    let mut model = Model::new(&[(1, 20)], 1.0);
+    model.change_allocation(&[(1, 20), (2, 10)]);
+    model.complete_fill();
+    (model.assigned, model.revision) = (build_lengths(&[(1, 20)]), 1);
+    model.placement.request_assignment(model.now);
+    let mut has_requested_commit = false;
+    while model.run_step() {
+        let needs_commit = |(_, request): &(_, PhoneMessage)| matches!(request, PhoneMessage::Enrol { options, .. } | PhoneMessage::RefreshAssignment { options, .. } if options.needs_commit);
+        has_requested_commit |= model.requests.iter().any(needs_commit);
+        assert!(has_requested_commit || model.stored.len() == 2);
+    }
+    assert_eq!(model.stored, model.assigned);
 }
 
 #[test]

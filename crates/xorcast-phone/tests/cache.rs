@@ -161,6 +161,7 @@ fn pieces_of_another_role_or_cluster_conflict() {
         retired_contents: Vec::new(),
         fill_grant: None,
         first_live_content: None,
+        enrolment_serial: 0,
     };
     assert_eq!(cache.find_conflicts(&assignment), [ContentId(2)]);
     assert_eq!(cache.find_conflicts(&Assignment { role: Role(0), ..assignment }), [ContentId(1), ContentId(2)]);

@@ -37,7 +37,7 @@ pub fn fits_phone_size_limit(source_piece_counts: impl IntoIterator<Item = u32>)
 #[strum(serialize_all = "snake_case")]
 pub enum PhoneMessage {
     /// To any one replica, repeated at another until `Assignment` answers. Idempotent; also changes the quota.
-    Enrol { ticket_cell: CellId, quota_bytes: u64 },
+    Enrol { ticket_cell: CellId, quota_bytes: u64, options: EnrolmentOptions },
     /// To any one replica, repeated at another until `PlacementRecorded` answers. A phone has one report in flight.
     /// Each holding replaces the record of its clip version. `sequence` increases, across restarts too, and the
     /// replicated state rejects a report that is older than the phone's last.
@@ -88,7 +88,7 @@ pub enum PhoneMessage {
     /// follows it, it does not wait behind the connection's other messages or retransmissions.
     EndLease,
     /// Like `Enrol`, from a phone that has ended its fill. A live match's answer then has [`Assignment::kept_lengths`].
-    RefreshAssignment { ticket_cell: CellId, quota_bytes: u64 },
+    RefreshAssignment { ticket_cell: CellId, quota_bytes: u64, options: EnrolmentOptions },
     /// To a new planner, after the `Resume` messages: the sharer can send these pieces, which it has fetched under grants.
     FetchedPieces { content: ContentId, pieces: PieceSet },
 }
@@ -242,6 +242,19 @@ pub struct Assignment {
     pub fill_grant: Option<Signed<FillGrant>>,
     /// Present during a live match. This and all later versions were published after its start.
     pub first_live_content: Option<ContentId>,
+    /// The [`EnrolmentOptions::serial`] of the request that this answers.
+    pub enrolment_serial: u64,
+}
+
+/// What keeps an enrolment from costing the phone its cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnrolmentOptions {
+    /// Increases with each request, so that the phone can ignore the answer to an earlier one.
+    pub serial: u64,
+    /// The role of the pieces that the phone stores. The phone keeps it, also if a restore has lost its enrolment.
+    pub cached_role: Option<Role>,
+    /// The phone cannot recognize an outdated assignment, so the replica answers only after a commit.
+    pub needs_commit: bool,
 }
 
 impl Assignment {

@@ -33,7 +33,10 @@ fn add_signature<T>(payload: T) -> Signed<T> {
 
 #[test]
 fn phone_messages_match_their_vectors() {
-    assert_encoding(PhoneMessage::Enrol { ticket_cell: CELL, quota_bytes: 300 }, "00 03 ac02");
+    assert_encoding(
+        PhoneMessage::Enrol { ticket_cell: CELL, quota_bytes: 300, options: Default::default() },
+        "00 03 ac02 000000",
+    );
     let holdings = vec![Holding { content: CONTENT, prefix_length: 8, retracted: vec![7] }];
     assert_encoding(PhoneMessage::ReportPlacement { sequence: 2, is_full: true, holdings }, "01 02 01 01 05 08 0107");
     assert_encoding(

@@ -135,6 +135,7 @@ impl<'a> Venue<'a> {
                 phone: phone.id,
                 ticket_cell: phone.ticket_cell,
                 quota_bytes: phone.storage_bytes,
+                options: Default::default(),
             })?;
         }
         for start in (0..phones.len()).step_by(FILL_BATCH_PHONES) {

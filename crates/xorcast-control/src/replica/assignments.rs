@@ -5,7 +5,9 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{Assignment, CellId, CoordinatorMessage, FillGrant, ListingRevision, PhoneId, Role, Timestamp};
+use xorcast_proto::{
+    Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, Role, Timestamp,
+};
 
 use crate::{ControlConfig, Output, Phase, SessionId, VenueState};
 
@@ -18,6 +20,20 @@ const OVERLOAD_SLOWDOWN: usize = 5;
 const MAX_SHORT_ASSIGNMENTS: usize = 2048;
 const FILL_GRANT_LIFETIME: Duration = Duration::from_secs(3600);
 
+/// The fields of `Enrol` and of `RefreshAssignment`.
+#[derive(Clone, Copy)]
+pub(super) struct Enrolment {
+    pub(super) ticket_cell: CellId,
+    pub(super) quota_bytes: u64,
+    pub(super) options: EnrolmentOptions,
+}
+
+impl Enrolment {
+    pub(super) fn is_recorded(self, state: &VenueState, phone: PhoneId) -> bool {
+        state.is_enrolled(phone, self.ticket_cell, self.quota_bytes, self.options.cached_role)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct AssignmentService {
     pub(super) sessions: FxHashMap<PhoneId, SessionId>,
@@ -25,7 +41,7 @@ pub(super) struct AssignmentService {
     /// In descending order. All replicas notify in the same order, so their number does not multiply the rate.
     unnotified_phones: Vec<PhoneId>,
     /// Committed enrolments that the local state has not applied yet.
-    unapplied_enrolments: BTreeMap<PhoneId, (CellId, u64)>,
+    unapplied_enrolments: BTreeMap<PhoneId, Enrolment>,
     /// The answers to `RefreshAssignment` by role and quota. Every cell has the same roles.
     short_assignments: FxHashMap<(Role, u64), Assignment>,
     /// The revisions of the allocation and of the listing from which they were built.
@@ -52,8 +68,8 @@ impl AssignmentService {
         }
     }
 
-    pub(super) fn defer_enrolment(&mut self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) {
-        self.unapplied_enrolments.insert(phone, (ticket_cell, quota_bytes));
+    pub(super) fn defer_enrolment(&mut self, phone: PhoneId, enrolment: Enrolment) {
+        self.unapplied_enrolments.insert(phone, enrolment);
     }
 
     pub(super) fn handle_tick(
@@ -63,23 +79,23 @@ impl AssignmentService {
         state: &VenueState,
         outputs: &mut Vec<Output>,
     ) {
-        self.unapplied_enrolments.retain(|&phone, &mut (ticket_cell, quota_bytes)| {
-            let answer = answer_enrolment(now, config, state, phone, ticket_cell, quota_bytes);
+        self.unapplied_enrolments.retain(|&phone, &mut enrolment| {
+            let answer = answer_enrolment(now, config, state, phone, enrolment);
             answer.map(|answer| outputs.push(answer)).is_none()
         });
     }
 
-    /// The caller has checked that `phone` is enrolled with `quota_bytes`.
+    /// The caller has checked that `state` has this enrolment.
     pub(super) fn answer_refresh(
         &mut self,
         now: Timestamp,
         config: &ControlConfig,
         state: &VenueState,
         phone: PhoneId,
-        quota_bytes: u64,
+        Enrolment { quota_bytes, options, .. }: Enrolment,
     ) -> Option<Output> {
         if state.get_phase() != Phase::Live {
-            return Some(build_answer(now, config, state, phone, state.get_assignment(phone)?));
+            return Some(build_answer(now, config, state, phone, options, state.get_assignment(phone)?));
         }
         let revisions = Some((state.get_allocation_revision(), state.get_listing_revision()));
         if std::mem::replace(&mut self.short_assignment_revisions, revisions) != revisions
@@ -96,7 +112,7 @@ impl AssignmentService {
                 entry.insert(assignment)
             }
         };
-        Some(build_answer(now, config, state, phone, Assignment { report_sequence, ..assignment.clone() }))
+        Some(build_answer(now, config, state, phone, options, Assignment { report_sequence, ..assignment.clone() }))
     }
 
     pub(super) fn notify_phones(&mut self, state: &VenueState, is_overloaded: bool, outputs: &mut Vec<Output>) {
@@ -123,11 +139,10 @@ pub(super) fn answer_enrolment(
     config: &ControlConfig,
     state: &VenueState,
     phone: PhoneId,
-    ticket_cell: CellId,
-    quota_bytes: u64,
+    enrolment: Enrolment,
 ) -> Option<Output> {
-    let assignment = state.is_enrolled(phone, ticket_cell, quota_bytes).then(|| state.get_assignment(phone))??;
-    Some(build_answer(now, config, state, phone, assignment))
+    let assignment = enrolment.is_recorded(state, phone).then(|| state.get_assignment(phone))??;
+    Some(build_answer(now, config, state, phone, enrolment.options, assignment))
 }
 
 fn build_answer(
@@ -135,8 +150,10 @@ fn build_answer(
     config: &ControlConfig,
     state: &VenueState,
     phone: PhoneId,
+    options: EnrolmentOptions,
     mut assignment: Assignment,
 ) -> Output {
+    assignment.enrolment_serial = options.serial;
     if state.get_phase() == Phase::Live {
         // The factor covers hashes, headers and downloads that are interrupted and repeated.
         let byte_count =

@@ -11,7 +11,7 @@ mod reports;
 
 use std::sync::Arc;
 
-use assignments::{AssignmentService, answer_enrolment};
+use assignments::{AssignmentService, Enrolment, answer_enrolment};
 use detector::FailureDetector;
 use leader::LeaderDuties;
 use origin_monitor::OriginMonitor;
@@ -144,18 +144,17 @@ impl Replica {
     ) {
         let command = match message {
             // An outdated assignment would make the phone evict pieces.
-            PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes }
-                if self.detector.is_available && state.is_enrolled(phone, ticket_cell, quota_bytes) =>
-            {
-                return outputs.extend(self.assignments.answer_refresh(now, &self.config, state, phone, quota_bytes));
-            }
-            PhoneMessage::Enrol { ticket_cell, quota_bytes }
-            | PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes }
+            PhoneMessage::Enrol { ticket_cell, quota_bytes, options }
+            | PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes, options }
                 if self.detector.is_available =>
             {
-                match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {
-                    Some(answer) => return outputs.push(answer),
-                    None => Command::Enrol { phone, ticket_cell, quota_bytes },
+                let enrolment = Enrolment { ticket_cell, quota_bytes, options };
+                if options.needs_commit || !enrolment.is_recorded(state, phone) {
+                    Command::Enrol { phone, ticket_cell, quota_bytes, options }
+                } else if matches!(message, PhoneMessage::RefreshAssignment { .. }) {
+                    return outputs.extend(self.assignments.answer_refresh(now, &self.config, state, phone, enrolment));
+                } else {
+                    return outputs.extend(answer_enrolment(now, &self.config, state, phone, enrolment));
                 }
             }
             PhoneMessage::ReportPlacement { sequence, is_full, holdings } => {
@@ -180,10 +179,11 @@ impl Replica {
     ) {
         self.reports.handle_commit(serial, outputs);
         match self.proposals.complete_proposal(now, serial, outputs) {
-            Some((phone, Command::Enrol { ticket_cell, quota_bytes, .. })) => {
-                match answer_enrolment(now, &self.config, state, phone, ticket_cell, quota_bytes) {
+            Some((phone, Command::Enrol { ticket_cell, quota_bytes, options, .. })) => {
+                let enrolment = Enrolment { ticket_cell, quota_bytes, options };
+                match answer_enrolment(now, &self.config, state, phone, enrolment) {
                     Some(answer) => outputs.push(answer),
-                    None => self.assignments.defer_enrolment(phone, ticket_cell, quota_bytes),
+                    None => self.assignments.defer_enrolment(phone, enrolment),
                 }
             }
             Some((phone, Command::RecordPlacement { sequence, .. })) => {

@@ -165,14 +165,17 @@ impl VenueState {
             }
             Command::RecordToken { ref token, signer } => self.record_token(token, signer)?,
             Command::SetAllocation(ref update) => self.set_allocation(update)?,
-            Command::Enrol { phone, ticket_cell, quota_bytes } => {
-                return Ok(Response::Enrolled(self.phones.enrol_phone(phone, ticket_cell, quota_bytes)));
+            Command::Enrol { phone, ticket_cell, quota_bytes, options } => {
+                let previous_role = self.get_enrolment(phone).map(|(role, _)| role);
+                let role = self.phones.enrol_phone(phone, ticket_cell, quota_bytes, options.cached_role);
+                if previous_role.is_some_and(|previous_role| previous_role != role) {
+                    self.record_changed_phone(phone);
+                }
+                return Ok(Response::Enrolled(role));
             }
             Command::RecordPlacement { phone, sequence, is_full, ref holdings } => {
                 self.phones.record_placement(&self.catalog, phone, sequence, is_full, holdings)?;
-                self.placement_revision += 1;
-                self.changed_phones.truncate(CHANGED_PHONES_CAPACITY - 1);
-                self.changed_phones.push_front(phone);
+                self.record_changed_phone(phone);
             }
             Command::Admit { request, ref clip_id, content, deadline, booking } => {
                 return Ok(self.admit_request(request, clip_id, content, deadline, booking));
@@ -252,6 +255,12 @@ impl VenueState {
         self.catalog.take_down_clips(&listed_ids)?;
         clip_ids.iter().for_each(|clip_id| self.restoration.record_decision(clip_id));
         Ok(())
+    }
+
+    fn record_changed_phone(&mut self, phone: PhoneId) {
+        self.placement_revision += 1;
+        self.changed_phones.truncate(CHANGED_PHONES_CAPACITY - 1);
+        self.changed_phones.push_front(phone);
     }
 
     fn limit_retired_versions(&mut self) {

@@ -15,11 +15,18 @@ use crate::CommandError;
 
 /// Limit on the retracted pieces in all records of one phone. A holding that would exceed it is recorded as empty.
 const MAX_RETRACTED_PIECES_PER_PHONE: usize = 1 << 16;
+/// Limit on the role that a phone can claim, and so on the length of [`PhoneTable::role_counts`].
+const MAX_CLAIMED_ROLE: u32 = 1 << 16;
+
+/// Returns `cached_role` unless it is out of range.
+pub(super) fn check_claimed_role(cached_role: Option<Role>) -> Option<Role> {
+    cached_role.filter(|role| role.0 <= MAX_CLAIMED_ROLE)
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PhoneEntry {
     pub(super) ticket_cell: CellId,
-    /// It never changes, not even with the ticket, because it determines which pieces the records refer to.
+    /// It determines which pieces the records refer to, so it does not change with the ticket.
     pub(super) role: Role,
     pub(super) quota_bytes: u64,
     pub(super) report_sequence: u64,
@@ -72,18 +79,33 @@ pub(super) struct PhoneTable {
 }
 
 impl PhoneTable {
-    /// A new phone gets the lowest role that no phone of `ticket_cell` has.
-    pub(super) fn enrol_phone(&mut self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) -> Role {
+    /// A phone gets `cached_role`, or else keeps its role. Otherwise it gets the lowest that no phone of `ticket_cell` has.
+    pub(super) fn enrol_phone(
+        &mut self,
+        phone: PhoneId,
+        ticket_cell: CellId,
+        quota_bytes: u64,
+        cached_role: Option<Role>,
+    ) -> Role {
         let previous = self.entries.get(&phone);
         if let Some(entry) = previous {
             self.role_counts.entry(entry.ticket_cell).and_modify(|counts| counts[entry.role.0 as usize] -= 1);
         }
         let counts = self.role_counts.entry(ticket_cell).or_default();
         let find_free_role = || counts.iter().position(|&count| count == 0).unwrap_or(counts.len());
-        let role = previous.map_or_else(find_free_role, |entry| entry.role.0 as usize);
+        let role = check_claimed_role(cached_role).or(previous.map(|entry| entry.role));
+        let role = role.map_or_else(find_free_role, |role| role.0 as usize);
         counts.resize(counts.len().max(role + 1), 0);
         counts[role] += 1;
         let entry = self.entries.entry(phone).or_default();
+        if entry.role != Role(role as u32) {
+            // The records are of the other role's pieces. The lower sequence makes the phone report all of its own.
+            entry.set_records(
+                &mut self.holder_counts,
+                (0..entry.prefix_lengths.len() as Slot / 2).map(create_empty_record),
+            );
+            entry.report_sequence = 0;
+        }
         (entry.ticket_cell, entry.role, entry.quota_bytes) = (ticket_cell, Role(role as u32), quota_bytes);
         entry.role
     }

@@ -8,6 +8,7 @@ use xorcast_placement::{ClipAllocation, is_live_fill_finished};
 use xorcast_proto::{Assignment, AssignmentEntry, CellId, ContentId, Holding, PhoneId, Role};
 
 use super::VenueState;
+use super::phones::check_claimed_role;
 use crate::{ClipVersion, Phase};
 
 impl VenueState {
@@ -104,6 +105,7 @@ impl VenueState {
             retired_contents: self.list_retired_contents(),
             fill_grant: None,
             first_live_content: (self.phase == Phase::Live).then_some(self.first_live_content),
+            enrolment_serial: 0,
         })
     }
 
@@ -125,9 +127,18 @@ impl VenueState {
         starts.zip(&used_contents).map(|(start, &end)| start..end).filter(|gap| !gap.is_empty()).collect()
     }
 
-    pub(crate) fn is_enrolled(&self, phone: PhoneId, ticket_cell: CellId, quota_bytes: u64) -> bool {
+    pub(crate) fn is_enrolled(
+        &self,
+        phone: PhoneId,
+        ticket_cell: CellId,
+        quota_bytes: u64,
+        cached_role: Option<Role>,
+    ) -> bool {
         let entry = self.phones.entries.get(&phone);
-        entry.is_some_and(|entry| (entry.ticket_cell, entry.quota_bytes) == (ticket_cell, quota_bytes))
+        entry.is_some_and(|entry| {
+            (entry.ticket_cell, entry.quota_bytes) == (ticket_cell, quota_bytes)
+                && check_claimed_role(cached_role).is_none_or(|role| role == entry.role)
+        })
     }
 
     /// Counts the pieces of `assignment` that the records of `phone` lack.

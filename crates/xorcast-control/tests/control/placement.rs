@@ -53,7 +53,11 @@ fn lagging_replica_answers_an_enrolment_once_it_has_applied_it() {
     cluster.state.apply(&Command::SetPhase(Phase::Live));
     cluster.nodes[1].lagging_state = Some(cluster.state.clone());
     cluster.phones[0].inbox.clear();
-    cluster.send_message(0, 1, PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 40_000_000 });
+    cluster.send_message(
+        0,
+        1,
+        PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 40_000_000, options: Default::default() },
+    );
     cluster.advance_ms(200);
     assert_eq!(cluster.phones[0].inbox, []);
     cluster.nodes[1].lagging_state = None;
@@ -63,10 +67,29 @@ fn lagging_replica_answers_an_enrolment_once_it_has_applied_it() {
 }
 
 #[test]
+fn claimed_role_replaces_another_and_its_records_unless_it_is_out_of_range() {
+    let mut state = Cluster::start().state;
+    let mut enrol_phone = |phone, role| {
+        let options = xorcast_proto::EnrolmentOptions { cached_role: Some(Role(role)), ..Default::default() };
+        state.apply(&Command::Enrol { phone: PhoneId(phone), ticket_cell: CellId(30), quota_bytes: 1, options })
+    };
+    let responses = [(9000, 7), (9001, 7), (9002, u32::MAX), (0, 500)].map(|(phone, role)| enrol_phone(phone, role));
+    assert_eq!(responses, [7, 7, 0, 500].map(|role| Response::Enrolled(Role(role))));
+    assert_eq!(list_holdings(&state, 0), []);
+    assert_ne!(list_holdings(&Cluster::start().state, 0), []);
+}
+
+#[test]
 fn phone_keeps_its_role_in_another_cell_and_frees_it_in_the_first() {
     let mut state = VenueState::default();
-    let mut enrol_phone =
-        |phone, cell| state.apply(&Command::Enrol { phone: PhoneId(phone), ticket_cell: CellId(cell), quota_bytes: 1 });
+    let mut enrol_phone = |phone, cell| {
+        state.apply(&Command::Enrol {
+            phone: PhoneId(phone),
+            ticket_cell: CellId(cell),
+            quota_bytes: 1,
+            options: Default::default(),
+        })
+    };
     let responses =
         [(10, 0), (11, 0), (11, 0), (11, 1), (12, 0), (13, 1), (14, 1)].map(|(phone, cell)| enrol_phone(phone, cell));
     assert_eq!(responses, [0, 1, 1, 1, 1, 0, 2].map(|role| Response::Enrolled(Role(role))));
@@ -204,7 +227,11 @@ fn short_assignment_has_the_same_lengths_and_each_phones_own_sequence() {
     for phone in [0, crate::cluster::PHONES_PER_CELL] {
         let (ticket_cell, quota_bytes) = (cluster.phones[phone].cell, cluster.parameters.typical_quota_bytes);
         cluster.advance_ms(100);
-        cluster.send_message(phone, 1, PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes });
+        cluster.send_message(
+            phone,
+            1,
+            PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes, options: Default::default() },
+        );
         cluster.advance_ms(100);
         let Some(CoordinatorMessage::Assignment(short)) = cluster.phones[phone].inbox.pop() else {
             panic!("no answer")

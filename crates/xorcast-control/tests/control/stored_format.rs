@@ -78,7 +78,7 @@ fn list_commands() -> Vec<Command> {
         Command::Publish(vec![create_publication("a", 0, Some(2.0)), create_publication("b", 1, None)]),
         Command::SetForecast(vec![Forecast { clip_id: "a".into(), forecast_weight: 3.0 }]),
         Command::ImportSeats(vec![("A-1".into(), CellId(2))]),
-        Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000 },
+        Command::Enrol { phone, ticket_cell: CellId(2), quota_bytes: 1_000_000, options: Default::default() },
         Command::RecordPlacement { phone, sequence: 4, is_full: true, holdings },
         Command::WhileIdle { command: Box::new(Command::SetPhase(Phase::Live)), pauses_admission: false },
         Command::SetPeering(false),

@@ -36,7 +36,12 @@ pub fn create_filled_state(parameters: &VenueParameters, clip_count: u32) -> Ven
     assert_eq!(state.apply(&state.compute_allocation(parameters)), Response::Done);
     for index in 0..parameters.cell_count * parameters.phones_per_cell {
         let (phone, ticket_cell) = (PhoneId(index.into()), CellId(index / parameters.phones_per_cell));
-        state.apply(&Command::Enrol { phone, ticket_cell, quota_bytes: parameters.typical_quota_bytes });
+        state.apply(&Command::Enrol {
+            phone,
+            ticket_cell,
+            quota_bytes: parameters.typical_quota_bytes,
+            options: Default::default(),
+        });
         assert_eq!(state.apply(&create_full_report(&state, phone)), Response::Done);
     }
     state

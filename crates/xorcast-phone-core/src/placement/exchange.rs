@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use xorcast_proto::{PhoneMessage, ReplicaIndex, Timestamp};
+use xorcast_proto::{EnrolmentOptions, PhoneMessage, ReplicaIndex, Timestamp};
 
 use super::PlacementOutput;
 
@@ -45,21 +45,33 @@ impl Exchange {
     }
 
     pub fn is_enrolling(&self) -> bool {
-        matches!(self.request, Some(PhoneMessage::Enrol { .. } | PhoneMessage::RefreshAssignment { .. }))
+        self.get_enrolment().is_some()
+    }
+
+    pub fn get_enrolment(&self) -> Option<EnrolmentOptions> {
+        match self.request {
+            Some(PhoneMessage::Enrol { options, .. } | PhoneMessage::RefreshAssignment { options, .. }) => {
+                Some(options)
+            }
+            _ => None,
+        }
     }
 
     pub fn start_request(&mut self, request: PhoneMessage) {
         (self.request, self.attempt, self.retry_timeout) = (Some(request), None, MIN_RETRY_TIMEOUT);
     }
 
-    /// Returns whether an enrolment has had three attempts.
-    pub fn is_enrolment_overdue(&self) -> bool {
-        self.is_enrolling() && self.retry_timeout == MAX_RETRY_TIMEOUT
-    }
-
-    pub fn finish_enrolment(&mut self) {
-        if self.is_enrolling() {
-            self.request = None;
+    /// Makes the later attempts of an enrolment ask for a commit under `serial`, if it has had three without one.
+    /// Returns whether it has done so.
+    pub fn escalate_enrolment(&mut self, serial: u64) -> bool {
+        match &mut self.request {
+            Some(PhoneMessage::Enrol { options, .. } | PhoneMessage::RefreshAssignment { options, .. })
+                if !options.needs_commit && self.retry_timeout == MAX_RETRY_TIMEOUT =>
+            {
+                (options.serial, options.needs_commit, self.attempt) = (serial, true, None);
+                true
+            }
+            _ => false,
         }
     }
 

@@ -16,8 +16,8 @@ mod radio;
 use std::time::Duration;
 
 use xorcast_proto::{
-    Assignment, CellId, ContentId, CoordinatorMessage, Geometry, Holding, PhoneMessage, PieceIndex, ReplicaIndex, Role,
-    Timestamp,
+    Assignment, CellId, ContentId, CoordinatorMessage, EnrolmentOptions, Geometry, Holding, PhoneMessage, PieceIndex,
+    ReplicaIndex, Role, Timestamp,
 };
 use xorcast_radio_core::RadioCommand;
 
@@ -94,7 +94,13 @@ pub struct Placement {
     plan: FillPlan,
     /// `None` until the first assignment.
     role: Option<Role>,
+    /// The role of the last assignment, or else of the pieces that were stored at the start.
+    cached_role: Option<Role>,
     revision: u64,
+    /// That of the latest enrolment.
+    enrolment_serial: u64,
+    /// The quota of the latest enrolment, and the serial of the first one that had it.
+    enrolled_quota: Option<(u64, u64)>,
     report_sequence: u64,
     /// The sequence of the last acknowledged report.
     recorded_sequence: u64,
@@ -142,6 +148,9 @@ impl Placement {
             exchange: Exchange::default(),
             plan: FillPlan::default(),
             role: None,
+            cached_role: None,
+            enrolment_serial: 0,
+            enrolled_quota: None,
             revision: 0,
             report_sequence: 0,
             recorded_sequence: 0,
@@ -170,6 +179,11 @@ impl Placement {
             message,
             Assignment(_) | Fill(_) | AllocationChanged { .. } | PlacementRecorded { .. } | PlacementRejected { .. }
         )
+    }
+
+    /// States the role of the stored pieces, before the first poll.
+    pub fn set_cached_role(&mut self, role: Option<Role>) {
+        self.cached_role = role;
     }
 
     /// No replica is connected at first.
@@ -212,13 +226,7 @@ impl Placement {
 
     pub fn handle_message(&mut self, now: Timestamp, replica: ReplicaIndex, message: CoordinatorMessage) {
         match message {
-            // A lower revision comes from a lagging replica, or from all replicas after a restore from a backup.
-            CoordinatorMessage::Assignment(assignment)
-                if assignment.revision >= self.revision || self.exchange.is_enrolment_overdue() =>
-            {
-                self.exchange.finish_enrolment();
-                self.next_assignment = Some(assignment);
-            }
+            CoordinatorMessage::Assignment(assignment) => self.handle_assignment(now, assignment),
             CoordinatorMessage::AllocationChanged { revision } if revision > self.revision => {
                 self.exchange.prefer_replica(replica);
                 self.plan.announced_revision = self.plan.announced_revision.max(revision);
@@ -349,6 +357,24 @@ impl Placement {
         outputs.extend(self.exchange.poll_send(now, &mut self.random));
     }
 
+    /// An assignment for an earlier quota, or from a lagging replica, would evict pieces that the phone must keep.
+    fn handle_assignment(&mut self, now: Timestamp, assignment: Box<Assignment>) {
+        match self.exchange.get_enrolment() {
+            Some(options) if options.serial != assignment.enrolment_serial => {}
+            Some(options) if options.needs_commit || assignment.revision >= self.revision => {
+                self.exchange.take_request();
+                self.next_assignment = Some(assignment);
+            }
+            // A lower revision comes from a lagging replica, or from all replicas after they have lost writes.
+            Some(_) => self.enrolment_serial += u64::from(self.exchange.escalate_enrolment(self.enrolment_serial + 1)),
+            // A delayed enrolment has replaced the quota in the replicated state.
+            None if self.enrolled_quota.is_some_and(|(_, serial)| assignment.enrolment_serial < serial) => {
+                self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
+            }
+            None => {}
+        }
+    }
+
     fn reserve_space(&mut self, piece_count: u32, entry_count: usize) {
         self.plan.reserve_space(&self.config, piece_count, entry_count, &mut self.inventory, &mut self.evictions);
     }
@@ -368,7 +394,7 @@ impl Placement {
         }
         self.is_full_report_due |=
             self.role != Some(assignment.role) || assignment.report_sequence < self.recorded_sequence;
-        self.role = Some(assignment.role);
+        (self.role, self.cached_role) = (Some(assignment.role), Some(assignment.role));
         self.revision = assignment.revision;
         // The previous run of this phone can still have its next report in flight.
         self.report_sequence = self.report_sequence.max(assignment.report_sequence.saturating_add(1));
@@ -397,9 +423,16 @@ impl Placement {
         }
         self.enrol_at.take_if(|time| *time <= now)?;
         let PlacementConfig { ticket_cell, quota_bytes, .. } = self.config;
+        // The clock separates the serials of two runs.
+        self.enrolment_serial = (self.enrolment_serial + 1).max(now.0);
+        self.enrolled_quota.take_if(|(enrolled_bytes, _)| *enrolled_bytes != quota_bytes);
+        self.enrolled_quota.get_or_insert((quota_bytes, self.enrolment_serial));
+        // The revision of the stored pieces' assignment is unknown until the first answer.
+        let needs_commit = self.role.is_none() && self.cached_role.is_some();
+        let options = EnrolmentOptions { serial: self.enrolment_serial, cached_role: self.cached_role, needs_commit };
         Some(match self.role.is_some() && self.plan.has_ended_fill() {
-            true => PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes },
-            false => PhoneMessage::Enrol { ticket_cell, quota_bytes },
+            true => PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes, options },
+            false => PhoneMessage::Enrol { ticket_cell, quota_bytes, options },
         })
     }
 }

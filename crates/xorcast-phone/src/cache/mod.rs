@@ -78,6 +78,12 @@ impl PieceCache {
         self.index.read().clips.values().map(index::StoredClip::to_holding).collect()
     }
 
+    /// Returns the role of the stored pieces, if there are any.
+    pub fn get_role(&self) -> Option<Role> {
+        let index = self.index.read();
+        (!index.clips.is_empty()).then_some(index.role)
+    }
+
     pub fn get_prefix_length(&self, content: ContentId) -> u32 {
         self.index.read().clips.get(&content).map_or(0, |clip| clip.slots.len() as u32)
     }

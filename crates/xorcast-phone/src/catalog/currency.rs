@@ -52,7 +52,7 @@ impl Catalog {
     }
 
     /// Repeats the query until a replica answers. While none is connected, it waits for a connection.
-    async fn query_committed_revision(&self) -> ListingRevision {
+    pub(super) async fn query_committed_revision(&self) -> ListingRevision {
         let ((query_id, answer), mut replicas) = (self.0.currency.register_query(), self.0.replicas.subscribe());
         let mut selector = replicas.borrow().get_selector();
         let send_queries = async {

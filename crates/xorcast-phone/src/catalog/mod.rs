@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures_util::stream::{self, Stream};
 use tokio::sync::watch;
 use xorcast_coding::Listing;
-use xorcast_proto::{ListedClip, ListedFile, ListingSummary, PieceMap, Rendition};
+use xorcast_proto::{ListedClip, ListedFile, ListingRevision, ListingSummary, PieceMap, Rendition};
 
 use self::currency::Currency;
 pub use self::events::{CatalogEvent, CatalogEvents};
@@ -51,6 +51,8 @@ struct State {
     listing: Listing,
     /// The newest summary that `listing` has matched since the start.
     summary: Option<ListingSummary>,
+    /// A revision that a majority has confirmed since the start. No earlier listing replaces `listing`.
+    committed_revision: Option<ListingRevision>,
     is_fill_allowed: bool,
     is_stopped: bool,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_net::MessageSender;
-use xorcast_proto::{CatalogMessage, CatalogRequest, ListingDigest, ListingSummary, ReplicaIndex};
+use xorcast_proto::{CatalogMessage, CatalogRequest, ListingDigest, ListingRevision, ListingSummary, ReplicaIndex};
 
 use super::replicas::Replicas;
 use super::{Catalog, State};
@@ -47,13 +47,19 @@ impl Catalog {
             CatalogMessage::Poster { hash, data } => return self.0.poster_requests.complete_requests(hash, data),
             CatalogMessage::Summary(summary) => summary,
             CatalogMessage::CommittedSummary { query_id, summary } => {
+                // An answer that comes after the timeout of its query also bounds the revision.
+                self.0.state.send_if_modified(|state| state.raise_committed_revision(summary.revision));
                 self.0.currency.complete_query(query_id, summary.revision);
                 summary
             }
             CatalogMessage::Buckets { summary, buckets } => {
                 self.0.state.send_if_modified(|state| {
-                    let is_applicable = !buckets.is_empty() && !state.is_newer_than(summary);
-                    is_applicable.then(|| state.listing.replace_buckets(buckets)).is_some()
+                    let is_applicable = !buckets.is_empty() && state.is_replaceable_by(summary);
+                    if is_applicable {
+                        state.raise_committed_revision(summary.revision);
+                        state.listing.replace_buckets(buckets);
+                    }
+                    is_applicable
                 });
                 summary
             }
@@ -71,10 +77,12 @@ impl Catalog {
         loop {
             let newest = replicas.borrow_and_update().find_newest_summary();
             let current = state.borrow().clone();
-            if !newest.is_some_and(|newest| {
-                !current.is_newer_than(newest) && current.listing.compute_digest() != newest.digest
-            }) {
+            let Some(newest) = newest.filter(|newest| current.listing.compute_digest() != newest.digest) else {
                 _ = replicas.changed().await;
+                continue;
+            };
+            if !current.is_replaceable_by(newest) {
+                self.confirm_revision(current.get_min_revision()).await;
                 continue;
             }
             let digests = current.listing.get_bucket_digests();
@@ -85,6 +93,18 @@ impl Catalog {
             if tokio::time::timeout(RESPONSE_TIMEOUT, state.wait_for(is_answered)).await.is_err() {
                 self.0.replicas.send_modify(|replicas| replicas.select_next_replica(selector));
             }
+        }
+    }
+
+    /// Learns from a majority whether a different listing is older or newer: the stored listing has no revision, and
+    /// one below `known_revision` is current only if the cluster has lost writes.
+    async fn confirm_revision(&self, known_revision: Option<ListingRevision>) {
+        match tokio::time::timeout(RESPONSE_TIMEOUT, self.query_committed_revision()).await {
+            Ok(revision) => self.0.state.send_modify(|state| {
+                state.summary.take_if(|_| Some(revision) < known_revision);
+                state.committed_revision = Some(revision);
+            }),
+            Err(_) => tokio::time::sleep(RESPONSE_TIMEOUT).await,
         }
     }
 
@@ -128,7 +148,22 @@ impl Catalog {
 }
 
 impl State {
+    /// Returns whether `committed_revision` has changed.
+    fn raise_committed_revision(&mut self, revision: ListingRevision) -> bool {
+        let is_raised = self.committed_revision < Some(revision);
+        self.committed_revision = self.committed_revision.max(Some(revision));
+        is_raised
+    }
+
     fn is_newer_than(&self, summary: ListingSummary) -> bool {
-        self.summary.is_some_and(|own| own.revision > summary.revision)
+        self.get_min_revision() > Some(summary.revision)
+    }
+
+    fn is_replaceable_by(&self, summary: ListingSummary) -> bool {
+        self.get_min_revision().is_some_and(|revision| revision <= summary.revision)
+    }
+
+    fn get_min_revision(&self) -> Option<ListingRevision> {
+        self.summary.map(|own| own.revision).max(self.committed_revision)
     }
 }

@@ -44,12 +44,13 @@ impl PlacementState {
             fill_fraction: options.fill_fraction,
             random_state: u64::from_le_bytes(generate_random_bytes()),
         };
-        let holdings = storage.cache.list_holdings();
+        let (holdings, cached_role) = (storage.cache.list_holdings(), storage.cache.get_role());
         // A crash has interrupted an eviction.
         let is_evicting =
             storage.cache.has_unused_slots() && cache_operations.send(CacheOperation::Evict(Vec::new())).is_ok();
         let mut machine =
             Placement::new(config, holdings, Box::new(move |byte_count| storage.create_buffer(byte_count)));
+        machine.set_cached_role(cached_role);
         machine.set_fill_allowed(false);
         Self {
             machine,

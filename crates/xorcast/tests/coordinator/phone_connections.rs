@@ -54,7 +54,10 @@ async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
     let mut phone = connect_phone(PHONE).await?;
     wait_until_closed(replaced_phone).await?;
 
-    phone.writer.send(&PhoneMessage::Enrol { ticket_cell: CellId(3), quota_bytes: 0 }).await?;
+    phone
+        .writer
+        .send(&PhoneMessage::Enrol { ticket_cell: CellId(3), quota_bytes: 0, options: Default::default() })
+        .await?;
     wait_until_closed(phone).await?;
 
     for malformed_message in [vec![0xff_u8; 100], vec![0; 2 << 20]] {
@@ -66,7 +69,8 @@ async fn faulty_phone_is_disconnected_and_others_are_served() -> Result<()> {
     // This phone never reads the large assignments that it requests.
     publish_catalog(&cluster, 600).await?;
     let mut phone = connect_phone(PHONE).await?;
-    let enrolment = PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 30_000_000 };
+    let enrolment =
+        PhoneMessage::Enrol { ticket_cell: CellId(0), quota_bytes: 30_000_000, options: Default::default() };
     timeout(TIMEOUT, async { while phone.writer.send(&enrolment).await.is_ok() {} }).await?;
 
     assert!(!other_phone.request_assignment(CellId(0)).await?.entries.is_empty());

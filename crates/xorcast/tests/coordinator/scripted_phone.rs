@@ -68,7 +68,9 @@ impl ScriptedPhone {
     }
 
     pub async fn request_assignment(&mut self, ticket_cell: CellId) -> Result<Assignment> {
-        self.writer.send(&PhoneMessage::Enrol { ticket_cell, quota_bytes: self.quota_bytes }).await?;
+        self.writer
+            .send(&PhoneMessage::Enrol { ticket_cell, quota_bytes: self.quota_bytes, options: Default::default() })
+            .await?;
         loop {
             if let CoordinatorMessage::Assignment(assignment) = self.receive_message().await? {
                 return Ok(*assignment);

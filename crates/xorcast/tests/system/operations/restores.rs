@@ -47,6 +47,37 @@ async fn repeated_restore_reuses_no_identifier_and_phones_follow_the_catalog() {
     .await;
 }
 
+/// Only the phone with the highest role returns, so the lowest free role is another.
+#[tokio::test]
+async fn phone_that_enrolled_after_the_backup_keeps_and_reports_its_pieces() {
+    run_restore_script(
+        r#"
+        publish_clip goal
+        wait_until "call_api ${replica_urls[0]}/v1/placement | grep 'is_allocation_current.:true'"
+        xorcast backup venue.backup
+        read_record() { wait_until "call_api ${replica_urls[0]}/v1/phones/$1 > record.json && grep prefix_length record.json"; }
+        for id in 1 2; do
+            xorcast token issue phone --phone-id $id > phone-$id.token
+            phone=phone-$id start_phone --config hosts/app/cluster.toml
+            wait_until "grep 'is_complete.:true' phone-$id.events"
+            (( id == 2 )) || stop_process $phone_pid
+        done
+        read_record 2; expected=$(list_field '(role|content|prefix_length)' record.json)
+        modified_at=$(stat -c %y phone-2/pieces)
+        for has_restart in false true; do
+            if $has_restart; then stop_process $phone_pid; fi
+            restore_cluster 0 venue.backup; confirm_restore live
+            if $has_restart; then phone=phone-2 start_phone --config hosts/app/cluster.toml; fi
+            read_record 2
+            diff <(list_field '(role|content|prefix_length)' record.json) <(echo $expected)
+            diff <(stat -c %y phone-2/pieces) <(echo $modified_at)
+        done
+        phone=phone-2 watch_clip goal --retry 20
+        "#,
+    )
+    .await;
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn restore_gets_the_revocations_and_the_configuration_from_origins_that_have_moved() {

@@ -7,6 +7,7 @@ mod fill_changes;
 mod network_change;
 mod posters;
 mod revocation;
+mod stale_replica;
 mod storage_recovery;
 mod streams;
 
