@@ -10,7 +10,8 @@ changed its preferred replica only after an answer, so every read went to replic
 
 **Fix.** The origin's read has no timeout of its own. In `ApiClient`, a failed or cancelled attempt moves the preference to the next replica,
 so no other caller's timeout can repeat the mistake. The client also reads each body inside the failover: from the code, a replica that
-stopped in the middle of a response held its caller for up to 600 s. That last case has no test. `/readyz` returns 503 once the catalog is 20 s old.
+stopped in the middle of a response held its caller for up to 600 s. `slow_transfers::reads_fail_over_in_the_middle_of_a_response` covers a
+response that ends early; it was written after the fix. `/readyz` returns 503 once the catalog is 20 s old.
 
 **Cost.** The first read during such a partition takes 5 s.
 

@@ -15,7 +15,7 @@ use xorcast_proto::ReplicaIndex;
 pub const MAX_PEER_MESSAGE_BYTES: usize = 1 << 30;
 /// Short, so that a connection attempt that a partition has stalled is soon replaced.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub type Connection = (MessageReader, MessageWriter);
 

@@ -289,6 +289,12 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Limits each connection toward a replica, except the operator's, until [`Self::heal_partitions`].
+    pub fn limit_inbound_rate(&self, replica: usize, bytes_per_second: u32) -> Result<()> {
+        self.network.as_ref().context("`enable_partitions` is not set")?.limit_inbound_rate(replica, bytes_per_second);
+        Ok(())
+    }
+
     pub fn heal_partitions(&self) {
         self.network.iter().for_each(ProxyNetwork::heal_partitions);
     }

@@ -3,6 +3,7 @@
 //! A blocked direction delivers nothing, not even the end of the stream, and resumes after the partition as TCP does.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -14,8 +15,13 @@ use xorcast_workload::PartitionDirection;
 
 const BUFFER_BYTES: usize = 16 << 10;
 
-/// The blocked direction of each replica.
-type Partitions = [Option<PartitionDirection>; MAX_COORDINATORS];
+/// The faults of each replica's links.
+#[derive(Default)]
+struct Partitions {
+    blocked_directions: [Option<PartitionDirection>; MAX_COORDINATORS],
+    /// Limit on each connection toward the replica.
+    inbound_bytes_per_second: [Option<u32>; MAX_COORDINATORS],
+}
 
 /// A direction of a link. Each end is a replica's index, or `None` for a phone or an origin.
 #[derive(Clone, Copy)]
@@ -27,7 +33,8 @@ struct Link {
 impl Link {
     fn is_open(self, partitions: &Partitions) -> bool {
         let permits = |end: Option<usize>, other_direction| {
-            end.and_then(|replica| partitions[replica]).is_none_or(|blocked| blocked == other_direction)
+            end.and_then(|replica| partitions.blocked_directions[replica])
+                .is_none_or(|blocked| blocked == other_direction)
         };
         permits(self.source, PartitionDirection::Inbound) && permits(self.destination, PartitionDirection::Outbound)
     }
@@ -64,9 +71,14 @@ impl ProxyNetwork {
 
     pub fn partition_replica(&self, replica: usize, direction: PartitionDirection) {
         self.partitions.send_modify(|partitions| {
-            let is_only_direction = partitions[replica].is_none_or(|blocked| blocked == direction);
-            partitions[replica] = Some(if is_only_direction { direction } else { PartitionDirection::Both });
+            let blocked_direction = &mut partitions.blocked_directions[replica];
+            let is_only_direction = blocked_direction.is_none_or(|blocked| blocked == direction);
+            *blocked_direction = Some(if is_only_direction { direction } else { PartitionDirection::Both });
         });
+    }
+
+    pub fn limit_inbound_rate(&self, replica: usize, bytes_per_second: u32) {
+        self.partitions.send_modify(|partitions| partitions.inbound_bytes_per_second[replica] = Some(bytes_per_second));
     }
 
     pub fn heal_partitions(&self) {
@@ -113,14 +125,16 @@ async fn relay_bytes(
         if result? == 0 {
             return Ok(());
         }
+        let rate = link.destination.and_then(|replica| partitions.borrow().inbound_bytes_per_second[replica]);
+        if let Some(bytes_per_second) = rate {
+            tokio::time::sleep(Duration::from_secs(buffer.len() as u64) / bytes_per_second).await;
+        }
         writer.write_all(&buffer).await?;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use xorcast_net::{ClusterSetup, Topology};
     use xorcast_proto::VenueParameters;
 

@@ -13,6 +13,7 @@ use openraft::raft::{
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::BatchOffer;
@@ -25,8 +26,10 @@ use crate::peers::{Channel, Connection, Peers};
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Timeout of a request that waits for a disk, before the allowance for its size.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The slowest transfer that does not time out.
+/// The slowest processing of a received request that does not time out. The transfer itself can have any rate.
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
+/// The interval of [`Reply::Receiving`], while bytes of a request arrive.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Precedes each request in its message.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +38,14 @@ pub struct RequestHeader {
     pub incarnations: Incarnations,
 }
 
-/// The response is a `Result<T, String>`, where `T` depends on the variant.
+#[derive(Serialize, Deserialize)]
+pub enum Reply<T> {
+    /// More of the request has arrived. This restarts the sender's timeout.
+    Receiving,
+    Response(Result<T, String>),
+}
+
+/// The type in the [`Reply`] depends on the variant.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// With `is_recovering`, the sender has not started Raft, and may be waiting for the receiver to begin a history.
@@ -94,10 +104,19 @@ impl PeerClient {
     pub async fn send_request<T: DeserializeOwned + Send + 'static>(&self, request: Request) -> io::Result<T> {
         let client = self.clone();
         let task = tokio::spawn(async move {
+            let (progress, timeout) = (Notify::new(), request.get_timeout());
+            let wait_for_stall = async {
+                loop {
+                    if let Err(elapsed) = tokio::time::timeout(timeout, progress.notified()).await {
+                        return elapsed;
+                    }
+                }
+            };
             let result = tokio::select! {
                 biased;
                 error = client.peers.wait_until_moved(client.target) => return Err(error),
-                result = tokio::time::timeout(request.get_timeout(), client.send_with_retry(&request)) => result,
+                result = client.send_with_retry(&request, &progress) => Ok(result),
+                elapsed = wait_for_stall => Err(elapsed),
             };
             result.inspect_err(|_| client.peers.lock_idle_connections(client.target).clear())?
         });
@@ -105,27 +124,39 @@ impl PeerClient {
     }
 
     /// Every request is idempotent, so it can be repeated if the replica has closed the pooled connection.
-    async fn send_with_retry<T: DeserializeOwned>(&self, request: &Request) -> io::Result<Result<T, String>> {
+    async fn send_with_retry<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        progress: &Notify,
+    ) -> io::Result<Result<T, String>> {
         let idle_connection = self.peers.lock_idle_connections(self.target).pop();
         if let Some(connection) = idle_connection {
-            match self.exchange_messages(connection, request).await {
+            match self.exchange_messages(connection, request, progress).await {
                 Err(_) => self.peers.lock_idle_connections(self.target).clear(),
                 response => return response,
             }
         }
-        self.exchange_messages(self.peers.connect(self.target, Channel::Raft).await?, request).await
+        self.exchange_messages(self.peers.connect(self.target, Channel::Raft).await?, request, progress).await
     }
 
     async fn exchange_messages<T: DeserializeOwned>(
         &self,
         (mut reader, mut writer): Connection,
         request: &Request,
-    ) -> io::Result<T> {
+        progress: &Notify,
+    ) -> io::Result<Result<T, String>> {
         let lineage = self.log_store.get_lineage();
         writer
-            .send(&(RequestHeader { history_id: lineage.history.id, incarnations: lineage.incarnations }, request))
-            .await?;
-        let response = reader.receive().await.map_err(io::Error::other)?;
+            .enqueue(&(RequestHeader { history_id: lineage.history.id, incarnations: lineage.incarnations }, request));
+        let receive_response = async {
+            loop {
+                match reader.receive().await.map_err(io::Error::other)? {
+                    Reply::Receiving => progress.notify_one(),
+                    Reply::Response(response) => return Ok(response),
+                }
+            }
+        };
+        let ((), response) = tokio::try_join!(writer.flush(), receive_response)?;
         self.peers.lock_idle_connections(self.target).push((reader, writer));
         Ok(response)
     }

@@ -4,16 +4,17 @@ use std::convert::Infallible;
 use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use serde::Serialize;
 use xorcast_net::{MessageReader, MessageWriter};
 use xorcast_proto::ReplicaIndex;
 
-use super::network::{Request, RequestHeader};
+use super::network::{PROGRESS_INTERVAL, Reply, Request, RequestHeader};
 use super::node::RaftNode;
 use super::types::{Application, Snapshot};
-use crate::peers::receive_from_peer;
+use crate::peers::IDLE_TIMEOUT;
 
 impl<A: Application> RaftNode<A> {
     /// Serves one connection until it fails.
@@ -24,7 +25,7 @@ impl<A: Application> RaftNode<A> {
         mut writer: MessageWriter,
     ) -> io::Result<Infallible> {
         loop {
-            let (header, request): (RequestHeader, _) = receive_from_peer(&mut reader).await?;
+            let (header, request) = receive_request(&mut reader, &mut writer).await?;
             self.record_incarnations(&header.incarnations).await?;
             match self.check_header(source, &header) {
                 Err(reason) if !matches!(request, Request::GetPosition { .. }) => enqueue_refusal(&mut writer, reason),
@@ -82,8 +83,27 @@ impl<A: Application> RaftNode<A> {
     }
 }
 
+/// Reports the progress of a slow transfer, which the sender cannot observe through the buffers of the path.
+async fn receive_request(
+    reader: &mut MessageReader,
+    writer: &mut MessageWriter,
+) -> io::Result<(RequestHeader, Request)> {
+    let mut interval_start: Option<Instant> = None;
+    loop {
+        if let Some(request) = reader.take_buffered().map_err(io::Error::other)? {
+            return Ok(request);
+        }
+        if interval_start.is_some_and(|start| start.elapsed() >= PROGRESS_INTERVAL) {
+            writer.send(&Reply::<()>::Receiving).await?;
+            interval_start = Some(Instant::now());
+        }
+        tokio::time::timeout(IDLE_TIMEOUT, reader.read_bytes()).await?.map_err(io::Error::other)?;
+        interval_start.get_or_insert_with(Instant::now);
+    }
+}
+
 fn enqueue_response(writer: &mut MessageWriter, result: Result<impl Serialize, impl Display>) {
-    writer.enqueue(&result.map_err(|error| error.to_string()));
+    writer.enqueue(&Reply::Response(result.map_err(|error| error.to_string())));
 }
 
 fn enqueue_refusal(writer: &mut MessageWriter, reason: &str) {

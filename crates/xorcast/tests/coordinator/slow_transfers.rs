@@ -3,11 +3,22 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::io::AsyncReadExt;
 use tokio::process::Command;
-use xorcast_harness::NodeId;
-use xorcast_net::{accept_connection, delay_stream, reserve_loopback_address};
+use xorcast_api::ApiClient;
+use xorcast_harness::{NodeId, ProcessKind, wait_until};
+use xorcast_net::{Scope, accept_connection, delay_stream, reserve_loopback_address};
 
-use crate::{EXECUTABLE, connect_to_replica, find_leader, start_cluster};
+use crate::{EXECUTABLE, TIMEOUT, connect_to_replica, find_leader, start_cluster};
+
+/// Their seat map takes about 1.5 MB in the log, in a snapshot and in a response.
+const SEAT_COUNT: usize = 60_000;
+
+async fn import_large_seat_map(api: &ApiClient) -> Result<()> {
+    let rows: String = (0..SEAT_COUNT).map(|seat| format!("Block A Row 1 Seat {seat},0\n")).collect();
+    api.import_seats(format!("seat,cell\n{rows}").as_bytes()).await?;
+    Ok(())
+}
 
 #[tokio::test]
 async fn large_write_at_a_follower_enters_the_log_once() -> Result<()> {
@@ -45,5 +56,62 @@ async fn commands_succeed_at_a_round_trip_of_one_second() -> Result<()> {
         let output = Command::new(EXECUTABLE).args(arguments).arg("--config").arg(&config_path).output().await?;
         assert!(output.status.success(), "{output:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn replica_behind_a_slow_link_gets_a_large_entry_and_a_snapshot() -> Result<()> {
+    let mut cluster = start_cluster(3).await?;
+    let leader = find_leader(&cluster).await?;
+    let follower = (leader + 1) % 3;
+    let (leader_api, follower_api) = (connect_to_replica(&cluster, leader)?, connect_to_replica(&cluster, follower)?);
+    cluster.limit_inbound_rate(follower, 250_000)?;
+    import_large_seat_map(&leader_api).await?;
+    // A linearizable read needs the entries that follow the large one.
+    follower_api.list_clips().await?;
+
+    // The log keeps only the last 100 entries before a snapshot.
+    cluster.kill_node(NodeId::Coordinator(follower)).await;
+    for _ in 0..100 {
+        leader_api.list_clips().await?;
+    }
+    let snapshot_path = cluster.get_data_directory(NodeId::Coordinator(leader)).join("snapshot");
+    wait_until("a snapshot", TIMEOUT, || async {
+        import_large_seat_map(&leader_api).await?;
+        Ok(snapshot_path.exists())
+    })
+    .await?;
+    cluster.recover_nodes(ProcessKind::Coordinator, true).await?;
+    follower_api.list_clips().await?;
+    assert_eq!(follower_api.list_seats().await?.len(), SEAT_COUNT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn reads_fail_over_in_the_middle_of_a_response() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    import_large_seat_map(&cluster.operator.api).await?;
+    let mut config = cluster.setup.config.clone();
+    let target = std::mem::replace(&mut config.coordinators[0].api_address, reserve_loopback_address()?);
+    let listener = config.coordinators[0].api_address.listen()?;
+    // Each connection to replica 0 ends after 100 kB of responses.
+    tokio::spawn(async move {
+        loop {
+            let (mut client, mut server) = (accept_connection(&listener).await.0, target.connect().await.unwrap());
+            tokio::spawn(async move {
+                let ((mut client_reader, mut client_writer), (server_reader, mut server_writer)) =
+                    (client.split(), server.split());
+                let mut server_reader = server_reader.take(100_000);
+                tokio::select! {
+                    _ = tokio::io::copy(&mut client_reader, &mut server_writer) => {}
+                    _ = tokio::io::copy(&mut server_reader, &mut client_writer) => {}
+                }
+            });
+        }
+    });
+    // A new client starts at replica 0.
+    let create_client = || ApiClient::for_cluster(&config, &cluster.setup.issue_token(Scope::Operator));
+    assert_eq!(create_client()?.list_seats().await?.len(), SEAT_COUNT);
+    assert!(create_client()?.download_backup().await?.len() > 1_000_000);
     Ok(())
 }
