@@ -1,7 +1,7 @@
 //! Request and response bodies.
 
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role};
+use xorcast_proto::{CellId, Holding, PhoneId, ReplicaIndex, Role, Timestamp};
 
 /// Limit on a request body. The largest is the publication of a whole catalog.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
@@ -116,6 +116,8 @@ pub struct OriginPolicy {
     pub applied_log_index: u64,
     pub phase: Phase,
     pub revoked_token_ids: Vec<u64>,
+    /// The time of a restore that awaits its confirmation.
+    pub unconfirmed_restore_time: Option<Timestamp>,
 }
 
 /// Committed placement over all enrolled phones.

@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use xorcast_api::{ApiClient, OriginPolicy, Phase};
-use xorcast_net::{Claims, ClusterConfig, TokenCache, TokenError, get_timestamp, replace_file};
+use xorcast_net::{Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp, replace_file};
+use xorcast_proto::Timestamp;
 
+use crate::http_error::HttpError;
 use crate::lock_mutex;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -29,6 +31,7 @@ pub struct AccessControl {
     revocations_path: Mutex<PathBuf>,
     verified_tokens: TokenCache,
     revocation_signal: Notify,
+    unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
 }
 
 #[derive(Default)]
@@ -60,6 +63,7 @@ impl AccessControl {
             revocations_path: Mutex::new(path),
             verified_tokens: TokenCache::default(),
             revocation_signal: Notify::new(),
+            unconfirmed_restore_time: watch::Sender::new(None),
         }
     }
 
@@ -108,6 +112,18 @@ impl AccessControl {
         self.check_claims(self.verified_tokens.authenticate_request(headers, &self.config)?)
     }
 
+    /// Until a restore is confirmed, only a recovery token is an editor: any other can have lost its revocation.
+    pub async fn require_editor(&self, claims: Claims) -> Result<(), HttpError> {
+        claims.require_scope(Scope::Editor)?;
+        let mut restore_times = self.unconfirmed_restore_time.subscribe();
+        // The request can follow a confirmation that the next poll will report.
+        let permission = restore_times.wait_for(|time| time.is_none_or(|time| claims.is_recovery_since(time)));
+        tokio::time::timeout(POLICY_LIFETIME, permission).await.map(drop).map_err(|_| {
+            let cause = "the cluster has been restored; until an operator confirms that, use the token of `xorcast token recover`";
+            HttpError::new(StatusCode::FORBIDDEN, cause)
+        })
+    }
+
     /// Polls one replica forever. `api` has only that replica's address.
     pub async fn follow_replica(self: Arc<Self>, replica_index: usize, api: ApiClient) {
         loop {
@@ -140,6 +156,7 @@ impl AccessControl {
             }
             policy.log_index = log_index;
             policy.phase = Some(answer.phase);
+            self.unconfirmed_restore_time.send_replace(answer.unconfirmed_restore_time);
         }
         let revoked_count = policy.revoked_token_ids.len();
         policy.revoked_token_ids.extend(answer.revoked_token_ids);

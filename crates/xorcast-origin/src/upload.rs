@@ -61,7 +61,7 @@ async fn store_upload(
 
 /// Succeeds if the token may upload, and the disk has not stalled. A client that is refused in the middle of an upload can miss the reason.
 pub async fn check_editor(State(context): State<Arc<Context>>, headers: HeaderMap) -> Result<(), HttpError> {
-    context.access.authenticate_request(&headers)?.require_scope(Scope::Editor)?;
+    context.access.require_editor(context.access.authenticate_request(&headers)?).await?;
     context
         .disk_monitor
         .get_fault()
@@ -76,7 +76,9 @@ pub async fn get_clip(
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let claims = context.access.authenticate_request(&headers)?;
-    claims.require_scope(Scope::Origin).or_else(|_| claims.require_scope(Scope::Editor))?;
+    if claims.require_scope(Scope::Origin).is_err() {
+        context.access.require_editor(claims).await?;
+    }
     let clip = context.library.get_local_clip(parse_path_hash(&encoding_hash)?).await?;
     let mut headers = format_playback_header(clip.file.manifest.playback.as_ref());
     headers.insert(header::CONTENT_LENGTH, clip.file.manifest.size_bytes.into());

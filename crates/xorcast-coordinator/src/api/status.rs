@@ -93,9 +93,10 @@ pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolic
     let applied_log_index = context.raft.get_status().applied_log_index;
     let state = context.venue.read_state();
     let revoked_token_ids = state.get_revoked_token_ids().iter().copied().collect();
+    let unconfirmed_restore_time = state.get_unconfirmed_restore_time();
     // In the phase closed, an origin serves only what a planner has signed.
-    let phase = if state.get_unconfirmed_restore_time().is_some() { Phase::Closed } else { state.get_phase() };
-    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids })
+    let phase = if unconfirmed_restore_time.is_some() { Phase::Closed } else { state.get_phase() };
+    Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time })
 }
 
 pub async fn vote_on_origin_lease(State(context): ContextState, Json(request): Json<LeaseRequest>) -> Json<bool> {

@@ -70,7 +70,7 @@ impl TestClip {
 }
 
 pub fn create_policy(applied_log_index: u64, phase: Phase) -> Option<OriginPolicy> {
-    Some(OriginPolicy { applied_log_index, phase, revoked_token_ids: Vec::new() })
+    Some(OriginPolicy { applied_log_index, phase, revoked_token_ids: Vec::new(), unconfirmed_restore_time: None })
 }
 
 pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

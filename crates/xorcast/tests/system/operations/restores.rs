@@ -164,3 +164,23 @@ async fn return_of_all_earlier_directories_counts_as_a_restore() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn origins_accept_only_the_recovery_token_as_an_editor_until_the_confirmation() {
+    run_restore_script(
+        r#"
+        publish_clip goal; wait_for_record goal; xorcast backup venue.backup
+        file_url=${origin_urls[0]}/v1/clips/$(list_field encoding_hash hosts/origin-0/origin-0/catalog-record.json)
+        call_api $file_url | cmp - goal.bin
+        restore_cluster 0 venue.backup
+        wait_until "call_api ${origin_urls[0]}/readyz | grep closed"
+        expect_error 403 call_api $file_url --output download.bin
+        expect_error 403 call_api $file_url --upload-file goal.bin
+        xorcast token recover > recovery.token
+        cp goal.bin save.bin; xorcast clip publish save.bin --token-file recovery.token
+        confirm_restore live
+        call_api $file_url | cmp - goal.bin
+        "#,
+    )
+    .await;
+}
