@@ -21,7 +21,7 @@ pub struct CatalogRecord {
     /// The write revision of the state.
     pub revision: u64,
     pub next_content: ContentId,
-    /// Every rendition of every current version.
+    /// Every rendition of every current version, with the changes that a restore has undone until the phase is set.
     pub current_files: Vec<RecordedFile>,
     /// The files that a restore has dropped from the catalog, until their clips are published again or taken down.
     pub retained_files: Vec<RecordedFile>,

@@ -76,11 +76,17 @@ pub enum Command {
     },
     /// Stops admission after a restore from a backup, and skips the identifiers that phones may have seen since.
     Restore {
+        /// Identifies the restore. It is the time on the host of `xorcast restore`.
         restored_at: Timestamp,
         /// The proposer's time, which is later than every lost write.
         now: Timestamp,
     },
-    /// Adds what an origin remembers to a restored state. A `catalog` that is later than the state counts as a restore.
+    /// Skips the write revisions that the previous Raft history can have used, once for each `history_id`.
+    BeginHistory {
+        history_id: u64,
+        now: Timestamp,
+    },
+    /// Adds what an origin remembers to a restored state. A `catalog` of a lost write counts as a restore.
     MergeOriginMemory {
         now: Timestamp,
         origin_index: u8,

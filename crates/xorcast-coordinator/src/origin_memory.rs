@@ -24,6 +24,12 @@ pub async fn merge_origin_memories(context: &Context) -> Vec<u8> {
     list_unmerged_origins(context)
 }
 
+/// Merges the memory of each origin that answers, if the state lacks it.
+pub async fn merge_all_origin_memories(context: &Context) {
+    let origin_indexes = 0..context.get_latest_config().origins.len() as u8;
+    join_all(origin_indexes.map(|origin_index| merge_origin_memory(context, origin_index, None))).await;
+}
+
 pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
     let (origin_count, state) = (context.get_latest_config().origins.len() as u8, context.venue.read_state());
     (0..origin_count).filter(|&origin_index| state.get_unmerged_restore_time(origin_index).is_some()).collect()
@@ -64,6 +70,9 @@ async fn fetch_memory(context: &Context, config: &ClusterConfig, address: &Addre
 
 async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()> {
     let OriginMemory { origin_index, config, revoked_token_ids, catalog } = memory;
+    if !context.venue.read_state().needs_origin_memory(origin_index, catalog.revision) {
+        return Ok(());
+    }
     let current = context.get_committed_config().map_err(io::Error::other)?;
     let config = ClusterConfig::parse(&config).map_err(io::Error::other)?;
     let config_command =

@@ -36,10 +36,10 @@ pub async fn drive_replica(
         // Raft has failed, and its task reports the cause.
         std::future::pending::<()>().await;
     }
-    finish_restore(&context).await?;
-    check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
     let mut clock_states = context.clock_state.subscribe();
     drop(tokio::time::timeout(CLOCK_CHECK_TIMEOUT, clock_states.wait_for(|state| *state != ClockState::Unknown)).await);
+    finish_restore(&context).await?;
+    check_geometry(&context.venue.read_state(), &context.config).map_err(io::Error::other)?;
     tracing::info!(log_index = context.raft.get_status().applied_log_index, "the replica has caught up and is ready");
     while heartbeats.try_recv().is_ok() {}
     tokio::spawn(rebalance_leadership(context.clone()));

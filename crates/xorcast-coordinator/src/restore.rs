@@ -5,13 +5,20 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use xorcast_control::{Command, VenueState};
 use xorcast_net::{ClusterConfig, ClusterSampler, get_timestamp};
+use xorcast_proto::Timestamp;
 
 use crate::context::Context;
+use crate::origin_memory::merge_all_origin_memories;
 use crate::raft::{self, ClusterIdentity};
 use crate::venue::SharedVenue;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// At the start of a history, a replica waits this long for the origins to show lost writes before it serves.
+const ORIGIN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Creates a replica's data directory from `backup`. `data_directory` must be empty or absent.
 /// A running server with a later revision of `config` supplies that.
@@ -68,15 +75,36 @@ pub fn check_manifests(state: &VenueState, config: &ClusterConfig) -> Result<(),
     check_geometry(state, config)
 }
 
-/// Does nothing unless the cluster's state has just come from a backup. The replica must have caught up.
+/// Records a restore and a new history in the state, before the replica serves. The replica must have caught up.
 pub async fn finish_restore(context: &Context) -> io::Result<()> {
-    let Some(restored_at) = context.raft.restore_marker.get_restore_time() else { return Ok(()) };
-    let command = Command::Restore { restored_at, now: get_timestamp() };
-    while context.proposer.commit_command(&command).await.is_none() {
-        tokio::task::yield_now().await;
+    if let Some(restored_at) = context.raft.restore_marker.get_restore_time() {
+        let is_recorded = |state: &VenueState| state.has_recorded_restore(restored_at);
+        commit_time(context, is_recorded, |now| Command::Restore { restored_at, now }).await;
+        tracing::warn!("the state has been restored from a backup");
+        context.raft.restore_marker.set_marker(None)?;
     }
-    tracing::warn!("the state has been restored from a backup");
-    context.raft.restore_marker.set_marker(None)
+    let history_id = context.raft.get_history_id();
+    let is_recorded = |state: &VenueState| state.get_history_id() == history_id;
+    commit_time(context, is_recorded, |now| Command::BeginHistory { history_id, now }).await;
+    if context.raft.has_changed_history() {
+        // An origin that does not answer in time is read when it polls.
+        _ = tokio::time::timeout(ORIGIN_CHECK_TIMEOUT, merge_all_origin_memories(context)).await;
+    }
+    Ok(())
+}
+
+/// Commits a command with the present time until `is_recorded`. A replica with a wrong clock leaves that to the others.
+async fn commit_time(
+    context: &Context,
+    is_recorded: impl Fn(&VenueState) -> bool,
+    create_command: impl Fn(Timestamp) -> Command,
+) {
+    while !is_recorded(&context.venue.read_state()) {
+        let is_clock_wrong = context.clock_state.borrow().is_wrong();
+        if is_clock_wrong || context.proposer.commit_command(&create_command(get_timestamp())).await.is_none() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
 }
 
 /// A configuration that has retired the key of the restored manifests would make every clip unplayable.

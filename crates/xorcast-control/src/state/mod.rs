@@ -147,7 +147,7 @@ impl VenueState {
                 let first_content = self.catalog.next_content;
                 let versions = self.catalog.publish_clips(publications)?;
                 self.record_new_clips(first_content, &versions);
-                publications.iter().for_each(|clip| self.restoration.record_decision(&clip.clip_id));
+                publications.iter().for_each(|clip| self.record_decision(&clip.clip_id));
                 return Ok(Response::Published(versions));
             }
             Command::UpdateClips(ref updates) => {
@@ -184,11 +184,8 @@ impl VenueState {
             Command::RecordLoad(load) => self.origin_ledger.record_load(load),
             Command::RecordArrivals(ref report) => self.arrivals.record_report(report),
             Command::CloseRequests(ref ids) => self.close_requests(ids),
-            Command::Restore { restored_at, now } => {
-                if self.operations.require_confirmation(restored_at) {
-                    self.skip_identifiers(now);
-                }
-            }
+            Command::Restore { restored_at, now } => self.record_restore(restored_at, now),
+            Command::BeginHistory { history_id, now } => self.begin_history(history_id, now),
             Command::MergeOriginMemory { now, origin_index, ref revoked_token_ids, ref catalog } => {
                 self.merge_origin_memory(now, origin_index, revoked_token_ids, catalog)
             }
@@ -253,7 +250,7 @@ impl VenueState {
             |clip_id: &&String| self.has_retained_files(clip_id) && self.get_current_version(clip_id).is_none();
         let listed_ids: Vec<_> = clip_ids.iter().filter(|clip_id| !is_only_retained(clip_id)).cloned().collect();
         self.catalog.take_down_clips(&listed_ids)?;
-        clip_ids.iter().for_each(|clip_id| self.restoration.record_decision(clip_id));
+        clip_ids.iter().for_each(|clip_id| self.record_decision(clip_id));
         Ok(())
     }
 

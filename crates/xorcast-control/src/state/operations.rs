@@ -15,20 +15,15 @@ pub(super) struct Operations {
     /// Servers are restarting with a configuration that is safe only while no request is open.
     pub(super) is_paused_for_rollout: bool,
     /// The time of the last restore from a backup, or zero.
-    restored_at: Timestamp,
+    pub(super) restored_at: Timestamp,
     pub(super) is_restore_unconfirmed: bool,
     /// By ID, each with the public key that verifies it.
     staff_tokens: BTreeMap<u64, (StaffToken, [u8; 32])>,
 }
 
 impl Operations {
-    /// Returns `false`, and changes nothing, if this restore or a later one has already been recorded.
-    pub(super) fn require_confirmation(&mut self, restored_at: Timestamp) -> bool {
-        let is_new = restored_at > self.restored_at;
-        if is_new {
-            (self.restored_at, self.is_restore_unconfirmed) = (restored_at, true);
-        }
-        is_new
+    pub(super) fn require_confirmation(&mut self, restored_at: Timestamp) {
+        (self.restored_at, self.is_restore_unconfirmed) = (restored_at, true);
     }
 }
 

@@ -9,9 +9,13 @@
 //! | Revocations, clips | origins | merged from each origin's [`CatalogRecord`] and revocations |
 //! | Roles, placement records | phones | phones state them again |
 //!
+//! Any new Raft history can lack writes too, for example after a rollback of all disks. So each skips write revisions,
+//! and an origin that remembers a skipped one shows the loss, however many writes have followed.
+//!
 //! Planners' epochs derive from the time, and Raft's terms and indexes are the coordinator's concern.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_api::{CatalogRecord, RecordedFile};
@@ -30,6 +34,8 @@ const CONTENT_EPOCH_UNIX_S: u64 = 1_767_225_600;
 const MAX_SKIPPED_CONTENT: u64 = u32::MAX as u64 - (1 << 28);
 /// Write revisions stay exact in JSON, and cannot overflow.
 const MAX_SKIPPED_REVISION: u64 = 1 << 52;
+/// A loss is recognized until this many later histories have begun.
+const MAX_GAP_COUNT: usize = 64;
 
 /// What had happened to a clip between the backup and the restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,31 +49,47 @@ pub enum LostChange {
 pub(super) struct Restoration {
     /// The time of the last skip of identifiers, or zero.
     pub(super) skipped_at: Timestamp,
-    /// The write revision of the backup.
-    backup_revision: u64,
-    /// The highest revision of a record that has been merged since, or `backup_revision`.
+    /// The Raft history for which write revisions were last skipped.
+    history_id: u64,
+    /// The write revisions that each history has skipped, oldest first, until an origin shows that they were used.
+    revision_gaps: Vec<Range<u64>>,
+    /// Identifies each restore that has been recorded.
+    restore_ids: BTreeSet<Timestamp>,
+    /// The revisions that the writes can have had which the last restore has lost.
+    lost_revisions: Range<u64>,
+    /// The highest revision of a lost record that has been merged since, or zero.
     merged_revision: u64,
     merged_origins: BTreeSet<u8>,
-    /// The clips that have been published or taken down since the restore.
-    decided_clip_ids: BTreeSet<String>,
-    /// Until the clip is decided, or the operator sets the phase.
-    pub(super) lost_changes: BTreeMap<String, LostChange>,
+    /// The write revision of each clip's last publication or takedown since the restore, or since the first history.
+    decided_clips: BTreeMap<String, u64>,
+    /// With the clip's files after the change. Until the clip is decided, or the operator sets the phase.
+    pub(super) lost_changes: BTreeMap<String, (LostChange, BTreeSet<Hash>)>,
     /// By clip ID, until the clip is decided.
     retained_files: BTreeMap<String, BTreeSet<Hash>>,
 }
 
-impl Restoration {
+impl VenueState {
     /// Call for a publication or a takedown.
     pub(super) fn record_decision(&mut self, clip_id: &str) {
-        if self.skipped_at > Timestamp(0) {
-            self.decided_clip_ids.insert(clip_id.to_owned());
-            self.lost_changes.remove(clip_id);
-            self.retained_files.remove(clip_id);
-        }
+        self.restoration.decided_clips.insert(clip_id.to_owned(), self.write_revisions.latest);
+        self.restoration.lost_changes.remove(clip_id);
+        self.restoration.retained_files.remove(clip_id);
     }
-}
 
-impl VenueState {
+    pub fn get_history_id(&self) -> u64 {
+        self.restoration.history_id
+    }
+
+    pub fn has_recorded_restore(&self, restored_at: Timestamp) -> bool {
+        // The second is all that a state of format version 3 has.
+        self.restoration.restore_ids.contains(&restored_at) || self.operations.restored_at == restored_at
+    }
+
+    /// Returns whether the state lacks the memory of an origin whose record has `revision`.
+    pub fn needs_origin_memory(&self, origin_index: u8, revision: u64) -> bool {
+        self.get_unmerged_restore_time(origin_index).is_some() || self.find_lost_revisions(revision).is_some()
+    }
+
     /// Returns the time of the last restore, unless the memory of `origin_index` has been merged since.
     pub fn get_unmerged_restore_time(&self, origin_index: u8) -> Option<Timestamp> {
         let Restoration { skipped_at, merged_origins, .. } = &self.restoration;
@@ -77,7 +99,7 @@ impl VenueState {
 
     pub fn list_lost_changes(&self, kind: LostChange) -> impl Iterator<Item = &str> {
         let changes = self.restoration.lost_changes.iter();
-        changes.filter(move |&(_, &change)| change == kind).map(|(clip_id, _)| clip_id.as_str())
+        changes.filter(move |(_, (change, _))| *change == kind).map(|(clip_id, _)| clip_id.as_str())
     }
 
     /// Returns whether origins keep files of `clip_id` that a restore has dropped from the catalog.
@@ -85,7 +107,16 @@ impl VenueState {
         self.restoration.retained_files.contains_key(clip_id)
     }
 
+    /// The record keeps the lost changes that the operator has not decided on, so that another restore names them too.
     pub fn build_catalog_record(&self) -> CatalogRecord {
+        let (mut current_files, mut retained_files) =
+            (self.group_current_files(), self.restoration.retained_files.clone());
+        for (clip_id, (change, hashes)) in &self.restoration.lost_changes {
+            current_files.insert(clip_id.clone(), hashes.clone());
+            if *change == LostChange::Takedown {
+                retained_files.remove(clip_id);
+            }
+        }
         let list_files = |files: &BTreeMap<String, BTreeSet<Hash>>| {
             let pairs = files.iter().flat_map(|(clip_id, hashes)| hashes.iter().map(move |&hash| (clip_id, hash)));
             pairs.map(|(clip_id, encoding_hash)| RecordedFile { clip_id: clip_id.clone(), encoding_hash }).collect()
@@ -93,29 +124,32 @@ impl VenueState {
         CatalogRecord {
             revision: self.get_write_revision(),
             next_content: self.catalog.next_content,
-            current_files: list_files(&self.group_current_files()),
-            retained_files: list_files(&self.restoration.retained_files),
+            current_files: list_files(&current_files),
+            retained_files: list_files(&retained_files),
         }
     }
 
-    /// Moves every counter past the values that the lost writes, which preceded `now`, can have used.
-    pub(super) fn skip_identifiers(&mut self, now: Timestamp) {
-        let (now_unix_s, backup_revision) = (now.0 / 1_000_000, self.get_write_revision());
-        let elapsed_s = now_unix_s.saturating_sub(CONTENT_EPOCH_UNIX_S.max(self.restoration.skipped_at.0 / 1_000_000));
-        self.skip_contents(u64::from(self.catalog.next_content.0) + SKIPPED_CONTENTS_PER_SECOND * elapsed_s);
-        // The leader commits fewer than one allocation a second.
-        self.allocation.revision = self.allocation.revision.max(now_unix_s);
-        self.skip_write_revisions(now.0);
-        self.restoration = Restoration {
-            skipped_at: now,
-            backup_revision,
-            merged_revision: backup_revision,
-            retained_files: std::mem::take(&mut self.restoration.retained_files),
-            ..Restoration::default()
-        };
+    pub(super) fn begin_history(&mut self, history_id: u64, now: Timestamp) {
+        if std::mem::replace(&mut self.restoration.history_id, history_id) != history_id {
+            let first_revision = self.get_write_revision() + 1;
+            self.skip_write_revisions(now.0);
+            let gaps = &mut self.restoration.revision_gaps;
+            gaps.push(first_revision..self.write_revisions.latest);
+            gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
+        }
     }
 
-    /// A record that is later than the state shows that writes have been lost without a backup, which counts as a restore.
+    /// `restored_at` is from the clock of the restore's host, which nothing has checked. So it orders no restores.
+    pub(super) fn record_restore(&mut self, restored_at: Timestamp, now: Timestamp) {
+        if !self.has_recorded_restore(restored_at) {
+            self.restoration.restore_ids.insert(restored_at);
+            self.operations.require_confirmation(restored_at.min(now));
+            self.skip_identifiers(now, self.get_write_revision() + 1..u64::MAX);
+        }
+    }
+
+    /// A record with a revision that the state has not had shows that writes have been lost without a backup, which
+    /// counts as a restore.
     pub(super) fn merge_origin_memory(
         &mut self,
         now: Timestamp,
@@ -123,24 +157,50 @@ impl VenueState {
         revoked_token_ids: &[u64],
         record: &CatalogRecord,
     ) {
-        if self.get_write_revision() < record.revision.min(MAX_SKIPPED_REVISION) {
-            // A cluster that has started on empty directories has revived nothing that an operator must review.
-            if !self.catalog.clips.is_empty() {
-                self.operations.require_confirmation(now);
+        let is_unmerged = self.get_unmerged_restore_time(origin_index).is_some();
+        // After a restore, a record beyond the state shows only that an earlier clock was ahead.
+        match self.find_lost_revisions(record.revision).filter(|lost| !is_unmerged || lost.end < u64::MAX) {
+            Some(lost_revisions) => {
+                // A cluster that has started on empty directories has revived nothing that an operator must review.
+                if lost_revisions.start > 1 && !self.catalog.clips.is_empty() {
+                    self.operations.require_confirmation(now);
+                }
+                self.restoration.revision_gaps.retain(|gap| *gap != lost_revisions);
+                self.skip_identifiers(now, lost_revisions);
             }
-            self.skip_identifiers(now);
-        }
-        if self.get_unmerged_restore_time(origin_index).is_none() {
-            return;
+            None if !is_unmerged => return,
+            None => {}
         }
         self.restoration.merged_origins.insert(origin_index);
         self.revoked_token_ids.extend(revoked_token_ids);
-        if record.revision > self.restoration.backup_revision {
+        if self.restoration.lost_revisions.contains(&record.revision) {
             self.skip_contents(record.next_content.0.into());
             self.compare_record(record);
             // The origins ask for a new record, with the retained files.
             self.skip_write_revisions(record.revision);
         }
+    }
+
+    /// Returns the unused write revisions around `revision`, if the state has never had it.
+    fn find_lost_revisions(&self, revision: u64) -> Option<Range<u64>> {
+        let later_revisions = self.get_write_revision() + 1..u64::MAX;
+        let mut ranges = self.restoration.revision_gaps.iter().cloned().chain([later_revisions]);
+        ranges.find(|range| range.contains(&revision.min(MAX_SKIPPED_REVISION)))
+    }
+
+    /// Moves every counter past the values that the lost writes, which preceded `now`, can have used.
+    fn skip_identifiers(&mut self, now: Timestamp, lost_revisions: Range<u64>) {
+        let now_unix_s = now.0 / 1_000_000;
+        let elapsed_s = now_unix_s.saturating_sub(CONTENT_EPOCH_UNIX_S.max(self.restoration.skipped_at.0 / 1_000_000));
+        self.skip_contents(u64::from(self.catalog.next_content.0) + SKIPPED_CONTENTS_PER_SECOND * elapsed_s);
+        // The leader commits fewer than one allocation a second.
+        self.allocation.revision = self.allocation.revision.max(now_unix_s);
+        self.skip_write_revisions(now.0);
+        let restoration = &mut self.restoration;
+        restoration.decided_clips.retain(|_, revision| *revision >= lost_revisions.end);
+        restoration.merged_origins.clear();
+        restoration.lost_changes.clear();
+        (restoration.skipped_at, restoration.lost_revisions, restoration.merged_revision) = (now, lost_revisions, 0);
     }
 
     fn skip_write_revisions(&mut self, used_revision: u64) {
@@ -156,28 +216,36 @@ impl VenueState {
 
     fn compare_record(&mut self, record: &CatalogRecord) {
         let (current_files, restoration) = (self.group_current_files(), &mut self.restoration);
+        let is_undecided = |clip_id: &String| !restoration.decided_clips.contains_key(clip_id);
         let is_lost = |file: &&RecordedFile| {
             let is_current =
                 current_files.get(&file.clip_id).is_some_and(|hashes| hashes.contains(&file.encoding_hash));
-            !is_current && !restoration.decided_clip_ids.contains(&file.clip_id)
+            !is_current && is_undecided(&file.clip_id)
         };
-        for file in record.current_files.iter().chain(&record.retained_files).filter(is_lost) {
+        let recorded_files = record.current_files.iter().chain(&record.retained_files);
+        for file in recorded_files.clone().filter(is_lost) {
             restoration.retained_files.entry(file.clip_id.clone()).or_default().insert(file.encoding_hash);
         }
         if record.revision <= restoration.merged_revision {
             return;
         }
-        let recorded_ids = BTreeSet::from_iter(record.current_files.iter().map(|file| &file.clip_id));
-        let is_revived =
-            |clip_id: &&String| !recorded_ids.contains(clip_id) && !restoration.decided_clip_ids.contains(*clip_id);
-        let takedowns = current_files.keys().filter(is_revived).map(|clip_id| (clip_id.clone(), LostChange::Takedown));
-        let describe_file = |file: &RecordedFile| match current_files.contains_key(&file.clip_id) {
-            true => (file.clip_id.clone(), LostChange::Replacement),
-            false => (file.clip_id.clone(), LostChange::Publication),
-        };
-        restoration.lost_changes =
-            record.current_files.iter().filter(is_lost).map(describe_file).chain(takedowns).collect();
-        restoration.merged_revision = record.revision;
+        // A takedown also ends the retention, so a clip with retained files has not been taken down.
+        let recorded_ids = BTreeSet::from_iter(recorded_files.map(|file| &file.clip_id));
+        let mut changes = BTreeMap::new();
+        for clip_id in current_files.keys().filter(|clip_id| !recorded_ids.contains(clip_id) && is_undecided(clip_id)) {
+            changes.insert(clip_id.clone(), (LostChange::Takedown, BTreeSet::new()));
+        }
+        for RecordedFile { clip_id, .. } in record.current_files.iter().filter(is_lost) {
+            let kind =
+                if current_files.contains_key(clip_id) { LostChange::Replacement } else { LostChange::Publication };
+            changes.insert(clip_id.clone(), (kind, BTreeSet::new()));
+        }
+        for file in &record.current_files {
+            if let Some((_, hashes)) = changes.get_mut(&file.clip_id) {
+                hashes.insert(file.encoding_hash);
+            }
+        }
+        (restoration.lost_changes, restoration.merged_revision) = (changes, record.revision);
     }
 
     fn group_current_files(&self) -> BTreeMap<String, BTreeSet<Hash>> {

@@ -106,6 +106,7 @@ fn list_commands() -> Vec<Command> {
         Command::RecordToken { token, signer: [6; 32] },
         Command::RevokeToken { token_id: 9, kept_token_ids: vec![8], keeps_phone_tokens: false },
         Command::Restore { restored_at: deadline, now: deadline },
+        Command::BeginHistory { history_id: 5, now: deadline },
         Command::MergeOriginMemory {
             now: deadline,
             origin_index: 1,

@@ -119,7 +119,13 @@ fn check_restore(context: &Context, claims: &Claims) -> Result<(), HttpError> {
     match context.venue.read_state().get_unconfirmed_restore_time() {
         Some(restored_at) if claims.scope != Scope::Origin && !claims.is_recovery_since(restored_at) => {
             let Problem { summary, remedy } = describe_unconfirmed_restore();
-            Err(HttpError::new(StatusCode::FORBIDDEN, format!("{summary}. {remedy}")))
+            let cause = match claims.scope {
+                Scope::Recovery => {
+                    " This recovery token predates the restore, by the clock of the host that issued it."
+                }
+                _ => "",
+            };
+            Err(HttpError::new(StatusCode::FORBIDDEN, format!("{summary}.{cause} {remedy}")))
         }
         _ => Ok(()),
     }

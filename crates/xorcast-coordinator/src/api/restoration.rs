@@ -20,10 +20,7 @@ pub async fn get_catalog_record(
     Json(CatalogRecordQuery { origin_index, http_address, revision }): Json<CatalogRecordQuery>,
 ) -> JsonResult<Option<CatalogRecord>> {
     let address: Address = http_address.parse().map_err(HttpError::for_invalid_input)?;
-    let needs_merge = || {
-        let state = context.venue.read_state();
-        revision > state.get_write_revision() || state.get_unmerged_restore_time(origin_index).is_some()
-    };
+    let needs_merge = || context.venue.read_state().needs_origin_memory(origin_index, revision);
     if needs_merge() {
         // This replica may only be lagging.
         wait_for_commit(context.proposer.commit_barrier()).await?;

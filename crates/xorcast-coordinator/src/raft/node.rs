@@ -49,6 +49,8 @@ pub struct RaftNode<A: Application> {
     pub restart_signal: Notify,
     /// The subdirectories with abandoned state at the start.
     abandoned_paths: Vec<PathBuf>,
+    /// The history of the data directory at the start.
+    initial_history_id: u64,
     pub restore_marker: RestoreMarkerFile,
 }
 
@@ -60,6 +62,7 @@ impl<A: Application> RaftNode<A> {
             network: RaftNetwork { peers, log_store: log_store.clone() },
             directory: directory.to_owned(),
             appender: Appender::new(log_store.clone()),
+            initial_history_id: log_store.get_lineage().history.id,
             log_store,
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
@@ -101,6 +104,15 @@ impl<A: Application> RaftNode<A> {
 
     pub fn get_write_duration(&self) -> Duration {
         self.log_store.get_write_duration()
+    }
+
+    pub fn get_history_id(&self) -> u64 {
+        self.log_store.get_lineage().history.id
+    }
+
+    /// Returns whether the replica has entered another history since its start.
+    pub fn has_changed_history(&self) -> bool {
+        self.get_history_id() != self.initial_history_id
     }
 
     pub fn get_status(&self) -> RaftStatus {

@@ -281,10 +281,7 @@ async fn status_names_the_remedy_while_a_replica_waits_for_a_lost_one() {
 
 /// A preloaded library adds the seconds in the file `$CLOCK_OFFSET_FILE` to the system clock of one process.
 #[cfg(target_os = "linux")]
-#[tokio::test]
-async fn wrong_clocks_are_named_and_corrected_ones_recover() {
-    run_cluster_script(
-        r#"
+const CLOCK_FUNCTIONS: &str = r#"
         cat > offset.c << 'END'
 #include <stdio.h>
 #include <stdlib.h>
@@ -302,6 +299,12 @@ int clock_gettime(clockid_t clock_id, struct timespec *time) {
 END
         cc -shared -fPIC -o offset.so offset.c
         run_with_offset() { echo $2 > $1.offset; LD_PRELOAD=$PWD/offset.so CLOCK_OFFSET_FILE=$1.offset "${@:3}"; }
+"#;
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn wrong_clocks_are_named_and_corrected_ones_recover() {
+    let script = r#"
         run_with_offset replica-0 -10 start_replica 0
         run_with_offset replica-1 0 start_replica 1
         start_replica 2
@@ -331,7 +334,6 @@ END
         echo 3600 > replica-1.offset
         wait_for_status 'Problem: The clock of replica 1 is 3[56]...[0-9] s ahead'
         wait_for_replica 1
-        "#,
-    )
-    .await;
+    "#;
+    run_cluster_script(&format!("{CLOCK_FUNCTIONS}{script}")).await;
 }

@@ -184,3 +184,77 @@ async fn origins_accept_only_the_recovery_token_as_an_editor_until_the_confirmat
     )
     .await;
 }
+
+#[tokio::test]
+async fn discarded_attempts_do_not_change_what_a_later_restore_names() {
+    run_restore_script(
+        r#"
+        publish_clip lineup; publish_clip foul; xorcast backup monday.backup
+        publish_clip goal; xorcast backup tuesday.backup
+        xorcast clip take-down foul; publish_clip save; wait_for_record save
+        check_last_restore() {
+            restore_cluster 0 tuesday.backup
+            wait_for_status 'undone the'
+            xorcast status | grep -o 'undone the .*' | sort -u > problems.txt
+            grep -F 'takedowns of "foul".' problems.txt; grep -F 'publications of "save".' problems.txt
+            [[ $(wc -l < problems.txt) == 2 ]]
+        }
+        restore_cluster 0 monday.backup
+        wait_for_record 'retained_files":\[[^]]*goal'
+        check_last_restore
+
+        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?; start_replicas 0 1 2
+        wait_for_record 'retained_files":\[[^]]*lineup'
+        check_last_restore
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn later_writes_do_not_hide_a_loss_from_origins_that_return() {
+    run_restore_script(
+        r#"
+        publish_clip foul; publish_clip lineup; xorcast token issue editor > leaked.token; check_catalogs foul lineup
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        xorcast token revoke --file leaked.token; xorcast clip take-down foul; publish_clip goal
+        wait_for_record goal
+        wait_until "grep -l . hosts/origin-?/origin-?/revoked-tokens"
+        kill_replicas 0 1 2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        xorcast clip take-down lineup
+        for count in {1..5}; do xorcast peering on; done
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_status 'undone the takedowns of "foul"\.'
+        wait_for_status 'undone the publications of "goal"\.'
+        confirm_restore live; check_catalogs foul
+        expect_error 'has been revoked' xorcast clip list --token-file leaked.token
+
+        # A power failure of all replicas loses nothing, and needs no confirmation.
+        kill_replicas 0 1 2; rm hosts/coordinator-?/coordinator-?/start-marker; start_replicas 0 1 2
+        publish_clip save; wait_for_record save; check_catalogs foul save
+        "#,
+    )
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_must_be() {
+    let script = r#"
+        publish_clip goal; xorcast backup first.backup
+        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
+        run_with_offset host 7200 restore_replica 0 first.backup
+        start_replicas 0 1 2
+        wait_for_status 'serves nobody until an operator confirms'
+        confirm_restore live; xorcast backup second.backup
+        restore_cluster 1 second.backup
+        expect_error 'serves nobody until an operator confirms' xorcast clip list
+        confirm_restore live; check_catalogs goal
+    "#;
+    run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
+}
