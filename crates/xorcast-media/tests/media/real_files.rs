@@ -115,6 +115,14 @@ fn assert_ffmpeg_starts(directory: &Path, name: &str, bytes: Vec<u8>, manifest: 
     assert!(frame_count as f64 >= 25.0 * play_time_s - 3.0, "{name}");
 }
 
+/// Returns the number of bytes that ffmpeg reads before it plays the file `name`.
+fn count_analyzed_bytes(directory: &Path, name: &str) -> u64 {
+    let output = Command::new("ffmpeg").args(["-v", "debug", "-i", name]).current_dir(directory).output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    let (_, summary) = log.split_once("After avformat_find_stream_info()").unwrap();
+    summary.split_whitespace().find_map(|field| field.strip_prefix("read:")).unwrap().parse().unwrap()
+}
+
 #[test]
 fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
     let directory = tempfile::tempdir().unwrap();
@@ -138,9 +146,16 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
         assert_eq!(probe_bytes(&bytes[..(bytes.len() * 9 / 10) | 1]).is_ok(), name == "recording.mkv", "{name}");
         let manifest = build_manifest(&bytes);
         assert_samples_are_in_time(&manifest, &list_packets(directory, name));
-        // ffmpeg analyzes 5 s of a transport stream.
-        let max_bytes = manifest.size_bytes / if expected_type == MediaType::MpegTs { 3 } else { 5 };
-        assert!(manifest.get_segment_range(0).end < max_bytes, "{name}");
+        let expected_bytes = match expected_type {
+            // ffmpeg analyzes 5 s of a transport stream, which is more than a fifth of this one.
+            MediaType::MpegTs => {
+                let analyzed_bytes = count_analyzed_bytes(directory, name);
+                analyzed_bytes..analyzed_bytes * 5 / 4
+            }
+            _ => 0..manifest.size_bytes / 5,
+        };
+        let first_bytes = manifest.get_segment_range(0).end;
+        assert!(expected_bytes.contains(&first_bytes), "{name}: {first_bytes} is not in {expected_bytes:?}");
 
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..300 {
@@ -160,6 +175,17 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
     assert_eq!(probe_bytes(&joined).unwrap().playback.unwrap().duration, Duration::from_secs(40));
 }
 
+/// Returns the time, size and checksum of each decoded video frame, and of each audio packet from the target of `seek` on.
+fn list_frames(directory: &Path, name: &str, seek: &str) -> [Vec<String>; 2] {
+    let options = format!("-threads 1 {seek} -i {name} -vsync passthrough -c:a copy -f framecrc -");
+    let text = run_program("ffmpeg", directory, &options);
+    ["0,", "1,"].map(|stream| {
+        let lines = text.lines().filter(|line| line.starts_with(stream) && !line.contains(" -"));
+        // A packet's duration is left out. In an index, it is the distance to the next packet.
+        lines.map(|line| [2, 4, 5].map(|index| line.split(',').nth(index).unwrap()).concat()).collect()
+    })
+}
+
 #[test]
 fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
     let directory = tempfile::tempdir().unwrap();
@@ -172,6 +198,7 @@ fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
         "-movflags empty_moov+separate_moof+skip_trailer -frag_duration 500000",
         "-movflags dash -frag_duration 500000",
         "-movflags empty_moov+frag_every_frame",
+        "-f ismv",
         "-f ismv -frag_duration 500000",
         "-movflags cmaf+delay_moov -frag_duration 500000",
         "-movflags empty_moov+frag_discont -frag_duration 500000 -output_ts_offset 1000",
@@ -201,16 +228,28 @@ fn added_index_starts_a_fragmented_file_early_and_changes_no_frame() {
         });
         assert!(plain.len() > 1300 && plain.len() == indexed.len(), "{options}");
         // In fragments, ffmpeg delays a track with negative composition offsets by the lowest one, here 2 frames.
-        let max_error_s = if options.contains("ismv") || options.contains("cmaf") { 0.082 } else { 0.002 };
+        let has_negative_offsets = options.contains("ismv") || options.contains("cmaf");
+        let max_error_s = if has_negative_offsets { 0.082 } else { 0.002 };
         for (plain, indexed) in plain.iter().zip(&indexed) {
             assert!(
                 (plain.0 - indexed.0).abs() < max_error_s && plain.1 == indexed.1,
                 "{options}: {plain:?}, {indexed:?}"
             );
         }
+        for seek in ["", "-ss 3.9 -t 1", "-ss 13.3 -t 1"] {
+            let [mut expected, actual] = ["plain.mp4", "indexed.mp4"].map(|name| list_frames(directory, name, seek));
+            if has_negative_offsets {
+                expected[0] = std::mem::take(&mut list_frames(directory, "source.mp4", seek)[0]);
+            }
+            assert!(expected[0].len() >= 25 && expected[1].len() >= 40, "{options} {seek}");
+            assert!(expected[0] == actual[0], "video: {options} {seek}");
+            assert!(expected[1] == actual[1], "audio: {options} {seek}");
+        }
         let manifest = build_manifest(&bytes);
         assert!((manifest.playback.as_ref().unwrap().duration.as_secs_f64() - 20.0).abs() < 0.15, "{options}");
-        assert!(manifest.get_segment_range(0).end < manifest.size_bytes / 10, "{options}");
+        // The fragments of that ismv file last 4 s.
+        let max_bytes = manifest.size_bytes / if options == "-f ismv" { 5 } else { 10 };
+        assert!(manifest.get_segment_range(0).end < max_bytes, "{options}");
         assert_ffmpeg_starts(directory, "indexed.mp4", bytes, &manifest);
     }
 }
