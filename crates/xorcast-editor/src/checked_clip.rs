@@ -41,7 +41,12 @@ impl CheckedClip {
                 loader.load_file(path, Rendition::Original, current.as_ref(), draft.low_rendition.is_none())?;
             (original, low_rendition) = (Some(file), lowest_variant);
         }
-        let summary = original.as_ref().map(|file| file.summary).or(current.as_ref().map(FileSummary::from));
+        let is_unchanged = original.as_ref().zip(current.as_ref()).is_some_and(|(file, clip)| file.is_stored_as(clip));
+        let stored_summary = current.as_ref().map(FileSummary::from);
+        let mut summary = original.as_ref().map(|file| file.summary).or(stored_summary);
+        if let Some((summary, stored)) = summary.as_mut().zip(stored_summary).filter(|_| is_unchanged) {
+            summary.duration = stored.duration.or(summary.duration);
+        }
         if let Some((path, summary)) = draft.low_rendition.as_ref().zip(summary) {
             loader.duration = summary.duration;
             let stored = current.as_ref().and_then(|clip| clip.low_rendition.as_deref());
@@ -58,7 +63,6 @@ impl CheckedClip {
             poster: poster.transpose()?,
             low_rendition: None,
         };
-        let is_unchanged = original.as_ref().zip(current.as_ref()).is_some_and(|(file, clip)| file.is_stored_as(clip));
         let (clip_id, forecast_weight, warnings) = (draft.clip_id.clone(), draft.forecast_weight, loader.warnings);
         Ok(Self { clip_id, current, original, is_unchanged, low_rendition, forecast_weight, details, warnings })
     }
@@ -102,9 +106,14 @@ impl Loader {
         // A stored file keeps its hash, and so its version.
         let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();
+        if let Some(duration) = file.summary.duration.filter(|_| file.has_unconfirmed_end) {
+            self.warnings
+                .push(format!("{name} does not mark its end; check that {duration:.1?} is its whole duration"));
+        }
         if may_change && file.add_index(self.geometry)? {
             self.warnings.push(format!("{name} gets an index of its fragments, to start early; that changes its hash"));
         }
+        stored.filter(|clip| !file.is_stored_as(clip)).map_or(Ok(()), |clip| file.check_completeness(clip))?;
         if file.has_slow_start {
             self.warnings
                 .push(format!("{name} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that"));

@@ -23,6 +23,8 @@ pub enum EditorError {
     InvalidName(PathBuf),
     #[error("{} and {} would both belong to clip {clip_id:?}; rename one of them", paths[0].display(), paths[1].display())]
     DuplicateId { clip_id: String, paths: [PathBuf; 2] },
+    #[error("{:?} and {:?} name one clip, but give it different values; remove one of them", .0[0], .0[1])]
+    ConflictingValues([String; 2]),
     #[error("{option} is for one clip, but the paths hold {file_count} files")]
     NotOneClip { option: &'static str, file_count: usize },
     #[error("{0} is for one clip; name its ID")]
@@ -74,6 +76,12 @@ pub enum DraftError {
     LowRenditionDuration { path: PathBuf, original_s: f64, low_s: f64 },
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
     Changed(PathBuf),
+    #[error(
+        "{} may be truncated: it does not mark its end, and lasts {new_s:.1} s, but the current version lasts \
+        {current_s:.1} s; if it is complete, `ffmpeg -i INPUT -c copy OUTPUT` marks it",
+        path.display()
+    )]
+    PossibleTruncation { path: PathBuf, new_s: f64, current_s: f64 },
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

@@ -21,6 +21,8 @@ use crate::source_file::SourceFile;
 
 /// An index changes the file's hash, so it is added only if it divides the first segment by this much.
 const MIN_INDEX_GAIN: u32 = 2;
+/// An index can change a file's duration by a few frames.
+const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
 const COPY_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,8 @@ pub(crate) struct MediaFile {
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
+    /// See [`Media::has_unconfirmed_end`].
+    pub(crate) has_unconfirmed_end: bool,
     /// The files that the clip's bytes come from, as they were before the checks.
     sources: Vec<SourceFile>,
     /// The hash of the bytes that have been checked.
@@ -61,7 +65,7 @@ impl MediaFile {
             (File::open(path).map_err(|error| wrap_error(error.into()))?, source.count_bytes());
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
         let named_type = MediaType::from_path(path);
-        let Media { media_type, playback, has_slow_start, index_edits } =
+        let Media { media_type, playback, has_slow_start, has_unconfirmed_end, index_edits } =
             probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
         let is_timed = matches!(media_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Opaque);
         let playback = playback
@@ -75,6 +79,7 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
             has_slow_start,
+            has_unconfirmed_end,
             content: None,
             index_edits,
         })
@@ -91,6 +96,7 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type: media_type, duration: Some(playback.duration) },
             playback: Some(playback),
             has_slow_start: false,
+            has_unconfirmed_end: false,
             clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
             sources: archive.sources,
             content: Some(archive.content),
@@ -162,6 +168,16 @@ impl MediaFile {
         }
         let new = if has_lost_samples { "an MP4 file without samples".to_owned() } else { self.summary.format_type() };
         Err(DraftError::TypeChange { path: self.path.clone(), current: current.format_type(), new })
+    }
+
+    /// Checks that the file, which would replace `current`, is not likely to be a truncated copy of it.
+    pub(crate) fn check_completeness(&self, current: &Clip) -> Result<(), DraftError> {
+        match self.summary.duration.map(|duration| duration.as_secs_f64()).zip(current.duration_s) {
+            Some((new_s, current_s)) if self.has_unconfirmed_end && new_s + MAX_DURATION_DIFFERENCE_S < current_s => {
+                Err(DraftError::PossibleTruncation { path: self.path.clone(), new_s, current_s })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that the file can be the low rendition of `original`.

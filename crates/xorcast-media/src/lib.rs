@@ -30,13 +30,16 @@ pub struct Media {
     pub playback: Option<Playback>,
     /// The file's layout makes some player wait for a large part of it. Remuxing it would help.
     pub has_slow_start: bool,
+    /// The file is a fragmented MP4 file without a stated duration, a complete index or a trailer. It would look the
+    /// same if it had been cut between two fragments.
+    pub has_unconfirmed_end: bool,
     /// For a fragmented MP4 file without an index, the edits that add one, in file order.
     pub index_edits: Option<Vec<Edit>>,
 }
 
 impl From<MediaType> for Media {
     fn from(media_type: MediaType) -> Self {
-        Self { media_type, playback: None, has_slow_start: false, index_edits: None }
+        Self { media_type, playback: None, has_slow_start: false, has_unconfirmed_end: false, index_edits: None }
     }
 }
 

@@ -12,6 +12,13 @@ use super::boxes::Container;
 use super::sample_table::encode_tables;
 use super::track::Track;
 
+/// In tables, each frame of uncompressed audio is a sample of one tick, which leaves no room for a fragment's gaps.
+const PCM_FORMATS: [&[u8]; 13] = [
+    b"lpcm", b"ipcm", b"fpcm", b"sowt", b"twos", b"in24", b"in32", b"fl32", b"fl64", b"raw ", b"NONE", b"ulaw", b"alaw",
+];
+/// The tables that stay valid when samples are appended.
+const RETAINED_TABLES: [&[u8; 4]; 5] = [b"stsd", b"sgpd", b"sbgp", b"subs", b"stps"];
+
 /// Replaces `range` of a file with `bytes`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Edit {
@@ -27,7 +34,8 @@ struct Timing {
     end_s: f64,
 }
 
-/// Returns the edits in file order, or `None` for a file that is encrypted or has edit lists of several parts.
+/// Returns the edits in file order, or `None` if tables cannot say all that the fragments say: for encryption,
+/// uncompressed audio, annotated samples, or edit lists of several parts.
 /// `moov` starts at `moov_offset`, and `tracks` have the samples of all fragments.
 pub(super) fn plan_edits(
     moov: &Container,
@@ -116,15 +124,18 @@ fn rebuild_media_box(kind: &[u8; 4], body: &[u8], track: &Track) -> Option<Vec<u
         b"mdhd" => set_duration(kind, body, track.decode_time),
         b"stbl" => {
             let stbl = parse_container()?;
-            let descriptions = stbl.list_bodies(FourCC::new(b"stsd")).next()?;
+            let format = stbl.list_bodies(FourCC::new(b"stsd")).next()?.get(12..16)?;
+            let is_pcm = track.handler == *b"soun" && PCM_FORMATS.contains(&format);
             // The fragments hold the initialization vectors of an encrypted track.
-            if descriptions.get(12..15)? == b"enc" {
+            if format.starts_with(b"enc") || is_pcm || track.has_fragment_annotations {
                 return None;
             }
-            encode_box(
-                kind,
-                &[encode_box(b"stsd", descriptions)?, encode_tables(&stbl, &track.fragment_runs)?].concat(),
-            )
+            let retained = stbl.children.iter().filter(|&&(kind, _)| RETAINED_TABLES.contains(&&kind.into()));
+            let mut tables =
+                retained.map(|&(kind, body)| encode_box(&kind.into(), body)).collect::<Option<Vec<_>>>()?;
+            // The descriptions come first.
+            tables.insert(1, encode_tables(&stbl, &track.fragment_runs)?);
+            encode_box(kind, &tables.concat())
         }
         _ => encode_box(kind, body),
     }

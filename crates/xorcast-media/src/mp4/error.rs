@@ -33,6 +33,8 @@ pub enum Mp4Error {
     IndexExceedsFile { end: u64, size_bytes: u64 },
     #[error("its last moof box has no mdat box")]
     MissingMediaData,
+    #[error("it states a duration of {stated_s:.1} s, but its fragments end after {actual_s:.1} s")]
+    MissingFragments { stated_s: f64, actual_s: f64 },
     #[error("it has no samples")]
     NoSamples,
     #[error("its duration is {} s; the limit is {} s", .0.as_secs(), MAX_DURATION.as_secs())]

@@ -11,6 +11,8 @@ use super::track::{FragmentRun, SampleRun, Track};
 
 /// The bit `sample_is_non_sync_sample` of a sample's flags.
 const NON_SYNC_FLAG: u32 = 1 << 16;
+/// Sample groups, subsamples and auxiliary information.
+const ANNOTATION_KINDS: [&[u8; 4]; 5] = [b"sbgp", b"sgpd", b"csgp", b"subs", b"saiz"];
 
 /// Appends the samples of the `moof` box at `moof_offset` to `tracks`. Both maps have track IDs as keys.
 pub(super) fn read_fragment(
@@ -28,6 +30,8 @@ pub(super) fn read_fragment(
         let (Some(track), Some(defaults)) = (tracks.get_mut(&id), defaults.get(&id)) else {
             return Err(Mp4Error::InvalidTrack { id, cause: "a fragment, but no description in the moov box" });
         };
+        track.has_fragment_annotations |=
+            traf.children.iter().any(|&(kind, _)| ANNOTATION_KINDS.contains(&&kind.into()));
         if let Ok(Some(Tfdt { base_media_decode_time })) = traf.find_box() {
             track.set_decode_time(base_media_decode_time);
         }

@@ -17,10 +17,10 @@ use boxes::{Container, decode_box};
 pub use defragment::Edit;
 pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
 use fragment::read_fragment;
-use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
+use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mehd, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
 pub(crate) use segment::check_segment_boxes;
-use track::{Track, read_handler};
+use track::{Track, convert_ticks, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
@@ -31,6 +31,12 @@ const MAX_HEADER_BYTES: u64 = 16;
 /// this playback time.
 const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
+/// A track that starts this much later than the movie delays the start, which no layout can change.
+const MAX_TRACK_DELAY: Duration = Duration::from_secs(1);
+/// Edit lists and composition offsets make a stated duration differ from that of the samples by up to this.
+const DURATION_TOLERANCE: Duration = Duration::from_millis(500);
+/// Chromium cannot decode cover art, so it analyzes 5 MB of samples before it plays. The rest allows for its buffers.
+const COVER_ANALYSIS_BYTES: u64 = 5_500_000;
 /// Boxes that only fill space. Players seek past them.
 const PADDING_KINDS: [FourCC; 3] = [FourCC::new(b"free"), FourCC::new(b"skip"), FourCC::new(b"wide")];
 
@@ -57,11 +63,14 @@ struct Movie {
     tracks: BTreeMap<u32, Track>,
     /// Present for each track of a fragmented file.
     fragment_defaults: BTreeMap<u32, Trex>,
+    /// Zero if unknown. In a fragmented file, it can cover only the samples in `moov`.
+    stated_duration: Duration,
+    has_cover_art: bool,
 }
 
 impl Movie {
     fn parse(moov: &Container, recorder: &mut SampleRecorder) -> Result<Self, Mp4Error> {
-        let (mut movie, timescale) = (Self::default(), moov.require_box::<Mvhd>()?.timescale);
+        let (mut movie, Mvhd { timescale, duration: mut stated_ticks, .. }) = (Self::default(), moov.require_box()?);
         for trak in moov.list_containers(b"trak") {
             let trak = trak?;
             match Track::parse(&trak, timescale, recorder) {
@@ -73,12 +82,44 @@ impl Movie {
             }
         }
         for mvex in moov.list_containers(b"mvex") {
-            for defaults in mvex?.list_boxes::<Trex>() {
+            let mvex = mvex?;
+            stated_ticks = mvex.find_box::<Mehd>().ok().flatten().map_or(stated_ticks, |mehd| mehd.fragment_duration);
+            for defaults in mvex.list_boxes::<Trex>() {
                 let defaults = defaults?;
                 movie.fragment_defaults.insert(defaults.track_id, defaults);
             }
         }
+        // A field with all bits set means unknown.
+        if timescale > 0 && ![u32::MAX.into(), u64::MAX].contains(&stated_ticks) {
+            movie.stated_duration = convert_ticks(stated_ticks, timescale);
+        }
+        let mut user_data = moov.list_bodies(FourCC::new(b"udta"));
+        movie.has_cover_art = user_data.any(|body| body.windows(4).any(|kind| kind == b"covr"));
         Ok(movie)
+    }
+
+    /// From the first sample to the end of the last.
+    fn get_duration(&self) -> Duration {
+        let end = self.tracks.values().map(|track| track.get_duration(self.is_fragmented())).max().unwrap_or_default();
+        let tracks =
+            self.tracks.values().filter(|track| matches!(&track.handler, b"vide" | b"soun") && track.decode_time > 0);
+        let start = tracks.map(|track| track.start_delay).min().filter(|&start| start < end && !self.is_fragmented());
+        end - start.unwrap_or_default()
+    }
+
+    /// Returns whether the stated duration confirms that the fragments of `duration` are complete.
+    fn check_stated_duration(&self, duration: Duration) -> Result<bool, Mp4Error> {
+        let delay = self.tracks.values().map(|track| track.start_delay).max().unwrap_or_default();
+        // An excerpt of a stream has the whole stream's header.
+        let is_excerpt = self
+            .tracks
+            .values()
+            .any(|track| convert_ticks(track.first_decode_time, track.timescale) > DURATION_TOLERANCE);
+        if !is_excerpt && self.stated_duration.saturating_sub(delay).saturating_sub(duration) > DURATION_TOLERANCE {
+            let [stated_s, actual_s] = [self.stated_duration, duration].map(|duration| duration.as_secs_f64());
+            return Err(Mp4Error::MissingFragments { stated_s, actual_s });
+        }
+        Ok(self.stated_duration.abs_diff(duration) <= DURATION_TOLERANCE)
     }
 
     fn is_fragmented(&self) -> bool {
@@ -102,6 +143,7 @@ pub(crate) fn read_movie(
     // A player that opens the file reads every box but the media data. Only an index of all fragments stops it early.
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
     let (mut moov_offset, mut moov_body, mut has_unindexed_fragment) = (0, Vec::new(), false);
+    let (mut has_trailer, mut media_start) = (false, size_bytes);
     while position < size_bytes {
         let trailer = match &movie {
             Some(movie) if !movie.is_fragmented() => Trailer::Any,
@@ -120,7 +162,7 @@ pub(crate) fn read_movie(
                 }
                 movie = Some(Movie::parse(&moov, &mut recorder)?);
             }
-            (Moof::KIND, Some(Movie { tracks, fragment_defaults })) => {
+            (Moof::KIND, Some(Movie { tracks, fragment_defaults, .. })) => {
                 let body = read_body(file, current)?;
                 recorder.earliest_time = Duration::MAX;
                 let moof = Container::parse(kind, &body)?;
@@ -140,6 +182,8 @@ pub(crate) fn read_movie(
                     recorder.order.record_header(size_bytes - 4..size_bytes, Duration::ZERO);
                 }
             }
+            (Mfra::KIND, _) => has_trailer = true,
+            (Mdat::KIND, _) => media_start = media_start.min(start),
             _ => {}
         }
         let is_skipped = kind == Mdat::KIND || PADDING_KINDS.contains(&kind);
@@ -156,13 +200,18 @@ pub(crate) fn read_movie(
         _ if movie.has_handler(b"soun") && !movie.has_handler(b"vide") => MediaType::Mp4Audio,
         _ => MediaType::Mp4,
     };
-    let durations = movie.tracks.values().map(|track| track.get_duration(movie.is_fragmented()));
-    match durations.max().unwrap_or_default() {
+    match movie.get_duration() {
         // An initialization segment has its samples in other files.
         _ if recorder.sample_bytes == 0 && !movie.is_fragmented() => Err(Mp4Error::NoSamples.into()),
         Duration::ZERO => Ok(media_type.into()),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
+            let has_unconfirmed_end =
+                has_unindexed_fragment && !has_trailer && !movie.check_stated_duration(duration)?;
+            if movie.has_cover_art {
+                let analyzed_range = media_start..size_bytes.min(media_start + COVER_ANALYSIS_BYTES);
+                recorder.order.record_header(analyzed_range, Duration::ZERO);
+            }
             let early_bytes = moov_body.len() as u64 + recorder.order.count_sample_bytes(SLOW_START_DURATION);
             let (playback, is_in_file_order) = recorder.order.build_playback(geometry, duration);
             let first_bytes = u64::from(playback.segments[0].source_piece_count - 1) * geometry.piece_bytes();
@@ -172,9 +221,10 @@ pub(crate) fn read_movie(
             Ok(Media {
                 index_edits: has_unindexed_fragment.then(plan_edits).flatten(),
                 media_type,
+                has_unconfirmed_end,
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)
-                    && !movie.tracks.values().any(|track| track.is_delayed),
+                    && !movie.tracks.values().any(|track| track.start_delay > MAX_TRACK_DELAY),
             })
         }
     }

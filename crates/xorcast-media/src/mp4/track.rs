@@ -15,8 +15,8 @@ pub(super) struct Track {
     pub(super) timescale: u32,
     /// Ticks by which the edit list moves a sample earlier, at most.
     edit_shift: u64,
-    /// The edit list starts the track later than the movie, which no layout can change.
-    pub(super) is_delayed: bool,
+    /// The empty edits before the first sample.
+    pub(super) start_delay: Duration,
     /// The sum of the edits, if the track has any.
     edited_duration: Option<Duration>,
     /// The sum of the durations of the samples so far, in ticks.
@@ -24,6 +24,8 @@ pub(super) struct Track {
     /// The decode time that the file states for the first sample, in ticks.
     pub(super) first_decode_time: u64,
     pub(super) fragment_runs: Vec<FragmentRun>,
+    /// A fragment says more about its samples than `fragment_runs` holds.
+    pub(super) has_fragment_annotations: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -60,11 +62,12 @@ impl Track {
             handler: read_handler(trak).unwrap_or_default(),
             timescale,
             edit_shift: 0,
-            is_delayed: false,
+            start_delay: Duration::ZERO,
             edited_duration: None,
             decode_time: 0,
             first_decode_time: 0,
             fragment_runs: Vec::new(),
+            has_fragment_annotations: false,
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
             // Players ignore an edit list that they cannot read.
@@ -124,7 +127,9 @@ impl Track {
         let mut presented_ticks = 0_u64;
         for edit in &edits.entries {
             if let Some(media_time) = edit.media_time {
-                self.is_delayed |= presented_ticks == 0 && movie_ticks > u64::from(movie_timescale);
+                if presented_ticks == 0 {
+                    self.start_delay = convert_ticks(movie_ticks, movie_timescale);
+                }
                 let start_ticks =
                     u128::from(presented_ticks) * u128::from(self.timescale) / u128::from(movie_timescale);
                 self.edit_shift = self.edit_shift.max(u128::from(media_time).saturating_sub(start_ticks) as u64);
@@ -232,6 +237,6 @@ impl RunLengths {
     }
 }
 
-fn convert_ticks(ticks: u64, timescale: u32) -> Duration {
+pub(super) fn convert_ticks(ticks: u64, timescale: u32) -> Duration {
     Duration::from_secs(ticks) / timescale
 }

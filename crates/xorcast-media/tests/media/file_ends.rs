@@ -23,3 +23,20 @@ fn padding_is_accepted_but_the_zeros_of_an_unfinished_copy_are_not() {
         assert!(probe_bytes(&bytes[..bytes.len() - 7]).is_err(), "{name}");
     }
 }
+
+/// Returns the bytes before the last fragment.
+fn remove_last_fragment(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.windows(4).rposition(|kind| kind == b"moof").unwrap() - 4]
+}
+
+#[test]
+fn file_that_ends_between_fragments_is_an_error_if_it_states_its_duration() {
+    let mut bytes = create_video("a.mp4", "-movflags empty_moov+frag_keyframe+skip_trailer");
+    assert!(probe_bytes(remove_last_fragment(&bytes)).is_ok());
+    let offset = bytes.windows(4).position(|kind| kind == b"mvhd").unwrap() + 20;
+    for (duration_ms, is_stated) in [(4000, true), (u32::MAX, false)] {
+        bytes[offset..offset + 4].copy_from_slice(&duration_ms.to_be_bytes());
+        assert!(probe_bytes(&bytes).is_ok());
+        assert_eq!(probe_bytes(remove_last_fragment(&bytes)).is_err(), is_stated);
+    }
+}

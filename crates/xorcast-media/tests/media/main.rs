@@ -2,6 +2,7 @@
 
 mod file_ends;
 mod generated;
+mod indexing;
 mod movie_builder;
 mod real_files;
 mod signatures;

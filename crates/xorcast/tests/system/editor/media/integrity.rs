@@ -105,3 +105,20 @@ async fn damaged_file_of_an_hls_video_does_not_replace_it() -> Result<()> {
     assert_eq!(editor.list_clips().await?, expected);
     Ok(())
 }
+
+#[tokio::test]
+async fn mp4_file_that_is_cut_between_fragments_does_not_replace_a_longer_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    export_video(&editor, "null", "-movflags empty_moov+frag_keyframe goal.mp4")?;
+    export_video(&editor, "null", "-movflags empty_moov+frag_keyframe -t 2 short.mp4")?;
+    let bytes = fs::read(editor.get_path("goal.mp4"))?;
+    fs::write(editor.get_path("cut.mp4"), &bytes[..bytes.windows(4).rposition(|kind| kind == b"moof").unwrap() - 4])?;
+    editor.run_line("publish goal.mp4").await?;
+    editor.assert_failures(&[("replace goal cut.mp4", "cut.mp4 may be truncated")]).await;
+    for line in ["goal short.mp4", "goal cut.mp4", "goal cut.mp4"] {
+        editor.run_line(&format!("replace {line}")).await?;
+    }
+    assert_eq!(editor.list_entries().await?[0].version, 3);
+    Ok(())
+}
