@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
-use xorcast_api::{ApiClient, Clip, ClipDetails, ClipUpdate, LowRendition, MAX_BODY_BYTES, Phase, Publication};
+use xorcast_api::{
+    ApiClient, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, Phase, Publication,
+};
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::Publisher;
 use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Signed};
 
+use crate::catalog_index::CatalogIndex;
 use crate::checked_clip::CheckedClip;
 use crate::commit::commit_in_parts;
 use crate::media_file::{FileSummary, MediaFile};
@@ -58,8 +61,6 @@ impl Editor {
                 unsegmented_count += usize::from(
                     file.playback.is_some() && file.summary.duration != FileSummary::from(current).duration,
                 );
-                // The version keeps its pieces, so the origins need no other encoding of the file.
-                file.playback.take_if(|_| current.duration_s.is_none());
                 continue;
             }
             if !allows_type_change {
@@ -83,6 +84,10 @@ impl Editor {
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
         let indexes: HashMap<_, _> = batch.clips.iter().map(|clip| clip.clip_id.clone()).zip(0..).collect();
         let uploads = stream::iter(batch.clips).map(async |mut clip| {
+            if let (true, Some(file), Some(current)) = (clip.is_unchanged, &mut clip.original, &clip.current) {
+                // The version keeps its pieces, so an origin that has lost the file needs it with the stored segments.
+                file.playback = self.api.get_playback(current.content).await?;
+            }
             let manifest = self.upload_files(&mut clip, &on_upload).await;
             manifest.map_err(EditorError::for_clip(&clip.clip_id.clone())).map(|manifest| (clip, manifest))
         });
@@ -110,6 +115,16 @@ impl Editor {
         Ok(clips)
     }
 
+    /// Sets the weights of stored or taken-down clips. The ID of a stored one can have an extension.
+    pub async fn set_weights(&self, weights: &[Forecast]) -> Result<(), EditorError> {
+        let (catalog, mut weights) = (self.api.list_clips().await?, weights.to_vec());
+        let indexes = CatalogIndex::new(&catalog);
+        for Forecast { clip_id, .. } in &mut weights {
+            *clip_id = indexes.find_id(clip_id).unwrap_or(clip_id.clone());
+        }
+        Ok(self.api.set_forecast(&weights).await?)
+    }
+
     async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
         commit_in_parts(updates, self.max_body_bytes, async |part| self.api.update_clips(part).await).await
     }
@@ -130,7 +145,11 @@ impl Editor {
             let updates = stream::iter(clips).map(async |clip| {
                 let temporary_file = self.download_clip(clip).await?;
                 on_download(clip.size_bytes);
-                Ok::<_, EditorError>((clip, self.segment_file(clip, &temporary_file, duration).await))
+                let low_file = match &clip.low_rendition {
+                    Some(low) => Some(self.download_clip(low).await?),
+                    None => None,
+                };
+                Ok::<_, EditorError>((clip, self.segment_files(clip, &temporary_file, low_file, duration).await))
             });
             let mut valid_updates = Vec::new();
             for (clip, update) in updates.buffered(MAX_CONCURRENT_UPLOADS).try_collect::<Vec<_>>().await? {
@@ -175,16 +194,29 @@ impl Editor {
         }
     }
 
-    async fn segment_file(
+    /// A low rendition that is damaged, or has another duration than the original, stays as it is.
+    async fn segment_files(
         &self,
         clip: &Clip,
         temporary_file: &NamedTempFile,
+        low_file: Option<NamedTempFile>,
         duration: Option<Duration>,
     ) -> Result<ClipUpdate, DraftError> {
         let file =
             MediaFile::probe(temporary_file.path(), self.geometry, duration.or(FileSummary::from(clip).duration))?;
         let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
+        let low =
+            low_file.as_ref().and_then(|low| MediaFile::probe(low.path(), self.geometry, file.summary.duration).ok());
+        let low_rendition =
+            match low.filter(|low| low.playback.is_some() && low.check_low_rendition(file.summary).is_ok()) {
+                Some(low) => Some(LowRendition {
+                    manifest: low.upload_content(&self.publisher).await?,
+                    media_type: low.summary.media_type,
+                }),
+                None => None,
+            };
         let details = ClipDetails {
+            low_rendition,
             media_type: Some(file.summary.media_type).filter(|&media_type| media_type != MediaType::Opaque),
             named_type: clip.named_type.or(Some(MediaType::Opaque)),
             ..ClipDetails::default()

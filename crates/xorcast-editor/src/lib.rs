@@ -4,6 +4,7 @@
 //! Nothing is uploaded unless every check has passed. A clip is committed only after an origin has synced it to disk.
 
 mod batch;
+mod catalog_index;
 mod checked_clip;
 mod commit;
 mod content;

@@ -7,6 +7,7 @@ use xorcast_api::{Clip, Forecast};
 use xorcast_csv::IdIndex;
 use xorcast_proto::{MediaKind, MediaType};
 
+use crate::catalog_index::CatalogIndex;
 use crate::listing::{Listing, list_path};
 use crate::table::read_drafts;
 use crate::{Draft, EditorError};
@@ -83,8 +84,10 @@ pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewC
             let forecast = get_sole_weight(draft).filter(|_| indexes.find_index(&draft.clip_id).is_none());
             forecast.map(|forecast| other_weights.push(forecast)).is_none()
         });
-        merge_drafts(&mut drafts, &indexes, values)
-            .map_err(|clip_ids| EditorError::UnselectedClips { path: path.to_owned(), clip_ids })?;
+        let clip_ids = merge_drafts(&mut drafts, |clip_id| indexes.find_index(clip_id), values)?;
+        if !clip_ids.is_empty() {
+            return Err(EditorError::UnselectedClips { path: path.to_owned(), clip_ids });
+        }
     }
     Ok(NewClips { drafts, skipped_files, other_weights })
 }
@@ -98,16 +101,23 @@ fn get_sole_weight(draft: &Draft) -> Option<Forecast> {
 /// Returns a draft for each clip of `catalog` that `selection` changes.
 pub fn select_stored_clips(catalog: &[Clip], selection: &Selection) -> Result<Vec<Draft>, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
-    let mut values: Vec<_> = selection.read_sources()?.into_iter().flat_map(|(_, drafts)| drafts).collect();
+    let mut sources: Vec<_> = selection.read_sources()?.into_iter().map(|(_, drafts)| drafts).collect();
     if let Some(option) = selection.find_single_clip_option() {
         selection.clip_id.as_ref().ok_or(EditorError::MissingClipId(option))?;
-        values.insert(0, Draft::default());
-        selection.apply_single_clip_options(&mut values[0]);
+        sources.insert(0, vec![Draft::default()]);
+        selection.apply_single_clip_options(&mut sources[0][0]);
     }
     let mut drafts: Vec<_> =
         catalog.iter().map(|clip| Draft { clip_id: clip.clip_id.clone(), ..Draft::default() }).collect();
-    let indexes = catalog.iter().map(|clip| &clip.clip_id).collect();
-    merge_drafts(&mut drafts, &indexes, values).map_err(EditorError::UnknownClips)?;
+    let (indexes, mut unknown_ids) = (CatalogIndex::new(catalog), Vec::new());
+    for mut values in sources {
+        // A row with only a weight changes nothing here, and can name a clip that has been taken down.
+        values.retain(|draft| get_sole_weight(draft).is_none() || indexes.find_index(&draft.clip_id).is_some());
+        unknown_ids.extend(merge_drafts(&mut drafts, |clip_id| indexes.find_index(clip_id), values)?);
+    }
+    if !unknown_ids.is_empty() {
+        return Err(EditorError::UnknownClips(unknown_ids));
+    }
     drafts.retain(|draft| {
         selection
             .clip_id
@@ -183,16 +193,28 @@ fn get_file(path: &Option<PathBuf>) -> Option<PathBuf> {
     path.clone().filter(|path| !path.is_dir())
 }
 
-/// Merges each of `values` into the draft that it names. The error lists the IDs that `indexes` lacks.
-fn merge_drafts(drafts: &mut [Draft], indexes: &IdIndex, values: Vec<Draft>) -> Result<(), Vec<String>> {
-    let mut unknown_ids = Vec::new();
+/// Merges each of `values`, which have one source, into the draft that it names. Returns the IDs that name none.
+fn merge_drafts(
+    drafts: &mut [Draft],
+    find_index: impl Fn(&str) -> Option<usize>,
+    values: Vec<Draft>,
+) -> Result<Vec<String>, EditorError> {
+    let (mut unknown_ids, mut merged_values) = (Vec::new(), BTreeMap::new());
     for values in values {
-        match indexes.find_index(&values.clip_id) {
-            Some(index) => drafts[index].merge_values(values),
-            None => unknown_ids.push(values.clip_id),
+        let Some(index) = find_index(&values.clip_id) else {
+            unknown_ids.push(values.clip_id);
+            continue;
+        };
+        // Under one spelling, a later value overrides an earlier one on purpose.
+        if let Some(earlier) = merged_values.insert(index, values.clone())
+            && earlier.clip_id != values.clip_id
+            && (Draft { clip_id: values.clip_id.clone(), ..earlier.clone() }) != values
+        {
+            return Err(EditorError::ConflictingValues([earlier.clip_id, values.clip_id]));
         }
+        drafts[index].merge_values(values);
     }
-    if unknown_ids.is_empty() { Ok(()) } else { Err(unknown_ids) }
+    Ok(unknown_ids)
 }
 
 fn reject_duplicates(files: Vec<(String, PathBuf)>) -> Result<Vec<(String, PathBuf)>, EditorError> {

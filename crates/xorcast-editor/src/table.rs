@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use xorcast_api::{Clip, Forecast};
-use xorcast_csv::{CsvError, CsvReader, IdIndex, Row, unescape_text};
+use xorcast_csv::{CsvError, CsvReader, Row, unescape_text};
 use xorcast_proto::{validate_title, validate_weight};
 
+use crate::catalog_index::CatalogIndex;
 use crate::draft::parse_duration;
 use crate::{Draft, EditorError, parse_clock_duration};
 
@@ -58,14 +59,14 @@ fn read_table(
 ) -> Result<Vec<Draft>, EditorError> {
     let mut drafts = BTreeMap::new();
     let clip_ids = catalog.iter().map(|clip| clip.clip_id.as_str());
-    let indexes: IdIndex = clip_ids.clone().collect();
+    let indexes = CatalogIndex::new(catalog);
     let reader = CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight");
     reader.with_known_labels(clip_ids).map_rows(|row| {
-        let clip_id = match indexes.find_index(unescape_text(row.get_untrimmed_text("clip_id"))) {
-            Some(index) => catalog[index].clip_id.clone(),
+        let clip_id = match indexes.find_id(unescape_text(row.get_untrimmed_text("clip_id"))) {
+            Some(clip_id) => clip_id,
             None => {
                 let clip_id: String = row.parse_field("clip_id")?;
-                indexes.find_index(&clip_id).map_or(clip_id, |index| catalog[index].clip_id.clone())
+                indexes.find_id(&clip_id).unwrap_or(clip_id)
             }
         };
         let draft = Draft { clip_id, ..parse_row(row)? };

@@ -1,6 +1,6 @@
 //! The clips that a directory yields.
 
-use xorcast_editor::select_new_clips;
+use xorcast_editor::{Selection, select_new_clips, select_stored_clips};
 
 const BINARY: &[u8] = b"\0\x01\x02";
 const TEXT: &[u8] = b"password = caf\xe9\r\n";
@@ -33,4 +33,20 @@ fn transport_stream_beside_a_playlist_is_a_clip_unless_it_is_a_leftover_segment(
     let playlist: (_, &[u8]) = ("goal.m3u8", b"#EXTM3U\n#EXTINF:1,\ngoal0.ts\n#EXT-X-ENDLIST\n");
     assert_eq!(select_clips(&[playlist, ("goal0.ts goal17.ts save.ts", BINARY)]), ("goal save".to_owned(), 1));
     assert_eq!(select_clips(&[playlist, ("goal0.ts goal17.ts", BINARY)]), ("highlights".to_owned(), 1));
+}
+
+#[test]
+fn rows_that_spell_one_clip_differently_must_agree() {
+    let directory = tempfile::tempdir().unwrap();
+    let (file, table) = (directory.path().join("\u{e9}.mp4"), directory.path().join("clips.csv"));
+    std::fs::write(&file, BINARY).unwrap();
+    let selection = Selection { table: Some(table.clone()), ..Default::default() };
+    let catalog = [xorcast_api::Clip { clip_id: "\u{e9}".to_owned(), ..Default::default() }];
+    for (title, is_valid) in [("Goal", true), ("Save", false)] {
+        let write_table = |id| std::fs::write(&table, format!("clip_id,title\n\u{e9},Goal\n{id},{title}\n")).unwrap();
+        write_table("\u{e9}.mp4");
+        assert_eq!(select_new_clips(std::slice::from_ref(&file), &selection).is_ok(), is_valid, "{title}");
+        write_table("e\u{301}");
+        assert_eq!(select_stored_clips(&catalog, &selection).is_ok(), is_valid, "{title}");
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
 use tokio::task::JoinSet;
-use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, ReplicaIndex, Signed};
+use xorcast_proto::{CellId, ContentId, Manifest, PhoneId, Playback, ReplicaIndex, Signed};
 
 use super::{ApiClient, ApiError, MIN_PROBE_TIMEOUT, send_once};
 use crate::catalog::*;
@@ -68,6 +68,11 @@ impl ApiClient {
 
     pub async fn list_clips(&self) -> Result<Vec<Clip>, ApiError> {
         self.get_json("/v1/clips").await
+    }
+
+    /// Returns the segments of a stored file, or `None` if it has none or `content` is unknown.
+    pub async fn get_playback(&self, content: ContentId) -> Result<Option<Playback>, ApiError> {
+        self.get_json(&format!("/v1/playbacks/{}", content.0)).await
     }
 
     pub async fn take_down_clips(&self, clip_ids: &[String]) -> Result<(), ApiError> {

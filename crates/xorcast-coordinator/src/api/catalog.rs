@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use xorcast_api::{Clip, ClipDetails, ClipUpdate, Forecast, Publication};
 use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_control::{Command, Response};
-use xorcast_proto::{MAX_CLIP_COUNT, Manifest, Signed};
+use xorcast_proto::{ContentId, MAX_CLIP_COUNT, Manifest, Playback, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
@@ -19,6 +19,13 @@ type ClipList<T> = Json<BoundedList<T, MAX_CLIP_COUNT>>;
 
 pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
     query_state(context, |_, state| state.list_clips()).await
+}
+
+pub async fn get_playback(
+    State(context): ContextState,
+    Path(content): Path<ContentId>,
+) -> JsonResult<Option<Playback>> {
+    query_state(context, move |_, state| state.get_version(content)?.manifest.payload.playback.clone()).await
 }
 
 pub async fn publish_clips(

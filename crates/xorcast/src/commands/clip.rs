@@ -222,7 +222,7 @@ async fn commit_drafts(
         // The cluster rejects an ID that it has never had, before any file is uploaded.
         if let weights @ [_, ..] = std::mem::take(&mut other_weights) {
             let context = "the CSV file names clips that are not among the files to publish";
-            editor.api.set_forecast(weights).await.context(context)?;
+            editor.set_weights(weights).await.context(context)?;
             eprintln!("Set the weights of {} clips that are not among the files.", weights.len());
         }
         if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {

@@ -126,6 +126,64 @@ async fn stored_clips_get_segments_only_by_the_command_and_outside_a_match() -> 
 }
 
 #[tokio::test]
+async fn low_rendition_gets_segments_too() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("goal.bin", &"original".repeat(1000))?;
+    editor.write_file("low.bin", &"low".repeat(1000))?;
+    editor.run_line("publish goal.bin --low-rendition low.bin").await?;
+    editor.run_line("segment --duration 30").await?;
+    let clip = editor.list_entries().await?.remove(0);
+    assert_eq!((clip.version, clip.duration_s, clip.low_rendition.unwrap().duration_s), (1, Some(30.0), Some(30.0)));
+    Ok(())
+}
+
+#[tokio::test]
+async fn unchanged_file_is_uploaded_with_its_stored_segments() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("goal.bin", &"original".repeat(100_000))?;
+    editor.write_file("low.bin", &"low".repeat(1000))?;
+    editor.run_line("publish goal.bin --duration 30 --low-rendition low.bin").await?;
+    let clip = editor.list_entries().await?.remove(0);
+    // Another encoding would be another file, which cannot replace a lost one.
+    let directory = editor.cluster.get_data_directory(xorcast_harness::NodeId::Origin(0)).join("clips");
+    let file_count = fs::read_dir(&directory)?.count();
+    for options in ["", "--duration 10", "--low-rendition low.bin"] {
+        editor.run_line(format!("publish goal.bin {options}").trim_end()).await?;
+        assert_eq!(fs::read_dir(&directory)?.count(), file_count, "{options}");
+        let current = editor.list_entries().await?.remove(0);
+        assert_eq!((current.content, current.low_rendition.unwrap().duration_s), (clip.content, Some(30.0)));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_command_reads_ids_with_extensions_and_weights_of_taken_down_clips() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.mp4", 1, "")?;
+    for name in ["save.bin", "foul.bin"] {
+        editor.write_file(name, name)?;
+    }
+    editor.run_line("publish goal.mp4 save.bin foul.bin").await?;
+    editor.run_line("take-down foul").await?;
+    for (weight, title, command) in
+        [(2.0, "", "forecast"), (3.0, "", "publish save.bin --csv"), (3.0, "Goal", "update --csv")]
+    {
+        let rows = format!("goal.mp4,{weight},{title}\nsave.bin,{weight},\nfoul,1,");
+        editor.write_file("clips.csv", &format!("clip_id,forecast_weight,title\n{rows}"))?;
+        editor.run_line(&format!("{command} clips.csv")).await?;
+        let clips = editor.list_entries().await?;
+        assert!(clips.iter().all(|clip| clip.forecast_weight == weight), "{command}");
+        assert_eq!(clips[0].title.as_deref().unwrap_or_default(), title);
+    }
+    editor.write_file("clips.csv", "clip_id,title\ngoal.v2,Goal")?;
+    editor.assert_failures(&[("update --csv clips.csv", "goal.v2")]).await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn directory_yields_its_videos_and_no_junk() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
