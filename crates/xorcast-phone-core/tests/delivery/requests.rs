@@ -1,5 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use xorcast_phone_core::{Buffer, DownloadError, RequestEvent};
 use xorcast_proto::timing::*;
@@ -221,4 +222,18 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
     assert_eq!(offers, Vec::from_iter((0..8).chain(53..109)));
     fixture.start_download(109, &clips[8]);
     assert_eq!(finish_downloads(&mut fixture, &clips[8..]), Vec::from_iter((1..8).chain(53..109).chain([8])));
+}
+
+#[test]
+fn changed_tolerated_stall_decides_whether_a_stall_is_a_suspension() {
+    for (tolerated_stall_s, is_suspension) in [(5.0, false), (1.0, true)] {
+        let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+        let venue = VenueParameters { tolerated_stall_s, ..VenueParameters::reference(1) };
+        fixture.start_download(1, &clip);
+        fixture.phone.set_venue(&venue, 2, xorcast_coding::SigningKey::generate().verifying_key());
+        fixture.now += Duration::from_secs(4);
+        fixture.apply_input(|phone, now, outputs| phone.handle_timeout(now, outputs));
+        let reports_suspension = |(_, message): &_| matches!(message, PhoneMessage::Resume { was_suspended: true, .. });
+        assert_eq!(fixture.log.messages.iter().any(reports_suspension), is_suspension);
+    }
 }
