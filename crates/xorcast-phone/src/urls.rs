@@ -8,6 +8,9 @@ use xorcast_proto::{ContentId, Hash, MediaType, hls_archive};
 /// All but the unreserved characters of RFC 3986.
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
+/// Precedes a stream's ID in its URL, as an extension of the version's name.
+const STREAM_ID_PREFIX: &str = ".stream-";
+
 /// Names a version in a URL. Two clips can have the same file, so only `content` makes it unique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct VersionKey {
@@ -39,6 +42,16 @@ pub(crate) fn format_version_url(base_url: &str, version: &ClipVersion) -> Strin
         media_type => format!("clip.{}", media_type.get_extension()),
     };
     format!("{base_url}/versions/{}-{}/{file_name}", format_hash(&version.clip_hash), version.content.0)
+}
+
+/// Gives a result of [`format_version_url`] the ID of one stream, so that a `DELETE` releases no other.
+pub(crate) fn insert_stream_id(url: &mut String, stream_id: u64) {
+    url.insert_str(url.rfind('/').unwrap_or(url.len()), &format!("{STREAM_ID_PREFIX}{stream_id}"));
+}
+
+/// `path` is that of [`VersionKey::parse_path`].
+pub(crate) fn parse_stream_id(path: &str) -> Option<u64> {
+    path.split('/').next()?.split_once(STREAM_ID_PREFIX)?.1.parse().ok()
 }
 
 pub(crate) fn format_catalog_url(gateway_url: &str, version: &ClipVersion) -> String {

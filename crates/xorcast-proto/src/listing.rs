@@ -25,6 +25,8 @@ pub struct ListedClip {
     pub poster: Option<ListedPoster>,
     pub original: ListedFile,
     pub low_rendition: Option<ListedFile>,
+    /// The versions up to this one have been taken down. A phone can miss the listing that lacks the clip.
+    pub taken_down_version: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

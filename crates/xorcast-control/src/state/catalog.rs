@@ -35,6 +35,8 @@ pub(super) struct VersionEntry {
 pub(super) struct ClipEntry {
     /// It survives a take-down, so a version number never names two files.
     pub(super) version_count: u32,
+    /// The version that was current at the last take-down, or 0.
+    pub(super) taken_down_version: u32,
     /// It survives a take-down too.
     pub(super) forecast_weight: Option<f64>,
     /// The current version's original.
@@ -116,7 +118,7 @@ impl Catalog {
         for clip_id in clip_ids {
             self.retire_version(clip_id);
             let clip = self.get_clip_mut(clip_id);
-            (clip.title, clip.poster) = (None, None);
+            (clip.title, clip.poster, clip.taken_down_version) = (None, None, clip.version_count);
         }
         self.update_weight_sum();
         self.revision += clip_ids.len() as u64;

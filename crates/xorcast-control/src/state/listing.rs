@@ -77,6 +77,7 @@ impl VenueState {
             }),
             original: build_listed_file(version),
             low_rendition: self.get_low_rendition(version.content).map(build_listed_file),
+            taken_down_version: clip.taken_down_version,
         }
     }
 }

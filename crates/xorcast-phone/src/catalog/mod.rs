@@ -111,7 +111,8 @@ impl Catalog {
 
     /// Returns whether the clip that had `version` is known to have been taken down.
     pub(crate) fn is_taken_down(&self, clip_id: &str, version: &ClipVersion) -> bool {
-        self.find_listed_clip(clip_id).is_none() && self.is_outdated(clip_id, version)
+        self.find_listed_clip(clip_id).is_none_or(|clip| version.version <= clip.taken_down_version)
+            && self.is_outdated(clip_id, version)
     }
 
     /// Returns the listed original of a clip.

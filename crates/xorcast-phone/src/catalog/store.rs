@@ -13,7 +13,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_coding::{Listing, format_hash, hash_bytes};
-use xorcast_proto::{Hash, ListedPoster};
+use xorcast_proto::wire::decode_message;
+use xorcast_proto::{Hash, ListedClip, ListedPoster};
 
 use crate::PhoneOptions;
 use crate::files::{RecordFormat, open_data_file, require_free_space, run_blocking};
@@ -21,7 +22,8 @@ use crate::storage::{DiskStorage, LISTING_FILE};
 
 const NEW_LISTING_FILE: &str = "catalog.new";
 const POSTER_DIRECTORY: &str = "posters";
-const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 1 };
+const FORMAT: RecordFormat = RecordFormat { name: "catalog", magic: *b"XCPL", version: 2 };
+const FORMAT_1: RecordFormat = RecordFormat { version: 1, ..FORMAT };
 
 /// The posters' part of the quota.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -49,13 +51,10 @@ impl CatalogStore {
         Self { poster_limits, poster_bytes, directory, min_free_bytes, storage: Arc::downgrade(storage) }
     }
 
-    /// A listing that cannot be read, such as one of another format version, counts as empty.
+    /// A listing that cannot be read, such as one of a later format version, counts as empty.
     pub async fn load_listing(&self) -> Listing {
-        let result = self.run_operation(|directory| FORMAT.load_record(&directory.join(LISTING_FILE))).await;
-        let buckets = result.inspect_err(|error| tracing::warn!(%error, "cannot read the stored catalog"));
-        let mut listing = Listing::default();
-        listing.replace_buckets(buckets.ok().flatten().unwrap_or_default());
-        listing
+        let result = self.run_operation(|directory| read_listing(&directory.join(LISTING_FILE))).await;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot read the stored catalog")).unwrap_or_default()
     }
 
     /// Also deletes the posters that `listing` does not name.
@@ -152,6 +151,26 @@ impl CatalogStore {
     }
 }
 
+fn read_listing(path: &Path) -> io::Result<Listing> {
+    if let Ok(Some(buckets)) = FORMAT_1.load_record::<Vec<(u8, Bytes)>>(path) {
+        let clips = buckets.iter().flat_map(|(_, bucket)| decode_message::<Vec<_>>(bucket).unwrap_or_default());
+        let convert_clip = |(clip_id, version, title, duration, poster, original, low_rendition)| ListedClip {
+            clip_id,
+            version,
+            title,
+            duration,
+            poster,
+            original,
+            low_rendition,
+            taken_down_version: 0,
+        };
+        return Ok(clips.map(convert_clip).collect());
+    }
+    let mut listing = Listing::default();
+    listing.replace_buckets(FORMAT.load_record(path)?.unwrap_or_default());
+    Ok(listing)
+}
+
 fn encode_listing(listing: &Listing) -> Vec<u8> {
     FORMAT.encode_record(&Vec::from_iter(listing.list_other_buckets(&[])))
 }
@@ -190,12 +209,13 @@ fn write_file(path: &Path, bytes: &[u8], min_free_bytes: u64) -> io::Result<()> 
 mod tests {
     use std::time::Duration;
 
-    use xorcast_proto::{ContentId, ListedClip, ListedFile, MediaType};
+    use xorcast_proto::wire::encode_message;
+    use xorcast_proto::{ContentId, ListedFile, MediaType};
 
     use super::*;
 
     #[test]
-    fn format_version_1_is_pinned() {
+    fn format_versions_are_pinned_and_version_1_is_converted() {
         let file = ListedFile {
             content: ContentId(7),
             clip_hash: [1; 32],
@@ -211,8 +231,21 @@ mod tests {
             poster: Some(ListedPoster { hash: [2; 32], size_bytes: 7700, media_type: MediaType::Png }),
             original: file.clone(),
             low_rendition: Some(file),
+            taken_down_version: 0,
         };
-        let expected_hash = "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9";
-        assert_eq!(format_hash(&hash_bytes(&encode_listing(&Listing::from_iter([clip])))), expected_hash);
+        let ListedClip { clip_id, version, title, duration, poster, original, low_rendition, .. } = clip.clone();
+        let old_bucket = encode_message(&vec![(clip_id, version, title, duration, poster, original, low_rendition)]);
+        let listing = Listing::from_iter([clip]);
+        let mut buckets = Vec::from_iter(listing.list_other_buckets(&[]));
+        buckets.iter_mut().max_by_key(|(_, bucket)| bucket.len()).unwrap().1 = old_bucket.into();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (bytes, expected_hash) in [
+            (FORMAT_1.encode_record(&buckets), "fbe38186712997b8631b5ed771c143a424e833242a24f0741a617c76cab144d9"),
+            (encode_listing(&listing), "2ee7404c44fea024d3aa7b38466468292f754c99b7fabecc65321a6fbb0f0049"),
+        ] {
+            fs::write(&file, &bytes).unwrap();
+            assert_eq!(read_listing(file.path()).unwrap(), listing);
+            assert_eq!(format_hash(&hash_bytes(&bytes)), expected_hash);
+        }
     }
 }

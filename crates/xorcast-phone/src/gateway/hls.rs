@@ -29,14 +29,13 @@ pub(super) async fn serve_file(
     encoded_path: &str,
 ) -> Result<Response, HttpError> {
     let (version, path) = (reader.version, percent_decode_str(encoded_path).decode_utf8_lossy());
-    let not_found = || HttpError::new(StatusCode::NOT_FOUND, "the HLS video has no such file");
     let file = match read_index(&mut reader).await? {
         // Only the whole archive has the published hash.
         Some(_) if path.is_empty() => Representation { media_type: MediaType::Opaque, ..version.into() },
         Some(files) => {
             let index = if path == ENTRY_NAME { Some(0) } else { files.iter().position(|(_, file)| file.path == path) };
             let (index, (offset, file)) =
-                index.and_then(|index| Some((index, files.get(index)?))).ok_or_else(not_found)?;
+                index.and_then(|index| Some((index, files.get(index)?))).ok_or_else(build_no_file_error)?;
             Representation {
                 version: version.version,
                 media_type: file.media_type,
@@ -44,17 +43,39 @@ pub(super) async fn serve_file(
                 range: *offset..offset + file.size_bytes,
             }
         }
-        None if path.is_empty() || path == ENTRY_NAME => version.into(),
-        None => {
-            let key = VersionKey { clip_hash: version.clip_hash, content: Some(version.content) };
-            let listed = context.source.get_catalog().and_then(|catalog| catalog.find_listed_version(key));
-            let (clip_id, _) = listed.ok_or_else(not_found)?;
-            let directory = &clip_id[..clip_id.rfind('/').map_or(0, |index| index + 1)];
-            let url = format!("{}/clips/{}", get_base_path(context), encode_path(&format!("{directory}{path}")));
-            return Ok(build_redirect(&url));
-        }
+        None => return answer_for_lone_playlist(context, request, version, encoded_path, Some(reader)),
     };
     Ok(build_response_head(request, file)?.into_response(Some(reader)))
+}
+
+/// Serves the playlist from `reader`, which `HEAD` does not need, or redirects to the clip of one of its files.
+pub(super) fn answer_for_lone_playlist(
+    context: &RouteContext,
+    request: &Parts,
+    version: ClipVersion,
+    encoded_path: &str,
+    reader: Option<VersionReader>,
+) -> Result<Response, HttpError> {
+    let path = percent_decode_str(encoded_path).decode_utf8_lossy();
+    if path.is_empty() || path == ENTRY_NAME {
+        return Ok(build_response_head(request, version.into())?.into_response(reader));
+    }
+    let key = VersionKey { clip_hash: version.clip_hash, content: Some(version.content) };
+    let listed = context.source.get_catalog().and_then(|catalog| catalog.find_listed_version(key));
+    let (clip_id, _) = listed.ok_or_else(build_no_file_error)?;
+    let directory = &clip_id[..clip_id.rfind('/').map_or(0, |index| index + 1)];
+    Ok(build_redirect(&format!("{}/clips/{}", get_base_path(context), encode_path(&format!("{directory}{path}")))))
+}
+
+fn build_no_file_error() -> HttpError {
+    HttpError::new(StatusCode::NOT_FOUND, "the HLS video has no such file")
+}
+
+/// Answers `HEAD` for a file within a clip. Only a download could tell its length, and whether it exists.
+pub(super) fn describe_unknown_file(version: ClipVersion) -> Response {
+    let builder =
+        start_response(StatusCode::ACCEPTED, MediaType::Opaque.as_str()).header("xorcast-version", version.version);
+    builder.body(build_full_body("")).expect(VALID_HEADERS)
 }
 
 /// Answers `HEAD` for the main playlist, whose length is unknown before the download.

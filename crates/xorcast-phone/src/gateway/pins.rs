@@ -34,8 +34,14 @@ pub(super) enum PinKind {
     /// A completed request of the console. It does not admit the reads of the listed URL.
     Retained,
     /// A request of `/streams/{id}` whose response has ended. Like that response, it lasts through a takedown, and its
-    /// download does not count as idle.
-    Stream,
+    /// download does not count as idle. It has the ID that the stream's URL names.
+    Stream(u64),
+}
+
+impl PinKind {
+    fn is_stream(self) -> bool {
+        matches!(self, Self::Stream(_))
+    }
 }
 
 #[derive(Clone)]
@@ -118,8 +124,8 @@ impl Pins {
         pins.find(|pin| pin.kind == kind && key.matches(&pin.version) && pin.data.get_error().is_none()).cloned()
     }
 
-    pub fn release_pins(&self, key: VersionKey) {
-        self.entries.lock().retain(|entry| !key.matches(&entry.pin.version));
+    pub fn release_pins(&self, key: VersionKey, is_released: impl Fn(PinKind) -> bool) {
+        self.entries.lock().retain(|Entry { pin, .. }| !(key.matches(&pin.version) && is_released(pin.kind)));
     }
 
     /// Runs until the future is dropped.
@@ -135,7 +141,7 @@ impl Pins {
             }
             let is_taken_down =
                 |pin: &Pin| catalog.is_some_and(|catalog| catalog.is_taken_down(&pin.clip_id, &pin.version));
-            self.entries.lock().retain(|Entry { pin, .. }| pin.kind == PinKind::Stream || !is_taken_down(pin));
+            self.entries.lock().retain(|Entry { pin, .. }| pin.kind.is_stream() || !is_taken_down(pin));
         }
     }
 
@@ -150,7 +156,7 @@ impl Pins {
             if expiry <= now || pin.data.get_error().is_some() || (pin.kind == PinKind::Download && !is_downloading) {
                 return false;
             }
-            if is_downloading && pin.kind != PinKind::Stream {
+            if is_downloading && !pin.kind.is_stream() {
                 idle_download_count += 1;
                 if idle_download_count > MAX_IDLE_DOWNLOADS {
                     return false;

@@ -17,9 +17,10 @@ use super::body::build_streamed_body;
 use super::pins::{Pin, PinKind};
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
 use super::source::RouteContext;
-use crate::messages::encode_line;
+use crate::messages::{Event, encode_line};
 use crate::request::VersionData;
 use crate::request_events::report_request;
+use crate::urls::insert_stream_id;
 
 /// Limit on the open responses to pages.
 pub const MAX_PAGE_STREAMS: usize = 3;
@@ -61,12 +62,18 @@ pub(super) async fn serve_stream(
     }
     let clip_request = context.source.request_clip(&clip_id, allows_low_rendition).0;
     let version = clip_request.wait_for_acceptance().await?.clip;
-    let mut events = Box::pin(report_request(0, clip_request.clone(), true));
+    let stream_id = fastrand::u64(..);
+    let mut events = Box::pin(report_request(0, clip_request.clone(), true).map(move |mut event| {
+        if let Event::Accepted { url, .. } | Event::Completed { url, .. } = &mut event {
+            insert_stream_id(url, stream_id);
+        }
+        event
+    }));
     // The page gets the URL even if the response is ended at once.
     let accepted = events.next().await;
 
     let end_signal = request.headers.contains_key(ORIGIN).then(|| page_streams.add_stream());
-    let pin = Pin { kind: PinKind::Stream, clip_id, version, data: VersionData::Request(clip_request) };
+    let pin = Pin { kind: PinKind::Stream(stream_id), clip_id, version, data: VersionData::Request(clip_request) };
     let pins = Arc::clone(&context.pins);
     let transfer_pin = async move {
         match end_signal {

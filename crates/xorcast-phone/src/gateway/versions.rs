@@ -11,7 +11,7 @@ use super::response::{HttpError, Response, build_response_head};
 use super::source::RouteContext;
 use super::{hls, transport_stream};
 use crate::ClipVersion;
-use crate::urls::VersionKey;
+use crate::urls::{VersionKey, parse_stream_id};
 
 /// With `is_catalog_url`, the gateway requests a listed version that the phone lacks, and pins it.
 pub(super) async fn serve_version(
@@ -23,26 +23,42 @@ pub(super) async fn serve_version(
     let message = "the path does not name a clip version; expected the URL of a stream, a clip or a listed clip";
     let (key, file_path) =
         VersionKey::parse_path(path).ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, message))?;
+    let stream_kind = parse_stream_id(path).map(PinKind::Stream);
     if request.method == Method::DELETE {
-        context.pins.release_pins(key);
+        context.pins.release_pins(key, |kind| match stream_kind {
+            Some(stream_kind) => kind == stream_kind,
+            None => !is_catalog_url || matches!(kind, PinKind::Version | PinKind::Download),
+        });
         return Ok(build_empty_response());
     } else if request.method == Method::POST {
         return seek_version(context, request, key);
     }
     let find_pin = |kind| context.pins.find_pin(kind, key).filter(|_| kind == PinKind::Version || !is_catalog_url);
-    let pin = [PinKind::Version, PinKind::Stream, PinKind::Retained].into_iter().find_map(find_pin);
+    let pin = stream_kind.into_iter().chain([PinKind::Version, PinKind::Retained]).find_map(find_pin);
     let reader = match pin {
         Some(pin) => context.open_pinned_reader(pin),
         None if is_catalog_url => {
             let catalog = context.source.get_catalog().ok_or_else(build_outdated_error)?;
             let (clip_id, version) = catalog.find_listed_version(key).ok_or_else(build_outdated_error)?;
-            if let Some(response) = answer_without_content(request, version, file_path)
-                && catalog.synchronize_listing().await?
-            {
-                let is_current = catalog.find_current_version(&clip_id).is_some_and(|latest| key.matches(&latest));
-                return if is_current { response } else { Err(build_outdated_error()) };
+            let response = answer_without_content(request, version, file_path);
+            if (response.is_some() || request.method == Method::HEAD) && catalog.synchronize_listing().await? {
+                catalog
+                    .find_current_version(&clip_id)
+                    .filter(|latest| key.matches(latest))
+                    .ok_or_else(build_outdated_error)?;
+                if let Some(response) = response {
+                    return response;
+                }
+                match open_held_version(context, key) {
+                    Ok(reader) => reader,
+                    Err(_) if version.media_type == MediaType::HlsPlaylist && !catalog.is_hls_archive(&clip_id) => {
+                        return hls::answer_for_lone_playlist(context, request, version, file_path, None);
+                    }
+                    Err(_) => return Ok(hls::describe_unknown_file(version)),
+                }
+            } else {
+                open_listed_version(context, request, key, clip_id).await?
             }
-            open_listed_version(context, key, clip_id).await?
         }
         None => open_held_version(context, key)?,
     };
@@ -90,14 +106,18 @@ fn open_held_version(context: &RouteContext, key: VersionKey) -> Result<VersionR
     }
 }
 
+/// `HEAD` pins nothing, so its download ends with the response.
 async fn open_listed_version(
     context: &RouteContext,
+    request: &Parts,
     key: VersionKey,
     clip_id: String,
 ) -> Result<VersionReader, HttpError> {
     let (version, data) = context.request_current_version(&clip_id).await?;
     if !key.matches(&version) {
         return Err(build_outdated_error());
+    } else if request.method == Method::HEAD {
+        return Ok(context.open_reader(version, data));
     }
     Ok(context.open_pinned_reader(Pin { kind: PinKind::Version, clip_id, version, data }))
 }

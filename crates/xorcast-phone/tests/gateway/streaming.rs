@@ -155,18 +155,22 @@ async fn older_streams_of_a_page_end_and_stay_pinned_until_deleted() {
         let url = format!("{}/streams/slow", gateway.get_url());
         responses.push(send_request(Method::GET, &url, &[("origin", origin)]).await);
     }
-    let mut url = String::new();
+    let mut urls = Vec::new();
     for response in responses.drain(..8 - MAX_PAGE_STREAMS) {
         let accepted: serde_json::Value = timeout(TIMEOUT, response.json()).await.unwrap().unwrap();
-        url = accepted["url"].as_str().unwrap().to_owned();
+        urls.push(accepted["url"].as_str().unwrap().to_owned());
     }
     drop(responses);
     let downloads = std::mem::take(&mut *source.downloads.lock());
     for download in &downloads[8 - MAX_PAGE_STREAMS..] {
         timeout(TIMEOUT, download.publisher.wait_until_dropped()).await.unwrap();
     }
-    assert_eq!(send_request(Method::HEAD, &url, &[]).await.status(), 200);
-    assert_eq!(send_request(Method::DELETE, &url, &[("origin", origin)]).await.status(), 204);
+    // Neither the listed URL of the version nor a repetition releases another stream.
+    let (url, listed_url) = (urls[0].clone(), urls[0].replace("/versions/", "/catalog/versions/"));
+    for deleted_url in [&listed_url, &url].into_iter().chain(&urls) {
+        assert_eq!(send_request(Method::HEAD, urls.last().unwrap(), &[]).await.status(), 200);
+        assert_eq!(send_request(Method::DELETE, deleted_url, &[("origin", origin)]).await.status(), 204);
+    }
     timeout(TIMEOUT, downloads[0].publisher.wait_until_dropped()).await.unwrap();
     assert_eq!(send_request(Method::HEAD, &url, &[]).await.status(), 404);
 }

@@ -70,6 +70,7 @@ fn convert_catalog(catalog: old::Catalog) -> Catalog {
 fn convert_clip(clip: old::Clip) -> ClipEntry {
     ClipEntry {
         version_count: clip.version_count,
+        taken_down_version: 0,
         forecast_weight: clip.forecast_weight,
         current: clip.current.map(ContentId),
         low_rendition: clip.low_rendition.map(ContentId),

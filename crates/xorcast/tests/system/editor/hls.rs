@@ -76,7 +76,11 @@ async fn each_directory_is_one_clip_that_plays_from_every_url() -> Result<()> {
     }
     assert_eq!(fetch_head(&url).await?, (200, "application/vnd.apple.mpegurl".into()));
     assert_eq!(fetch_head(&join_url(&url, "index0.ts")).await?, (200, "video/mp2t".into()));
-    assert_eq!(fetch_head(&join_url(&url, "absent.ts")).await?.0, 404);
+    for name in ["index.jpg", "index.v2", "absent.ts"] {
+        for url in [join_url(&url, name), format!("{}/clips/ts/{name}", phone.get_gateway_url())] {
+            assert_eq!(fetch_head(&url).await?, (404, "text/plain; charset=utf-8".into()), "{url}");
+        }
+    }
 
     editor.run_line("take-down ts").await?;
     wait_for_listing(&phone, "ts", false).await?;
@@ -189,5 +193,26 @@ async fn directory_of_one_clip_per_file_still_plays_and_is_taken_down_whole() ->
     editor.run_line("take-down goal/index").await?;
     let clips = editor.list_entries().await?;
     assert!(clips.len() == 5 && clips.iter().all(|clip| clip.clip_id.starts_with("save/")), "{clips:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn head_for_a_segment_needs_no_admission() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_hls_video("goal", "testsrc2", "index.m3u8")?;
+    editor.run_line("publish goal").await?;
+    let phone = editor.start_phone(0).await?;
+    let url = wait_for_listing(&phone, "goal", true).await?;
+    let send_head = async |name| build_loopback_client().head(join_url(&url, name)).send().await;
+    editor.cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
+    assert_eq!(send_head("index0.ts").await?.status(), 202);
+
+    editor.cluster.operator.start_match().await?;
+    let _clip = phone.fetch_clip("goal", TIMEOUT).await?;
+    editor.cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
+    let (response, size_bytes) = (send_head("index0.ts").await?, editor.get_path("goal/index0.ts").metadata()?.len());
+    assert_eq!(response.error_for_status()?.headers()["content-length"], size_bytes.to_string());
+    assert_eq!(send_head("missing.ts").await?.status(), 404);
     Ok(())
 }

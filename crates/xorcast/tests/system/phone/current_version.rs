@@ -110,3 +110,35 @@ async fn completed_request_of_the_console_does_not_admit_the_listed_url() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn pin_outlasts_a_replacement_but_no_takedown_that_a_publication_follows() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(2).await?;
+    let (mut options, is_link_up) = (cluster.build_app_options(PHONE, 0), watch::Sender::new(true));
+    for replica in &mut options.cluster.coordinators {
+        replica.phone_address = start_proxy(replica.phone_address.to_string(), is_link_up.subscribe()).await?.into();
+    }
+    let phone = Phone::start(options.clone()).await?;
+    cluster.operator.start_match().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let [taken_down_url, replaced_url] = ["0", "1"].map(|clip_id| phone.get_catalog().find_clip(clip_id).unwrap().url);
+    for url in [&taken_down_url, &replaced_url] {
+        build_loopback_client().get(url).send().await?.error_for_status()?.bytes().await?;
+    }
+
+    // The phone gets no listing that lacks the clip.
+    is_link_up.send_replace(false);
+    wait_until("the disconnection", TIMEOUT, async || Ok(phone.get_status().connected_replica_count == 0)).await?;
+    cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
+    cluster.operator.publish_clips([generate_clip("0", 7), generate_clip("1", 8)]).await?;
+    is_link_up.send_replace(true);
+    phone.update_credentials(options.cluster, options.token)?;
+    let is_updated = async || Ok(phone.get_catalog().list_clips().iter().all(|clip| clip.version == 2));
+    wait_until("the new listing", TIMEOUT, is_updated).await?;
+    let is_released = async || Ok(fetch_statuses(&[("GET", &taken_down_url)]).await? == [404]);
+    wait_until("the release of the pin", Duration::from_secs(10), is_released).await?;
+    let current_url = phone.get_catalog().find_clip("0").unwrap().url;
+    assert_eq!(fetch_statuses(&[("GET", &replaced_url), ("GET", &current_url)]).await?, [200, 200]);
+    Ok(())
+}
