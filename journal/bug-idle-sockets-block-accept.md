@@ -16,6 +16,9 @@ so nothing has to count the process's other files. No limit applies per address.
 A first design gave a socket the handshake's 2 s of grace at its first byte, so one byte per socket would have restored the lockout at a
 small file limit. That grace now starts when the server has answered a whole hello.
 
+A second design evicted a silent socket after 100 ms, before any idle connection. On a busy machine that closed an honest phone's connection
+before its hello had left. A silent socket now gets 2 s while idle connections outnumber the silent ones.
+
 **Cost.** A lock and a `dup` for each accepted connection. The coordinator keeps 192 descriptors from phones. A client that completes
 hellos and then stalls can still take 4,000 slots a second, which is about what one core can answer.
 

@@ -43,8 +43,9 @@ impl ConnectionClass {
 type Key = (Instant, u64);
 
 /// Indexed by class. An active connection has no entry.
-static TABLE: Mutex<[BTreeMap<Key, ConnectionHandle>; ConnectionClass::Active as usize]> =
-    Mutex::new([const { BTreeMap::new() }; _]);
+type Table<T> = [BTreeMap<Key, T>; ConnectionClass::Active as usize];
+
+static TABLE: Mutex<Table<ConnectionHandle>> = Mutex::new([const { BTreeMap::new() }; _]);
 static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -114,15 +115,45 @@ pub(super) fn count_anonymous_connections() -> usize {
     classes.into_iter().map(|class| table[class as usize].len()).sum()
 }
 
-/// Evicts the oldest connection of the least class, up to `max_class`, whose grace period has ended.
+/// Returns the least class, up to `max_class`, whose oldest connection has outlasted its grace period at `now`.
+fn select_evicted_class<T>(table: &Table<T>, max_class: ConnectionClass, now: Instant) -> Option<ConnectionClass> {
+    use ConnectionClass::{Anonymous, Idle, Silent};
+    // A client's hello can be lost or late. It gets the time for that while idle connections can make the room.
+    let spares_silent = max_class >= Idle && table[Silent as usize].len() < table[Idle as usize].len();
+    ConnectionClass::EVICTABLE.into_iter().filter(|&class| class <= max_class).find(|&class| {
+        let grace_period = if class == Silent && spares_silent { Anonymous } else { class }.get_grace_period();
+        table[class as usize].first_key_value().is_some_and(|(key, _)| now >= key.0 + grace_period)
+    })
+}
+
+/// Evicts the oldest connection of the class that [`select_evicted_class`] returns.
 pub(super) fn evict_connection(max_class: ConnectionClass) -> Option<ConnectionHandle> {
     let mut table = lock_mutex(&TABLE);
-    let connection = ConnectionClass::EVICTABLE.into_iter().filter(|&class| class <= max_class).find_map(|class| {
-        let oldest = table[class as usize].first_entry()?;
-        (oldest.key().0.elapsed() >= class.get_grace_period()).then(|| oldest.remove())
-    })?;
+    let class = select_evicted_class(&table, max_class, Instant::now())?;
+    let (_, connection) = table[class as usize].pop_first()?;
     drop(table);
     connection.0.is_evicted.store(true, Ordering::Release);
     connection.0.wakers.iter().for_each(AtomicWaker::wake);
     Some(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ConnectionClass::{Idle, Silent};
+    use super::*;
+
+    #[test]
+    fn late_hello_outlasts_idle_connections_unless_silent_ones_prevail() {
+        let start = Instant::now();
+        let select_class = |silent_count: u64, idle_count: u64, elapsed_ms| {
+            let mut table = Table::default();
+            table[Silent as usize].extend((0..silent_count).map(|id| ((start, id), ())));
+            table[Idle as usize].extend((0..idle_count).map(|id| ((start, id), ())));
+            select_evicted_class(&table, Idle, start + Duration::from_millis(elapsed_ms))
+        };
+        assert_eq!(select_class(1, 100, 50), None);
+        assert_eq!(select_class(1, 100, 500), Some(Idle));
+        assert_eq!(select_class(1, 100, 2500), Some(Silent));
+        assert_eq!(select_class(100, 1, 500), Some(Silent));
+    }
 }
