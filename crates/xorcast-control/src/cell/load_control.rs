@@ -106,7 +106,7 @@ impl LoadControl {
         let is_idling = std::mem::take(&mut self.idling_round_excess) > 0;
         let is_saturated = self.shed_share == 1.0 && (is_idling || queue_delay > 2 * MAX_QUEUE_DELAY);
         let (increase, decrease) = SHEDDING_STEPS;
-        self.refused_share = (self.refused_share + if is_saturated { increase } else { -increase }).clamp(0.0, 1.0);
+        self.refused_share = add_step(self.refused_share, if is_saturated { increase } else { -increase });
         let is_paused = std::mem::take(&mut self.paused_tick_count) > MAX_PAUSED_TICK_COUNT;
         let has_queue = (std::mem::take(&mut self.has_late_answer) && is_paused) || queue_delay > MAX_QUEUE_DELAY;
         let is_overloaded = lacks_cpu || has_queue || self.refused_share > 0.0;
@@ -117,7 +117,7 @@ impl LoadControl {
         } else {
             decrease
         };
-        self.shed_share = (self.shed_share + step).clamp(0.0, 1.0);
+        self.shed_share = add_step(self.shed_share, step);
     }
 
     fn take_queue_delay(&mut self) -> Duration {
@@ -130,6 +130,11 @@ impl LoadControl {
         self.base_round_trip = self.base_round_trip.saturating_add(BASE_ROUND_TRIP_DRIFT).min(median);
         median - self.base_round_trip
     }
+}
+
+/// Rounds the sum to hundredths, because the shares are compared with exactly 0 and 1.
+fn add_step(share: f64, step: f64) -> f64 {
+    (((share + step) * 100.0).round() / 100.0).clamp(0.0, 1.0)
 }
 
 #[cfg(test)]
