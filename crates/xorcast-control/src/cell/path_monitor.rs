@@ -125,7 +125,7 @@ mod tests {
     fn queue_pauses_orders_until_it_drains() {
         let pauses_ms =
             list_pauses_ms(|time_ms| Some(if (1000..1900).contains(&time_ms) { 1940 - time_ms } else { 40 }));
-        assert!((700..800).contains(&pauses_ms[1]) && pauses_ms.iter().sum::<u64>() == pauses_ms[1], "{pauses_ms:?}");
+        assert!((750..800).contains(&pauses_ms[1]) && pauses_ms.iter().sum::<u64>() == pauses_ms[1], "{pauses_ms:?}");
     }
 
     #[test]
