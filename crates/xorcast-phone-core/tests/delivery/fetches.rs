@@ -157,9 +157,20 @@ fn request_with_an_expired_or_retired_acceptance_completes_with_the_renewed_one(
             },
         );
         assert!(fixture.log.messages.iter().any(|(_, message)| is_renewed(message)));
+        assert_eq!(*fixture.log.fetches.last().unwrap().authorization, FetchAuthorization::Acceptance(renewed));
         fixture.serve_retried_fetch(&clip);
         assert_eq!(fixture.verify_completion(1, &clip), [0.0, 4.0, 0.0, 0.0]);
     }
+}
+
+#[test]
+fn own_fetch_presents_the_acceptance_with_its_new_signature() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    let expected = xorcast_coding::SigningKey::generate().sign(clip.build_accepted(1).acceptance.payload);
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(Box::new(expected.clone())));
+    fixture.advance_time(DEADLINE - FINAL_FETCH_MARGIN);
+    assert_eq!(*fixture.take_fetch().authorization, FetchAuthorization::Acceptance(expected));
 }
 
 #[test]

@@ -253,6 +253,7 @@ pub struct OpenFetch {
     pub content: ContentId,
     pub query: FetchQuery,
     pub is_for_seek: bool,
+    pub authorization: Box<FetchAuthorization>,
 }
 
 pub fn build_symbol_query(pieces: impl IntoIterator<Item = PieceIndex>) -> FetchQuery {
@@ -354,7 +355,7 @@ impl Fixture {
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: DEADLINE,
-            tolerated_stall: Duration::ZERO,
+            tolerated_stall: Duration::from_secs_f64(VenueParameters::reference(1).tolerated_stall_s),
             origin_count: 2,
             origin_mbit_s,
             decode_mb_s: DECODE_MB_S,
@@ -380,7 +381,7 @@ impl Fixture {
                 Output::SendToOrigin { origin, request: OriginRequest::Fetch { id, query, authorization } } => {
                     let is_for_seek = matches!(*authorization, FetchAuthorization::Seek(_));
                     let content = authorization.get_content();
-                    self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek });
+                    self.log.fetches.push(OpenFetch { origin, id, content, query, is_for_seek, authorization });
                 }
                 Output::SendToOrigin { request: OriginRequest::Cancel { id }, .. } => {
                     self.log.fetches.retain(|fetch| fetch.id != id);
