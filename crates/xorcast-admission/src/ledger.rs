@@ -89,7 +89,7 @@ impl OriginLedger {
     }
 
     /// A cell that has never reported counts as idle and empty.
-    pub(crate) fn get_load(&self, cell: CellId, now: Timestamp) -> CellLoad {
+    pub fn get_load(&self, cell: CellId, now: Timestamp) -> CellLoad {
         match self.loads.get(&cell) {
             Some(load) if now < load.expires_at => *load,
             load => CellLoad { cell, sharer_count: load.map_or(0, |load| load.sharer_count), ..CellLoad::default() },

@@ -140,10 +140,10 @@ impl CellSchedule {
             }
         }
         origin_work.extend(list_early_work(&envelope, clock, &sort_by_due_time(&by_deadline)));
-        let steps = by_deadline
-            .iter()
-            .filter(|_| origin_load != OriginLoad::Slack)
-            .filter_map(|demand| find_pace_step(cell, demand));
+        let steps = by_deadline.iter().filter(|_| origin_load != OriginLoad::Slack).filter_map(|demand| {
+            let peak_count = cell.requests[demand.request].segments[demand.segment].peak_exposed_count;
+            find_pace_step(demand, peak_count, cell.parameters.deadline_s)
+        });
         let (overdue_steps, steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.is_paced && step.due_in_s == 0.0);
         let by_due_time = sort_by_due_time(&[by_deadline.as_slice(), &steps].concat());
         if backlog_share > PACING_BACKLOG_SHARE && cell.tuning.uses_spare_origin {
@@ -207,9 +207,9 @@ pub fn sort_by_due_time(demands: &[Demand]) -> Vec<Demand> {
 }
 
 /// Returns the next second's part of `demand`, due when its need after a sharer loss would exceed the booked pace.
-fn find_pace_step(cell: &Cell, demand: &Demand) -> Option<Demand> {
-    let peak_count = cell.requests[demand.request].segments[demand.segment].peak_exposed_count;
-    let paced_time_s = cell.parameters.deadline_s * demand.shortfall_after_loss / (MAX_PACE_LAG * peak_count);
+/// `peak_count` is the highest value of that need so far.
+fn find_pace_step(demand: &Demand, peak_count: f64, deadline_s: f64) -> Option<Demand> {
+    let paced_time_s = deadline_s * demand.shortfall_after_loss / (MAX_PACE_LAG * peak_count);
     let due_in_s = (demand.time_left_s - paced_time_s).max(0.0);
     let bus_piece_count = demand.bus_piece_count / demand.time_left_s.max(1.0);
     (demand.shortfall_after_loss >= demand.shortfall + 1.0 && due_in_s < demand.due_in_s).then_some(Demand {
@@ -291,4 +291,37 @@ fn list_costly_work(cell: &Cell, demands: &[Demand]) -> impl Iterator<Item = Ori
     let mut works: Vec<_> = demands.filter_map(evaluate_demand).collect();
     works.sort_by(|left, right| right.0.total_cmp(&left.0));
     works.into_iter().map(|(_, work)| work)
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::VenueParameters;
+
+    use super::*;
+
+    #[test]
+    fn growing_need_after_a_sharer_loss_obliges_the_bus_to_its_request() {
+        let covered = Demand { time_left_s: 6.0, due_in_s: 6.0, bus_piece_count: 600.0, ..Demand::default() };
+        let exposed = Demand { shortfall_after_loss: 400.0, delivery_ratio: 1.0, is_paced: true, ..covered };
+        let find_due_time_s = |demand, peak_count| find_pace_step(demand, peak_count, 20.0).map(|step| step.due_in_s);
+        assert_eq!(find_due_time_s(&covered, 400.0), None);
+        assert_eq!(find_due_time_s(&exposed, 2500.0), Some(4.0));
+        assert_eq!(find_due_time_s(&exposed, 400.0), Some(0.0));
+
+        let step = find_pace_step(&exposed, 400.0, 20.0).unwrap();
+        let conditions = Conditions { bus_rate: 1000.0, moving_share: 0.0, leaving_rate: 0.0, extra_time_s: 0.0 };
+        let mut schedule = CellSchedule {
+            demands: vec![covered, exposed],
+            backlog_share: 0.0,
+            origin_work: Vec::new(),
+            unserved_requests: Vec::new(),
+            bus_demands: Default::default(),
+            overdue_steps: vec![step],
+            envelope: Envelope::new(&VenueParameters::reference(50), true),
+            conditions: [conditions; 2],
+        };
+        let obligation = schedule.find_obligation(|_| usize::MAX).unwrap();
+        assert_eq!(obligation.targets, [(step, 0)]);
+        assert!(obligation.transmission_count as f64 >= 600.0 / 6.0 * ROUND_DURATION.as_secs_f64(), "{obligation:?}");
+    }
 }

@@ -177,6 +177,24 @@ fn outage_reserve_of_another_cell_limits_origin_work() {
 }
 
 #[test]
+fn second_busy_cell_may_book_an_equal_part_of_the_outage_reserve() {
+    for (tolerated_cell_outages, max_rate) in [(1, 800.0), (2, 400.0)] {
+        let mut venue = Venue::new(VenueParameters { tolerated_cell_outages, ..build_parameters() });
+        venue.report_demands(1, &[build_outage_demand(0, 300.0)]);
+        venue.assert_max_rate(max_rate, |rate| [0, 1].map(|request| build_outage_demand(request, rate / 2.0)).into());
+    }
+}
+
+#[test]
+fn idle_cell_needs_no_outage_reserve_and_later_gets_only_what_is_left() {
+    let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
+    venue.report_demands(1, &[build_outage_demand(0, 300.0)]);
+    venue.assert_max_rate(500.0, |rate| vec![build_origin_demand(0, rate)]);
+    venue.report_demands(2, &[build_origin_demand(0, 400.0)]);
+    venue.assert_max_rate(100.0, |rate| vec![build_outage_demand(0, rate)]);
+}
+
+#[test]
 fn outage_reserve_is_the_sum_of_the_busiest_cells() {
     let mut venue = Venue::new(VenueParameters { tolerated_cell_outages: 2, ..build_parameters() });
     venue.report_demands(1, &[build_outage_demand(0, 500.0)]);
