@@ -115,21 +115,32 @@ fn partly_filled_phones_store_the_clips_with_the_largest_fractions_first() {
     let (parameters, _, allocation) = build_reference(Scheme::Coded);
     // For each clip, the pieces in each quarter of the entries.
     let mut piece_counts = BTreeMap::<_, [f64; 4]>::new();
+    // For each clip, the pieces in a fill that ends 50 entries after the coded clips, which is a little over half.
+    let mut early_counts = BTreeMap::<_, f64>::new();
+    let coded_count = allocation.clips.iter().filter(|clip| clip.get_mean_piece_count() > 10.0).count();
     for role in 0..1000 {
         let entries = allocation.build_assignment(Role(role), parameters.typical_quota_bytes);
         for (index, entry) in entries.iter().enumerate() {
             piece_counts.entry(entry.layout.content).or_default()[4 * index / entries.len()] +=
                 f64::from(entry.piece_count);
         }
+        for entry in &entries[..coded_count + 50] {
+            *early_counts.entry(entry.layout.content).or_default() += f64::from(entry.piece_count);
+        }
     }
     for (rank, clip) in allocation.clips.iter().enumerate().filter(|(_, clip)| !clip.is_whole()) {
         let shares = piece_counts[&clip.layout.content].map(|count| count / (1000.0 * clip.get_mean_piece_count()));
         assert!((shares.iter().sum::<f64>() - 1.0).abs() < 0.01, "{clip:?}");
+        let early_share = early_counts[&clip.layout.content] / (1000.0 * clip.get_mean_piece_count());
+        assert!(shares[0] + shares[1] > 0.0, "{clip:?} is in no half-filled cache");
         match rank {
             ..100 => assert!(shares[0] + shares[1] > 0.99, "{clip:?}"),
             // The tail clips are equal, so none is missing from all partial fills.
-            500.. => assert!((0.4..0.6).contains(&shares[3]), "{shares:?} of {clip:?}"),
-            _ => assert!(shares[3] < 0.6, "{shares:?} of {clip:?}"),
+            500.. => assert!(
+                (0.05..0.5).contains(&early_share) && (0.4..0.6).contains(&shares[3]),
+                "{early_share}, {shares:?} of {clip:?}"
+            ),
+            _ => assert!(early_share > 0.04 && shares[3] < 0.6, "{early_share}, {shares:?} of {clip:?}"),
         }
     }
 }
