@@ -6,11 +6,20 @@ use xorcast_net::{DatagramClient, DatagramPath, DatagramServer, MAX_DATAGRAM_BYT
 
 #[tokio::test]
 async fn path_carries_messages_only_between_its_handshake_and_its_closure() {
-    let local_address = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    tokio::time::timeout(Duration::from_secs(60), exchange_messages()).await.expect("a datagram has not arrived");
+}
+
+async fn exchange_messages() {
     let (socket, (datagram_sender, mut datagrams)) = (Arc::new(DatagramServer::default()), mpsc::unbounded_channel());
     let forward_datagram = move |_, source, bytes: &mut [u8]| datagram_sender.send((source, bytes.to_vec())).unwrap();
     let running_server = socket.clone();
-    tokio::spawn(async move { running_server.receive_datagrams(local_address, forward_datagram).await });
+    tokio::spawn(async move { running_server.receive_datagrams(([127, 0, 0, 1], 0).into(), forward_datagram).await });
+    let local_address = loop {
+        match socket.get_local_address() {
+            Some(address) => break address,
+            None => tokio::task::yield_now().await,
+        }
+    };
     let ((path, key), client) = (DatagramPath::generate(), Arc::new(DatagramClient::new(Duration::from_millis(4))));
     client.set_key(&key);
     let (address, (sender, mut messages)) = (local_address.into(), mpsc::unbounded_channel::<u8>());

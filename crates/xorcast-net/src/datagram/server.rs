@@ -57,6 +57,11 @@ impl DatagramServer {
         }
     }
 
+    /// Returns `None` until [`Self::receive_datagrams`] has opened the port.
+    pub fn get_local_address(&self) -> Option<SocketAddr> {
+        self.socket.get()?.1.local_addr().ok()
+    }
+
     /// Handles the datagrams in the socket's queue without waiting for more. Returns whether it has reached the end.
     pub fn read_queued_datagrams(&self, handle_datagram: impl Fn(u64, SocketAddr, &mut [u8])) -> bool {
         let Some((_, socket)) = self.socket.get() else { return true };
