@@ -100,6 +100,7 @@ impl Cell {
             bus_mbit_s,
             origin_mbit_s: bus_mbit_s / 8.0,
             forecast_request_share: 1.0,
+            forecast_burst_s: 1.0,
             forecast_refusal_share: 0.0,
             tolerated_cell_outages: 0,
             tolerated_sharer_loss: 0.0,
