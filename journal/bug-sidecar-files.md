@@ -22,3 +22,10 @@ A document, archive or text file in a directory must now be named in the command
 ## Test
 
 `crates/xorcast-editor/tests/directories.rs`; both tests failed without the fix. Both reproductions exit with 0, with and without their triggers.
+
+## Other extensions
+
+An independent model tester (clients) still got `secrets.tgz`, `fees.xlsm`, a backup and `goal.en.vtt` published. Beside video or audio, a file without the
+extension of a media type or `.bin` is now a clip only if its content is recognized media. Elsewhere, the signatures of archives, documents and backups are
+skipped. A subtitle file can have a language suffix. `unknown_formats_beside_videos_and_archives_anywhere_are_no_clips` tests this. The first test had expected
+two unknown files beside videos to be clips; they must now be named in the command.

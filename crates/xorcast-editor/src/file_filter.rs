@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
+use xorcast_media::identify_media;
 use xorcast_proto::{MediaKind, MediaType};
 
 /// Each group is a list of extensions.
@@ -18,10 +19,23 @@ const SKIPPED_EXTENSIONS: [&str; 5] = [
     // The files that cameras, editing tools and file managers add.
     "lnk xmp thm lrv lrf aae prproj aep drp pek cfa sfk bim cpi mpl bdm md5 sha1 sha256 sfv mhl nfo srt",
     // Playlists of no HLS video.
-    "m3u m3u8 mpd",
+    "m3u m3u8 mpd pls asx wpl",
 ];
-/// The leading bytes that decide whether a file is text.
-const TEXT_PREFIX_BYTES: u64 = 4096;
+/// ZIP and the documents based on it, gzip, xz, zstd, bzip2, 7z, RAR, OLE documents, PDF, SQLite, and xorcast's backups.
+const SKIPPED_SIGNATURES: [&[u8]; 11] = [
+    b"PK\x03\x04",
+    b"\x1f\x8b\x08",
+    b"\xfd7zXZ",
+    b"\x28\xb5\x2f\xfd",
+    b"BZh",
+    b"7z\xbc\xaf",
+    b"Rar!",
+    b"\xd0\xcf\x11\xe0",
+    b"%PDF",
+    b"SQLite format",
+    b"XCSNAPSH",
+];
+const SIGNATURE_BYTES: u64 = 16;
 
 pub(crate) struct FileFilter {
     /// The names of the video and audio files, with and without their extensions.
@@ -53,13 +67,25 @@ impl FileFilter {
         }
         let is_sidecar = !extension.is_empty() && self.media_names.contains(stem);
         match guess_kind(extension) {
-            Some(MediaKind::Subtitles) => is_sidecar,
+            // A language can follow the video's name.
+            Some(MediaKind::Subtitles) => is_sidecar || self.media_names.contains(split_extension(stem).0),
             Some(_) => false,
             None => {
                 let is_named_after_media = !extension.is_empty() && guess_kind(split_extension(stem).1).is_some();
-                is_sidecar || is_named_after_media || (!self.media_names.is_empty() && is_text(path))
+                // The check of an unreadable file reports the error.
+                is_sidecar || is_named_after_media || self.is_content_skipped(path).unwrap_or(false)
             }
         }
+    }
+
+    /// Beside video or audio, only recognized media are clips. Elsewhere, any content but archives and documents is.
+    fn is_content_skipped(&self, path: &Path) -> std::io::Result<bool> {
+        let (mut file, mut prefix) = (File::open(path)?, Vec::new());
+        if !self.media_names.is_empty() {
+            return Ok(identify_media(&mut file, None)? == MediaType::Opaque);
+        }
+        file.take(SIGNATURE_BYTES).read_to_end(&mut prefix)?;
+        Ok(SKIPPED_SIGNATURES.iter().any(|signature| prefix.starts_with(signature)))
     }
 }
 
@@ -78,11 +104,4 @@ pub(crate) fn guess_kind(extension: &str) -> Option<MediaKind> {
 /// The extension is empty if the last component of `name` has none.
 fn split_extension(name: &str) -> (&str, &str) {
     name.rsplit_once('.').filter(|(_, extension)| !extension.contains('/')).unwrap_or((name, ""))
-}
-
-/// An unreadable file is no text, so that its check reports the error.
-fn is_text(path: &Path) -> bool {
-    let mut prefix = Vec::new();
-    File::open(path).and_then(|file| file.take(TEXT_PREFIX_BYTES).read_to_end(&mut prefix)).is_ok()
-        && (prefix.starts_with(b"\xff\xfe") || !prefix.iter().any(|byte| matches!(byte, 0..=8 | 14..=26)))
 }

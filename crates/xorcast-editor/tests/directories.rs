@@ -19,12 +19,12 @@ fn select_clips(groups: &[(&str, &[u8])]) -> (String, usize) {
 
 #[test]
 fn configuration_sidecars_and_unfinished_copies_are_no_clips() {
-    let clips = "goal.mp4 camera.avi opaque.blob raw still.jpg";
+    let clips = "goal.mp4 camera.avi opaque.bin still.jpg";
     let text_names = "upload.yaml rclone.conf settings.ini goal.info.json goalM01.XML goal.mp4.md5 goal.srt goal.vtt \
         credentials notes.txt upload.sh";
-    let binary_names = "save.ts.filepart save.ts.a1b2 goal.LRF goal.peaks camera.avi.idx keys.p12";
+    let binary_names = "save.ts.filepart save.ts.a1b2 goal.LRF goal.peaks camera.avi.idx keys.p12 opaque.blob raw";
     let groups = [(clips, BINARY), (text_names, TEXT), (binary_names, BINARY), ("wide.txt", b"\xff\xfea\0")];
-    assert_eq!(select_clips(&groups), ("camera goal opaque raw still".to_owned(), 18));
+    assert_eq!(select_clips(&groups), ("camera goal opaque still".to_owned(), 20));
     assert_eq!(select_clips(&[("a b.txt c.bin upload.yaml", TEXT)]), ("a b c".to_owned(), 1));
 }
 
@@ -49,4 +49,14 @@ fn rows_that_spell_one_clip_differently_must_agree() {
         write_table("e\u{301}");
         assert_eq!(select_stored_clips(&catalog, &selection).is_ok(), is_valid, "{title}");
     }
+}
+
+#[test]
+fn unknown_formats_beside_videos_and_archives_anywhere_are_no_clips() {
+    let subtitles: (_, &[u8]) = ("goal.en.vtt interview.vtt", b"WEBVTT\n");
+    let groups = [("goal.mp4 data.bin app.keystore raw", BINARY), ("export", b"\0\0\0\x10ftypisom"), subtitles];
+    assert_eq!(select_clips(&groups), ("data export goal interview".to_owned(), 3));
+    let archives: [(_, &[u8]); 3] =
+        [("fees.xlsm", b"PK\x03\x04"), ("secrets.tgz", b"\x1f\x8b\x08"), ("cluster.backup", b"XCSNAPSH")];
+    assert_eq!(select_clips(&[&archives[..], &[("a.blob b", BINARY)]].concat()), ("a b".to_owned(), 3));
 }
