@@ -32,3 +32,18 @@ A transport stream whose recorder was killed within a packet is now refused, wit
 
 `editor::media::integrity::damaged_file_of_an_hls_video_does_not_replace_it` has 13 kinds of damage, and
 `file_ends::padding_is_accepted_but_the_zeros_of_an_unfinished_copy_are_not` the trailers. Without the fix, each failed at its first case. Both reproductions exit with 0.
+
+## Five more kinds
+
+An independent model tester (clients) found that these still replaced a good video:
+
+| Damage | Check |
+| --- | --- |
+| A cut segment under a key server's key | AES-128 yields a multiple of 16 bytes |
+| Packed AAC audio, cut or zeroed | ADTS frames and ID3 tags fill the file |
+| A playlist without a type, cut after a line | It has no end tag |
+| An MPEG-TS segment, cut between packets | Its timestamps cover over 1 s less than `EXTINF` |
+
+A recording has no end tag either, and a silent slide show has few timestamps. The last two signs are therefore a warning, and an error only if the current
+version is longer than what remains. `truncated_audio_ciphertext_or_playlist_without_a_type_does_not_replace_an_hls_video` has all five. A cut within an MP3 or
+AC-3 frame, or within a segment's last second, still passes.

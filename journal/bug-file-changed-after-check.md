@@ -25,3 +25,8 @@ The check reads every file once more. An HLS recording that is still being writt
 
 `editor::media::integrity::file_that_changes_after_its_check_is_not_committed`. Without the fix, its first case was committed. The reproduction exits with 0, with and
 without its trigger.
+
+## A change after the upload
+
+An independent model tester (clients) let a copy finish after its own upload, while other files uploaded. Its first 14% replaced the good version. The states of
+all files are now compared once more before the commit, and the test has that case.

@@ -100,20 +100,16 @@ impl Loader {
         needs_low_rendition: bool,
     ) -> Result<(MediaFile, Option<MediaFile>), DraftError> {
         if MediaType::from_path(path) == MediaType::HlsPlaylist {
-            return self.load_playlist(path, rendition, needs_low_rendition);
+            return self.load_playlist(path, rendition, stored, needs_low_rendition);
         }
         let mut file = MediaFile::probe(path, self.geometry, self.duration)?;
         // A stored file keeps its hash, and so its version.
         let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();
-        if let Some(duration) = file.summary.duration.filter(|_| file.has_unconfirmed_end) {
-            self.warnings
-                .push(format!("{name} does not mark its end; check that {duration:.1?} is its whole duration"));
-        }
         if may_change && file.add_index(self.geometry)? {
             self.warnings.push(format!("{name} gets an index of its fragments, to start early; that changes its hash"));
         }
-        stored.filter(|clip| !file.is_stored_as(clip)).map_or(Ok(()), |clip| file.check_completeness(clip))?;
+        self.warnings.extend(file.check_completeness(stored)?);
         if file.has_slow_start {
             self.warnings
                 .push(format!("{name} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that"));
@@ -130,14 +126,20 @@ impl Loader {
         &mut self,
         path: &Path,
         rendition: Rendition,
+        stored: Option<&Clip>,
         needs_low_rendition: bool,
     ) -> Result<(MediaFile, Option<MediaFile>), DraftError> {
         let playlist = PlaylistFile::read(path)?;
         let variants = list_variants(path, &playlist)?;
         let variant = &variants[if rendition == Rendition::Low { 0 } else { variants.len() - 1 }];
-        let file = MediaFile::archive_variant(path, variant, self.geometry)?;
+        let mut file = MediaFile::archive_variant(path, variant, self.geometry)?;
+        self.warnings.extend(file.check_completeness(stored)?);
         let lowest = (needs_low_rendition && variants.len() > 1).then(|| &variants[0]);
-        let low_rendition = lowest.map(|lowest| MediaFile::archive_variant(path, lowest, self.geometry)).transpose()?;
+        let mut low_rendition =
+            lowest.map(|lowest| MediaFile::archive_variant(path, lowest, self.geometry)).transpose()?;
+        if let Some(low) = &mut low_rendition {
+            self.warnings.extend(low.check_completeness(stored.and_then(|clip| clip.low_rendition.as_deref()))?);
+        }
         let low_rendition = low_rendition.filter(|low| low.check_low_rendition(file.summary).is_ok());
         let used_variants = [Some(variant), lowest.filter(|_| low_rendition.is_some())].into_iter().flatten();
         let used_uris: BTreeSet<_> = used_variants.flat_map(PlaylistFile::list_uris).collect();

@@ -93,6 +93,8 @@ impl Editor {
         });
         let (mut publications, mut updates) = (Vec::new(), Vec::new());
         for (clip, manifest) in uploads.buffered(MAX_CONCURRENT_UPLOADS).try_collect::<Vec<_>>().await? {
+            // Hours can have passed since this clip's upload.
+            clip.list_files().try_for_each(MediaFile::check_sources).map_err(EditorError::for_clip(&clip.clip_id))?;
             let CheckedClip { clip_id, current, forecast_weight, details, .. } = clip;
             match manifest {
                 Some(manifest) => {

@@ -9,7 +9,7 @@ use xorcast_media::MediaError;
 use xorcast_origin_client::PublishError;
 use xorcast_proto::{ClipError, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES, MediaType, format_unknown_clips};
 
-use crate::HlsError;
+use crate::{HlsError, PossibleTruncation};
 
 #[derive(Debug, thiserror::Error)]
 pub enum EditorError {
@@ -77,11 +77,9 @@ pub enum DraftError {
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
     Changed(PathBuf),
     #[error(
-        "{} may be truncated: it does not mark its end, and lasts {new_s:.1} s, but the current version lasts \
-        {current_s:.1} s; if it is complete, `ffmpeg -i INPUT -c copy OUTPUT` marks it",
-        path.display()
+        "{cause}, but the current version lasts {current_s:.1} s; if the file is complete, correct that sign, or take the clip down first"
     )]
-    PossibleTruncation { path: PathBuf, new_s: f64, current_s: f64 },
+    Truncated { cause: PossibleTruncation, current_s: f64 },
     #[error("cannot write a temporary file: {0}")]
     TemporaryFile(std::io::Error),
     #[error(transparent)]

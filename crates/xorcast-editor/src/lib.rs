@@ -20,6 +20,7 @@ mod selection;
 mod source_file;
 mod table;
 mod take_down;
+mod truncation;
 
 pub use batch::Batch;
 pub use checked_clip::count_clip_bytes;
@@ -29,3 +30,4 @@ pub use error::{DraftError, EditorError};
 pub use hls::HlsError;
 pub use selection::{NewClips, Selection, select_new_clips, select_stored_clips};
 pub use table::read_forecast;
+pub use truncation::PossibleTruncation;

@@ -18,11 +18,10 @@ use crate::DraftError;
 use crate::content::Concatenation;
 use crate::hls::{PlaylistFile, build_archive};
 use crate::source_file::SourceFile;
+use crate::truncation::{PossibleTruncation, TruncationSign};
 
 /// An index changes the file's hash, so it is added only if it divides the first segment by this much.
 const MIN_INDEX_GAIN: u32 = 2;
-/// An index can change a file's duration by a few frames.
-const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
 const COPY_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,8 +39,7 @@ pub(crate) struct MediaFile {
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
-    /// See [`Media::has_unconfirmed_end`].
-    pub(crate) has_unconfirmed_end: bool,
+    truncations: Vec<PossibleTruncation>,
     /// The files that the clip's bytes come from, as they were before the checks.
     sources: Vec<SourceFile>,
     /// The hash of the bytes that have been checked.
@@ -79,7 +77,11 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
             has_slow_start,
-            has_unconfirmed_end,
+            truncations: Vec::from_iter(duration.filter(|_| has_unconfirmed_end).map(|duration| PossibleTruncation {
+                path: path.to_owned(),
+                sign: TruncationSign::UnmarkedEnd,
+                duration,
+            })),
             content: None,
             index_edits,
         })
@@ -96,7 +98,7 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type: media_type, duration: Some(playback.duration) },
             playback: Some(playback),
             has_slow_start: false,
-            has_unconfirmed_end: false,
+            truncations: archive.truncations,
             clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
             sources: archive.sources,
             content: Some(archive.content),
@@ -129,6 +131,11 @@ impl MediaFile {
 
     pub(crate) fn is_stored_as(&self, clip: &Clip) -> bool {
         self.clip_hash == clip.clip_hash
+    }
+
+    /// Fails if a file has changed since before its checks.
+    pub(crate) fn check_sources(&self) -> Result<(), DraftError> {
+        check_unchanged(&self.sources)
     }
 
     /// Fails unless the origins have stored exactly the bytes that were checked.
@@ -170,14 +177,10 @@ impl MediaFile {
         Err(DraftError::TypeChange { path: self.path.clone(), current: current.format_type(), new })
     }
 
-    /// Checks that the file, which would replace `current`, is not likely to be a truncated copy of it.
-    pub(crate) fn check_completeness(&self, current: &Clip) -> Result<(), DraftError> {
-        match self.summary.duration.map(|duration| duration.as_secs_f64()).zip(current.duration_s) {
-            Some((new_s, current_s)) if self.has_unconfirmed_end && new_s + MAX_DURATION_DIFFERENCE_S < current_s => {
-                Err(DraftError::PossibleTruncation { path: self.path.clone(), new_s, current_s })
-            }
-            _ => Ok(()),
-        }
+    /// Checks that the file is not likely to be a truncated copy of `stored`, which it would replace. Returns warnings.
+    pub(crate) fn check_completeness(&mut self, stored: Option<&Clip>) -> Result<Vec<String>, DraftError> {
+        let replaced = stored.filter(|clip| !self.is_stored_as(clip));
+        self.truncations.drain(..).map(|truncation| truncation.check_replacement(replaced)).collect()
     }
 
     /// Checks that the file can be the low rendition of `original`.

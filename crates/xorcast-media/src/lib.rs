@@ -1,6 +1,7 @@
 //! Reads a file's media type, and the duration and read order of MP4, Matroska and MPEG-TS files
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
+mod adts;
 mod matroska;
 mod mp4;
 mod read_order;
@@ -14,7 +15,7 @@ use std::time::Duration;
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
-pub use segment::{SegmentRole, check_segment};
+pub use segment::{SegmentRole, check_segment, read_segment_duration};
 use signature::Signature;
 use xorcast_proto::{Geometry, MediaType, Playback};
 
@@ -56,6 +57,8 @@ pub enum MediaError {
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
     )]
     TransportStream { size_bytes: u64 },
+    #[error("the AAC file is truncated or damaged: it has no whole frame at byte {offset}")]
+    Adts { offset: u64 },
     #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
     UnknownSegment,
 }

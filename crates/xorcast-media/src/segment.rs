@@ -1,11 +1,12 @@
 //! Checks one file of an HLS video, whose samples and description are in separate files.
 
 use std::io::{Read, Seek};
+use std::time::Duration;
 
 use xorcast_proto::MediaType;
 
 use crate::signature::Signature;
-use crate::{MediaError, mp4, read_range, read_signature, transport_stream};
+use crate::{MediaError, adts, mp4, read_range, read_signature, transport_stream};
 
 /// What a playlist uses a file for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,11 +32,30 @@ pub fn check_segment(
             let needs_container = !prefix.starts_with(b"ID3")
                 && matches!(
                     named_type,
-                    MediaType::MpegTs | MediaType::Mp4 | MediaType::Mp4Segment | MediaType::Mp4Audio
+                    MediaType::MpegTs
+                        | MediaType::Mp4
+                        | MediaType::Mp4Segment
+                        | MediaType::Mp4Audio
+                        | MediaType::Aac
+                        | MediaType::Mp3
                 );
             let is_markup = prefix.trim_ascii_start().starts_with(b"<");
             if needs_container || is_markup { Err(MediaError::UnknownSegment) } else { Ok(()) }
         }
+        (Signature::Other(MediaType::Aac), size_bytes) => adts::check_frames(file, size_bytes),
         (Signature::Other(_), _) => Ok(()),
+    }
+}
+
+/// Returns the time that the timestamps of an MPEG-TS segment cover, or `None` for another format.
+pub fn read_segment_duration(
+    file: &mut (impl Read + Seek),
+    named_type: MediaType,
+) -> std::io::Result<Option<Duration>> {
+    match read_signature(file, Some(named_type))? {
+        (Signature::Other(MediaType::MpegTs), size_bytes) => {
+            transport_stream::read_duration(file, size_bytes).map(Some)
+        }
+        _ => Ok(None),
     }
 }

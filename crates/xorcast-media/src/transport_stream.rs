@@ -44,6 +44,20 @@ impl Timeline {
         self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
         self.last_timestamp = timestamp;
     }
+
+    /// The last packet is taken to last as long as the one before.
+    fn get_duration(&self) -> Duration {
+        convert_ticks(self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks))
+    }
+}
+
+fn convert_ticks(ticks: u64) -> Duration {
+    Duration::from_secs(ticks) / Timestamp::TIMEBASE as u32
+}
+
+/// Returns the duration of the longest elementary stream.
+pub(crate) fn read_duration(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<Duration> {
+    Ok(read_timelines(file, size_bytes)?.values().map(Timeline::get_duration).max().unwrap_or_default())
 }
 
 /// Checks that the file ends with a whole packet, apart from padding.
@@ -71,8 +85,7 @@ pub(crate) fn read_playback(
 ) -> std::io::Result<Option<Playback>> {
     let timelines = read_timelines(file, size_bytes)?.into_values();
     let timeline = timelines.max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or_default();
-    let convert_ticks = |ticks: u64| Duration::from_secs(ticks) / Timestamp::TIMEBASE as u32;
-    let duration = convert_ticks(timeline.points.last().map_or(0, |(_, ticks)| ticks + timeline.step_ticks));
+    let duration = timeline.get_duration();
     if duration.is_zero() || duration > MAX_DURATION {
         return Ok(None);
     }

@@ -10,11 +10,12 @@ use xorcast_media::{MAX_DURATION, ReadOrder, SegmentRole, identify_media};
 use xorcast_proto::hls_archive::{ArchivedFile, ENTRY_NAME, encode_header};
 use xorcast_proto::{Geometry, MediaType, Playback};
 
-use super::integrity::{check_ciphertext, check_container};
+use super::integrity::{check_block_alignment, check_ciphertext, check_container, measure_missing_time};
 use super::media_playlist::{Encryption, MediaPlaylist, Resource};
 use super::playlist::{HlsError, Playlist, PlaylistFile, resolve_uri};
 use crate::content::{Concatenation, Part};
 use crate::source_file::SourceFile;
+use crate::truncation::{PossibleTruncation, TruncationSign};
 
 /// A player needs a whole HLS segment this long before it plays the segment's first frame.
 const READ_AHEAD: Duration = Duration::from_millis(500);
@@ -24,6 +25,7 @@ const INITIAL_SEGMENT_COUNT: usize = 2;
 pub(crate) struct Archive {
     pub(crate) content: Concatenation,
     pub(crate) sources: Vec<SourceFile>,
+    pub(crate) truncations: Vec<PossibleTruncation>,
     duration: Duration,
     /// Each range of `content` that a player reads, and when.
     reads: Vec<(Range<u64>, Duration)>,
@@ -41,13 +43,20 @@ struct Builder<'a> {
     /// In the order in which they were found, so the first is the playlist that a player opens.
     members: Vec<Member>,
     indexes: BTreeMap<String, usize>,
+    truncations: Vec<PossibleTruncation>,
     duration: Duration,
 }
 
 /// `variant` stands in for the playlist at `path`. Media files are archived unchanged.
 pub(crate) fn build_archive(path: &Path, variant: &PlaylistFile) -> Result<Archive, HlsError> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let mut builder = Builder { entry_path: path, members: vec![], indexes: BTreeMap::new(), duration: Duration::ZERO };
+    let mut builder = Builder {
+        entry_path: path,
+        members: vec![],
+        indexes: BTreeMap::new(),
+        truncations: vec![],
+        duration: Duration::ZERO,
+    };
     builder.add_playlist(&name, variant)?;
     if let Playlist::Master(master) = &variant.playlist {
         for uri in &master.playlist_uris {
@@ -61,7 +70,7 @@ pub(crate) fn build_archive(path: &Path, variant: &PlaylistFile) -> Result<Archi
             }
         }
     }
-    let Builder { mut members, duration, indexes, .. } = builder;
+    let Builder { mut members, duration, indexes, truncations, .. } = builder;
     if indexes.get(ENTRY_NAME).is_some_and(|&index| index > 0) {
         return Err(HlsError::ReservedName);
     }
@@ -78,7 +87,7 @@ pub(crate) fn build_archive(path: &Path, variant: &PlaylistFile) -> Result<Archi
     }
     let sources = members.iter().map(|member| member.source.clone()).collect();
     let content = [Part::Bytes(header)].into_iter().chain(members.into_iter().map(|member| member.part)).collect();
-    Ok(Archive { content, sources, duration, reads })
+    Ok(Archive { content, sources, truncations, duration, reads })
 }
 
 impl Archive {
@@ -115,7 +124,7 @@ impl Builder<'_> {
     }
 
     fn add_segments(&mut self, base: &str, playlist: &MediaPlaylist) -> Result<(), HlsError> {
-        let mut start_time = Duration::ZERO;
+        let (mut start_time, mut missing_time, mut short_path) = (Duration::ZERO, Duration::ZERO, None);
         for (index, segment) in playlist.segments.iter().enumerate() {
             let time =
                 if index < INITIAL_SEGMENT_COUNT { Duration::ZERO } else { start_time.saturating_sub(READ_AHEAD) };
@@ -128,7 +137,23 @@ impl Builder<'_> {
             if !segment.is_gap {
                 self.add_resource(base, &segment.media, SegmentRole::Media, time)?;
             }
+            if !segment.is_gap && segment.media.range.is_none() && segment.media.encryption == Encryption::None {
+                let path = self.entry_path.with_file_name(resolve_uri(base, &segment.media.uri)?);
+                if let Some(time) = measure_missing_time(&path, segment.duration)? {
+                    missing_time = missing_time.saturating_add(time);
+                    short_path.get_or_insert(path);
+                }
+            }
             start_time = start_time.saturating_add(segment.duration);
+        }
+        let unmarked_path = (!playlist.has_end_tag).then(|| self.entry_path.with_file_name(base));
+        for (path, sign) in [(short_path, TruncationSign::ShortSegment), (unmarked_path, TruncationSign::MissingEndTag)]
+        {
+            self.truncations.extend(path.map(|path| PossibleTruncation {
+                path,
+                sign,
+                duration: start_time - missing_time,
+            }));
         }
         self.duration = self.duration.max(start_time);
         Ok(())
@@ -147,12 +172,15 @@ impl Builder<'_> {
         match &resource.encryption {
             Encryption::None if is_new => check_container(&path, role),
             // Some packagers leave an initialization section unencrypted.
-            Encryption::KeyFile(_) if role == SegmentRole::Initialization && check_container(&path, role).is_ok() => {
+            Encryption::KeyFile(_) | Encryption::ExternalKey
+                if role == SegmentRole::Initialization && check_container(&path, role).is_ok() =>
+            {
                 Ok(())
             }
             Encryption::KeyFile(uri) => {
                 check_ciphertext(&path, range, &self.entry_path.with_file_name(resolve_uri(base, uri)?))
             }
+            Encryption::ExternalKey => check_block_alignment(&path, &range),
             Encryption::None | Encryption::Other => Ok(()),
         }
     }

@@ -39,7 +39,9 @@ pub(super) enum Encryption {
     None,
     /// AES-128 with the key in the file at this URI.
     KeyFile(String),
-    /// Only a player can decrypt it.
+    /// AES-128 with a key that only a player can get.
+    ExternalKey,
+    /// Another method.
     Other,
 }
 
@@ -73,6 +75,7 @@ impl MediaPlaylist {
                         (Some("AES-128"), Some(uri)) if is_identity => Encryption::KeyFile(uri.clone()),
                         // A tag of another format names the same key.
                         _ if !is_identity && encryption != Encryption::None => encryption,
+                        (Some("AES-128"), _) if is_identity => Encryption::ExternalKey,
                         _ => Encryption::Other,
                     };
                     segment.key_uris.extend(uri);

@@ -31,6 +31,8 @@ pub enum HlsError {
     Damaged { path: PathBuf, cause: MediaError },
     #[error("{} is truncated or damaged, or {} is not its key", path.display(), key_path.display())]
     Ciphertext { path: PathBuf, key_path: PathBuf },
+    #[error("{} is truncated or damaged: AES-128 yields a multiple of 16 bytes", .0.display())]
+    PartialBlock(PathBuf),
     #[error("{} is truncated or damaged: an AES-128 key has 16 bytes", .0.display())]
     ShortKey(PathBuf),
     #[error("{} lists no segments with a duration", .0.display())]

@@ -44,6 +44,11 @@ async fn file_that_changes_after_its_check_is_not_committed() -> Result<()> {
         file.set_modified(modified_at)?;
         assert_refusal(batch).await;
     }
+    // The file grows after its own upload.
+    let (batch, file) =
+        (check_file("plain.mp4").await?, fs::File::options().append(true).open(editor.get_path("plain.mp4"))?);
+    let result = library.commit_batch(batch, |_| std::io::Write::write_all(&mut &file, b"rest").unwrap()).await;
+    assert!(result.unwrap_err().to_string().contains("has changed during the command"));
     assert_eq!(editor.list_clips().await?, json!({}));
 
     let phone = editor.start_phone(0).await?;
@@ -120,5 +125,41 @@ async fn mp4_file_that_is_cut_between_fragments_does_not_replace_a_longer_versio
         editor.run_line(&format!("replace {line}")).await?;
     }
     assert_eq!(editor.list_entries().await?[0].version, 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn truncated_audio_ciphertext_or_playlist_without_a_type_does_not_replace_an_hls_video() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("video.key", "0123456789abcdef")?;
+    editor.write_file("key-info", "https://keys.invalid/video.key\nvideo.key\n")?;
+    for (name, options) in [("ts", ""), ("aes", "-hls_key_info_file key-info")] {
+        fs::create_dir(editor.get_path(name))?;
+        export_video(&editor, "null", &format!("-hls_time 2 -hls_list_size 0 {options} {name}/index.m3u8"))?;
+    }
+    fs::create_dir(editor.get_path("aac"))?;
+    editor
+        .run_ffmpeg("-f lavfi -i sine=d=4 -f segment -segment_time 2 -segment_list aac/index.m3u8 aac/index%d.aac")?;
+    editor.run_line("publish ts aes aac").await?;
+    let expected = editor.list_clips().await?;
+
+    let playlist_bytes = fs::read_to_string(editor.get_path("ts/index.m3u8"))?.rfind("#EXTINF").unwrap();
+    for (name, retained_bytes, zero_count) in [
+        ("aes/index1.ts", 8191, 0),
+        ("aac/index1.aac", 5001, 0),
+        ("aac/index1.aac", 0, 5000),
+        ("ts/index.m3u8", playlist_bytes, 0),
+        ("ts/index1.ts", 10 * 188, 0),
+    ] {
+        let (path, line) = (editor.get_path(name), format!("publish {}", name.split('/').next().unwrap()));
+        let bytes = fs::read(&path)?;
+        fs::write(&path, [&bytes[..retained_bytes], &vec![0; zero_count]].concat())?;
+        let message = editor.run_line(&line).await.expect_err(name).to_string();
+        assert!(message.contains(name) && message.contains("truncated"), "{name}: {message}");
+        fs::write(&path, bytes)?;
+    }
+    editor.run_line("publish ts aes aac").await?;
+    assert_eq!(editor.list_clips().await?, expected);
     Ok(())
 }
