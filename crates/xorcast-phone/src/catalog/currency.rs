@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use xorcast_net::Rejection;
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{CatalogRequest, ListingRevision, RefusalReason};
 
@@ -24,6 +25,7 @@ pub(super) const UNAVAILABLE: RequestError =
 #[derive(Default)]
 pub(super) struct Currency {
     queries: Mutex<BTreeMap<u64, oneshot::Sender<ListingRevision>>>,
+    rejection: watch::Sender<Option<Rejection>>,
 }
 
 impl Currency {
@@ -41,12 +43,23 @@ impl Currency {
 }
 
 impl Catalog {
+    /// Sets the rejection that new requests fail with, and so does [`Self::synchronize_listing`].
+    pub(crate) fn set_rejection(&self, rejection: Option<Rejection>) {
+        self.0.currency.rejection.send_if_modified(|current| std::mem::replace(current, rejection) != rejection);
+    }
+
     /// Returns whether the listing has every change that was committed before the call. It is `false` if the changes
     /// have not arrived within [`TRANSFER_TIMEOUT`]; only an admission can then tell a clip's current version.
     /// The error is a refusal, if no majority has answered within the time that an admission has.
     pub(crate) async fn synchronize_listing(&self) -> Result<bool, RequestError> {
-        let revision =
-            tokio::time::timeout(DECISION_TIMEOUT, self.query_committed_revision()).await.or(Err(UNAVAILABLE))?;
+        let mut rejection = self.0.currency.rejection.subscribe();
+        let revision = tokio::select! {
+            biased;
+            Ok(Some(rejection)) = async { rejection.wait_for(Option::is_some).await.map(|value| *value) } => {
+                return Err(RequestError::Unauthorized(rejection));
+            }
+            revision = tokio::time::timeout(DECISION_TIMEOUT, self.query_committed_revision()) => revision.or(Err(UNAVAILABLE))?,
+        };
         let is_current = |state: &State| state.summary.is_some_and(|own| own.revision >= revision);
         Ok(tokio::time::timeout(TRANSFER_TIMEOUT, self.0.state.subscribe().wait_for(is_current)).await.is_ok())
     }

@@ -171,11 +171,9 @@ impl Driver {
 
     /// Accepted requests wait for [`Self::update_credentials`], unless the operator has revoked the token.
     fn fail_requests_if_rejected(&self) {
-        let Status { rejection: Some(rejection), connected_replica_count, .. } = *self.status.borrow() else { return };
+        let Some(rejection) = find_effective_rejection(&self.status.borrow()) else { return };
         let is_revoked = rejection == REVOCATION;
-        if is_revoked || connected_replica_count == 0 {
-            self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
-        }
+        self.fail_requests(RequestError::Unauthorized(rejection), |request| is_revoked || !request.is_accepted());
     }
 
     /// `replica` has refused a connection with `token`. That is ignored if the phone has since got another token.
@@ -279,6 +277,11 @@ impl RequestControl for Driver {
     fn request_range(&self, serial: RequestSerial, file_range: Range<u64>) {
         self.update_delivery(|delivery, now, outputs| delivery.request_range(now, serial, file_range, outputs));
     }
+}
+
+/// Returns the rejection that fails a new request: a revocation, or any other while no replica is connected.
+pub(super) fn find_effective_rejection(status: &Status) -> Option<Rejection> {
+    status.rejection.filter(|&rejection| rejection == REVOCATION || status.connected_replica_count == 0)
 }
 
 impl ClipSource for Arc<Driver> {

@@ -153,6 +153,7 @@ impl Driver {
         self.status.send_if_modified(|status| {
             let previous = status.clone();
             update(status);
+            self.catalog.set_rejection(delivery::find_effective_rejection(status));
             *status != previous
         });
     }

@@ -47,7 +47,7 @@ impl Driver {
         mut current: Arc<Credentials>,
         mut commands: mpsc::UnboundedReceiver<RadioCommand>,
     ) {
-        let mut updates = self.credentials.subscribe();
+        let (mut updates, mut network_changes) = (self.credentials.subscribe(), self.network_changes.subscribe());
         updates.mark_changed();
         loop {
             tokio::select! {
@@ -57,6 +57,10 @@ impl Driver {
                     if options.radio.is_affected(&previous, &current) {
                         self.reopen_radio(&mut radio, &options, phone);
                     }
+                }
+                // The multicast back end polls its interface itself.
+                Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
+                    self.reopen_radio(&mut radio, &options, phone);
                 }
                 Some(command) = commands.recv() => {
                     if matches!(command, RadioCommand::Transmit { .. }) {

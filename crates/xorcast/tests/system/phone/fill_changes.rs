@@ -1,4 +1,4 @@
-//! A fill follows a change of the phone's network, and of the venue's typical quota.
+//! A fill and the radio follow a change of the phone's network, and a fill also the venue's typical quota.
 
 use std::process::Stdio;
 
@@ -75,4 +75,28 @@ async fn default_quota_follows_the_latest_configuration_also_after_a_restart() -
     config.save_latest(&data_directory)?;
     let _phone = start_phone()?;
     wait_for_record(2 * QUOTA_BYTES * 9 / 10..=2 * QUOTA_BYTES).await
+}
+
+#[tokio::test]
+async fn radio_abandons_its_connection_when_the_phone_reconnects() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(0).await?;
+    let (mut options, listener) = (cluster.build_app_options(PHONE, 0), TcpListener::bind("127.0.0.1:0").await?);
+    let target = std::mem::replace(&mut options.cluster.radios[0].address, listener.local_addr()?.into());
+    let (connection_sender, mut connections) = tokio::sync::watch::channel(0);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = TcpStream::connect(target.to_string()).await.unwrap();
+            connection_sender.send_modify(|count| *count += 1);
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    let phone = Phone::start(options.clone()).await?;
+    let has_radio = || async { Ok(phone.get_status().radio_cell.is_some()) };
+    wait_until("the radio", TIMEOUT, has_radio).await?;
+    connections.mark_unchanged();
+    // This reconnects in the same way as a change of the route.
+    phone.update_credentials(options.cluster, options.token)?;
+    tokio::time::timeout(Duration::from_secs(20), connections.changed()).await??;
+    wait_until("the radio", TIMEOUT, has_radio).await
 }

@@ -22,11 +22,15 @@ async fn revocation_ends_requests_while_a_paused_replica_keeps_its_connection() 
     let result = tokio::time::timeout(Duration::from_secs(10), request.wait_for_clip()).await?;
     assert!(matches!(result, Err(RequestError::Unauthorized(_))), "{result:?}");
     assert!(matches!(phone.request_clip("0").wait_for_clip().await, Err(RequestError::Unauthorized(_))));
+    let head = xorcast_net::build_loopback_client().head(format!("{}/clips/0", phone.get_gateway_url()));
+    assert_eq!(head.send().await?.status(), 502);
 
     cluster.recover_node(NodeId::Coordinator(follower)).await?;
     cluster.recover_node(NodeId::Origin(0)).await?;
     let options = cluster.build_app_options(PHONE, 0);
     phone.update_credentials(options.cluster, options.token)?;
     phone.fetch_clip("0", TIMEOUT).await?;
+    let head = xorcast_net::build_loopback_client().head(format!("{}/clips/0", phone.get_gateway_url()));
+    assert_ne!(head.send().await?.status(), 502);
     Ok(())
 }
