@@ -110,8 +110,12 @@ impl PlacementDriver {
                         reports.push(Command::RecordPlacement { phone: phone.id, sequence, is_full, holdings });
                         driver.machine.handle_message(now, replica, CoordinatorMessage::PlacementRecorded { sequence });
                     }
-                    PlacementOutput::Send { .. } => {
-                        let assignment = assignment.take().expect("a fill without faults enrols once");
+                    PlacementOutput::Send { message, .. } => {
+                        let PhoneMessage::Enrol { options, .. } = message else {
+                            unreachable!("the fill has not ended")
+                        };
+                        let mut assignment = assignment.take().expect("a fill without faults enrols once");
+                        assignment.enrolment_serial = options.serial;
                         driver.machine.handle_message(now, replica, CoordinatorMessage::Assignment(assignment));
                     }
                     PlacementOutput::Download(batch) => {
