@@ -17,6 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xorcast_proto::wire::{decode_message, encode_message};
 
+/// A write that has failed in the background, as on a full disk, is repeated at this interval.
+pub(crate) const WRITE_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// Opens or creates a file that only its owner can access.
 pub(crate) fn open_data_file(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)

@@ -121,7 +121,7 @@ impl Catalog {
         let Some(mut recreations) = self.0.storage.upgrade().map(|storage| storage.recreations.subscribe()) else {
             return;
         };
-        let mut saved_digest = Some(stored_digest);
+        let (mut saved_digest, mut has_failed) = (Some(stored_digest), false);
         let mut state = self.0.state.subscribe();
         loop {
             let State { listing, summary, .. } = state.borrow_and_update().clone();
@@ -130,12 +130,14 @@ impl Catalog {
             }
             if Some(listing.compute_digest()) != saved_digest {
                 let digest = listing.compute_digest();
-                match self.0.store.save_listing(listing).await {
-                    Ok(()) => saved_digest = Some(digest),
-                    Err(error) => tracing::warn!(%error, "cannot store the catalog"),
+                let result = self.0.store.save_listing(listing).await;
+                if let (Err(error), false) = (&result, has_failed) {
+                    tracing::warn!(%error, "cannot store the catalog");
                 }
+                (saved_digest, has_failed) = (result.is_ok().then_some(digest), result.is_err());
             }
             tokio::select! {
+                () = tokio::time::sleep(crate::files::WRITE_RETRY_INTERVAL), if has_failed => {}
                 _ = state.changed() => {}
                 Ok(()) = recreations.changed() => {
                     saved_digest = None;

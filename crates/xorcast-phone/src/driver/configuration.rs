@@ -7,7 +7,7 @@ use xorcast_net::{ClusterConfig, ConfigError, Connector, ServerRole, Token, get_
 use xorcast_proto::{ConfigUpdate, Timestamp};
 
 use super::Driver;
-use crate::files::run_blocking;
+use crate::files::{WRITE_RETRY_INTERVAL, run_blocking};
 use crate::{CredentialError, PhoneOptions};
 
 const RENEWED_TOKEN_FILE: &str = "renewed-token";
@@ -116,19 +116,23 @@ impl Driver {
 
     pub(super) async fn run_credential_writer(self: Arc<Self>, options: PhoneOptions) {
         let (mut updates, mut saved) = (self.credentials.subscribe(), (options.cluster.revision, options.token));
-        let mut recreations = self.storage.recreations.subscribe();
+        let (mut recreations, mut is_token_unsaved, mut has_failed) =
+            (self.storage.recreations.subscribe(), false, false);
         loop {
             let is_recreated = tokio::select! {
                 _ = updates.wait_for(|latest| latest.cluster.revision != saved.0 || latest.token != saved.1) => false,
                 _ = recreations.changed() => true,
+                () = tokio::time::sleep(WRITE_RETRY_INTERVAL), if has_failed => false,
             };
             let (credentials, directory) = (self.get_credentials(), options.data_directory.clone());
-            let is_token_renewed = is_recreated || credentials.token != saved.1;
+            is_token_unsaved |= is_recreated || credentials.token != saved.1;
             saved = (credentials.cluster.revision, credentials.token.clone());
-            if let Err(error) = run_blocking(move || save_credentials(&credentials, &directory, is_token_renewed)).await
-            {
+            let result = run_blocking(move || save_credentials(&credentials, &directory, is_token_unsaved)).await;
+            if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "cannot store the cluster's configuration");
             }
+            has_failed = result.is_err();
+            is_token_unsaved &= has_failed;
         }
     }
 }

@@ -179,3 +179,22 @@ async fn phone_fills_again_without_consent_after_a_deletion_of_its_directory() -
     assert!(phone.fetch_clip("large", TIMEOUT).await?.source_bytes.cache > 0);
     Ok(())
 }
+
+#[tokio::test]
+async fn failed_writes_of_the_token_and_the_listing_are_repeated() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(1).await?;
+    let options = cluster.build_app_options(PHONE, 0);
+    // A directory under a file's name fails its write.
+    let obstacles = ["renewed-token", "catalog.new"].map(|name| options.data_directory.join(name));
+    obstacles.iter().try_for_each(fs::create_dir_all)?;
+    let phone = Phone::start(options.clone()).await?;
+    let token = cluster.setup.issue_token(xorcast_net::Scope::Phone(PHONE));
+    phone.update_credentials(options.cluster, token.clone())?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    obstacles.iter().try_for_each(fs::remove_dir)?;
+    let is_token_stored = || async { Ok(fs::read_to_string(&obstacles[0]).is_ok_and(|text| text == token.as_str())) };
+    wait_until("the token", RECOVERY_TIMEOUT, is_token_stored).await?;
+    wait_until("the listing", RECOVERY_TIMEOUT, || async { Ok(options.data_directory.join("catalog").exists()) }).await
+}
