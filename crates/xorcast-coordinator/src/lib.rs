@@ -19,6 +19,7 @@ mod cell_driver;
 mod cell_inputs;
 mod context;
 mod coordinator;
+mod cpu_starvation;
 mod heartbeats;
 mod input_lag;
 mod leadership;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use xorcast_control::{Heartbeat, Replica, ReplicaInput};
-use xorcast_net::{get_timestamp, sleep_until};
+use xorcast_net::{get_process_cpu_time, get_timestamp, sleep_until};
 
 use crate::context::{ClockState, Context, ReplicaView};
+use crate::cpu_starvation::StarvationDetector;
 use crate::leadership::rebalance_leadership;
 use crate::log_lag::monitor_log_lag;
 use crate::mailbox::MailboxReceiver;
@@ -46,6 +47,7 @@ pub async fn drive_replica(
     tokio::spawn(monitor_log_lag(context.clone()));
 
     let mut replica = Replica::new(context.control_config.clone(), get_timestamp());
+    let mut starvation = StarvationDetector::new(get_timestamp(), get_process_cpu_time());
     let (mut next_input, mut outputs) = (None, Vec::new());
     loop {
         tokio::select! {
@@ -69,8 +71,12 @@ pub async fn drive_replica(
             replica.set_leader(context.raft.get_status().leader == Some(context.peers.own_index));
             replica.set_origin_count(context.config.origins.len() as u8);
             replica.set_available(context.is_available());
-            if OVERLOAD_LAGS.contains(&context.input_lag.get_lag()) {
+            let lag = context.input_lag.get_lag();
+            if OVERLOAD_LAGS.contains(&lag) {
                 replica.record_overload(get_timestamp());
+            }
+            if starvation.record_sample(get_timestamp(), get_process_cpu_time(), lag >= OVERLOAD_LAGS.start) {
+                replica.record_starvation(get_timestamp());
             }
             match context.venue.try_read_state(STATE_TIMEOUT) {
                 Some(state) => replica.handle_timeout(get_timestamp(), &state, &mut outputs),

@@ -7,6 +7,7 @@
 //! A failure silences one peer for good. If several peers are late at once, or a silent one returns quickly, the cause
 //! is congestion, which takeovers would worsen, so a longer timeout applies. For the same reason, phones' reports do not
 //! replace a planner whose replica says that it is overloaded. A planner that hangs stops saying so.
+//! A replica that its machine starves of CPU gives up its cells instead, as long as the others can do without it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ const CONGESTED_TIMEOUT: Duration = Duration::from_millis(1500);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(4);
 /// A replica says that it is overloaded for this long after the last sign.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+/// A starved replica plans no cell for this long. Without cells, it cannot measure whether the shortage has ended.
+const STARVATION_MEMORY: Duration = Duration::from_secs(60);
 
 pub(super) struct FailureDetector {
     config: Arc<ControlConfig>,
@@ -47,6 +50,7 @@ pub(super) struct FailureDetector {
     leader_lost_since: Option<Timestamp>,
     congested_until: Timestamp,
     pub(super) overloaded_until: Timestamp,
+    starved_until: Timestamp,
     /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
     expired_before: Timestamp,
     /// What each cell's controller was last told.
@@ -67,6 +71,7 @@ impl FailureDetector {
             leader_lost_since: None,
             congested_until: now,
             overloaded_until: now,
+            starved_until: now,
             expired_before: Timestamp::default(),
             views: vec![OwnershipView::default(); config.parameters.cell_count as usize],
             config,
@@ -75,6 +80,15 @@ impl FailureDetector {
 
     pub(super) fn record_overload(&mut self, now: Timestamp) {
         self.overloaded_until = now + OVERLOAD_MEMORY;
+    }
+
+    /// A takeover helps only open requests, and only if no other replica is overloaded too.
+    pub(super) fn record_starvation(&mut self, now: Timestamp) {
+        if self.planners.values().any(|planner| planner.has_open_requests)
+            && !self.list_reachable_peers(now).any(|peer| peer.is_overloaded)
+        {
+            self.starved_until = now + STARVATION_MEMORY;
+        }
     }
 
     pub(super) fn is_reachable(&self, now: Timestamp, replica: ReplicaIndex) -> bool {
@@ -179,8 +193,12 @@ impl FailureDetector {
         let has_lost_leader =
             !self.reaches_leader(now) && self.list_reachable_peers(now).any(|peer| peer.reaches_leader);
         self.leader_lost_since = has_lost_leader.then(|| self.leader_lost_since.unwrap_or(now));
-        let is_available =
-            self.is_available && self.leader_lost_since.is_none_or(|since| now - since < LEADER_LINK_TIMEOUT);
+        if 2 * self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).count() <= replica_count.into() {
+            self.starved_until = self.starved_until.min(now);
+        }
+        let is_available = self.is_available
+            && now >= self.starved_until
+            && self.leader_lost_since.is_none_or(|since| now - since < LEADER_LINK_TIMEOUT);
         self.eligible_since = (is_available && has_majority).then(|| self.eligible_since.unwrap_or(now));
         let is_settled = self.eligible_since.is_some_and(|since| now - since >= SETTLING_DELAY);
         for index in 0..self.views.len() {

@@ -66,6 +66,11 @@ impl Replica {
         self.detector.record_overload(now);
     }
 
+    /// Tells that the machine withholds CPU time from the planners, so that other replicas should take their cells.
+    pub fn record_starvation(&mut self, now: Timestamp) {
+        self.detector.record_starvation(now);
+    }
+
     pub fn is_overloaded(&self, now: Timestamp) -> bool {
         now < self.detector.overloaded_until
     }

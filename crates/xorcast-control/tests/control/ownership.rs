@@ -349,3 +349,36 @@ fn reports_about_a_known_epoch_count_although_it_is_ahead_of_the_clock() {
     report_unresponsive(&mut cluster, 3, 1000);
     assert!(cluster.phones[0].epoch > Some(epoch));
 }
+
+/// Starves replica 0, which has an open request, for 1 s.
+fn starve_planner(cluster: &mut Cluster) {
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(300);
+    let now = cluster.now;
+    cluster.nodes[0].replica.record_starvation(now);
+    cluster.advance_ms(1000);
+}
+
+#[test]
+fn starved_replica_gives_up_its_cells_until_another_fails() {
+    let mut cluster = Cluster::start();
+    starve_planner(&mut cluster);
+    assert_eq!((cluster.list_planners(0), cluster.list_planners(3)), (vec![1], vec![2]));
+    assert_eq!(cluster.count_planned_requests(1, 0), 1);
+    cluster.advance_ms(30_000);
+    assert_eq!(cluster.list_planners(0), vec![1]);
+    cluster.nodes[2].replica.set_available(false);
+    cluster.advance_ms(1000);
+    cluster.nodes[1].replica.set_available(false);
+    cluster.advance_ms(1000);
+    assert_eq!(cluster.list_planners(0), vec![0]);
+}
+
+#[test]
+fn starved_replica_keeps_its_cells_while_another_is_overloaded() {
+    let mut cluster = Cluster::start();
+    let now = cluster.now;
+    cluster.nodes[1].replica.record_overload(now);
+    starve_planner(&mut cluster);
+    assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1));
+}
