@@ -38,6 +38,8 @@ pub struct Demand {
     pub replacement_count: f64,
     /// Whether a copy that another phone fetches for the flow can reach this receiver.
     pub is_reachable: bool,
+    /// Whether the tolerated sharer loss could leave no phone to relay that copy.
+    pub can_lose_all_relays: bool,
     /// Whether one phone fetches the shortfall and broadcasts it. A sole requester fetches it without airtime.
     pub is_shortfall_relayed: bool,
     /// Whether the bus must carry the pieces evenly, even before earlier deadlines. Their few holders could leave, and

@@ -99,9 +99,21 @@ impl Envelope {
         sharer_count == 0 && self.sharing_share * phone_count as f64 >= MIN_EXPECTED_SHARER_COUNT
     }
 
+    /// Returns whether the tolerated loss, applied to `sharer_count` sharers, leaves less than one.
+    pub fn can_lose_all_sharers(&self, sharer_count: usize) -> bool {
+        sharer_count as f64 * self.surviving_share < self.sharing_share
+    }
+
     /// Returns the probability that a current sharer still transmits after the tolerated sharer loss.
     pub fn get_survival_probability(&self, phone_count: usize, sharer_count: usize) -> f64 {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
+    }
+
+    /// Returns the share of a cell's sharers that survives if it is `margin` of one sharer's standard deviations below
+    /// its mean. Sharers beyond the forecast raise that mean above `survival_probability`, which remains the limit.
+    pub fn bound_survivor_share(&self, survival_probability: f64, margin: f64) -> f64 {
+        let mean = survival_probability.max(self.surviving_share / self.sharing_share);
+        (mean - margin * (mean * (1.0 - mean)).sqrt()).clamp(0.0, survival_probability)
     }
 
     /// Returns the value of [`crate::Conditions::moving_share`]. A sharer loss is the alternative to a sudden move, so a

@@ -19,6 +19,7 @@ mod load;
 mod price;
 mod rate_meter;
 mod schedule;
+mod takeover;
 pub mod time_budget;
 
 pub use arrivals::{ArrivalCounts, ArrivalHistory, ArrivalReport, get_second};
@@ -31,3 +32,4 @@ pub use load::{Assessment, CellState};
 pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};
+pub use takeover::InheritedLoad;

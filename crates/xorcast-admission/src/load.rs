@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::schedule::find_largest_request;
-use crate::{CellLoad, Conditions, Demand, Envelope, Scenario, ScenarioLoad, Work, compute_schedule};
+use crate::{CellLoad, Conditions, Demand, Envelope, OriginLedger, Scenario, ScenarioLoad, Work, compute_schedule};
 
 /// The load of overdue requests counts for this long, unless it is reported again.
 const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
@@ -42,6 +42,25 @@ impl Envelope {
         };
         let schedule = compute_schedule(self, conditions, Scenario::Nominal, demands);
         schedule.into_iter().map(measure_prefix).skip(first_position).fold(0.0, f64::max)
+    }
+
+    /// Lowers each `foreign_request_count` as far as the other cells' loads in `ledger` contradict it. That count is a
+    /// forecast, and a mover shares an origin copy only with requests that its new cell has accepted and booked.
+    pub fn limit_foreign_requests(&self, ledger: &OriginLedger, state: &CellState, demands: &mut [Demand]) {
+        let loads = (0..self.cell_count).map(CellId).filter(|&cell| cell != state.cell);
+        let rates =
+            loads.map(|cell| ledger.get_load(cell, state.now).scenarios[Scenario::Nominal as usize].summed_rate);
+        let rates: Vec<_> = rates.map(|rate| rate as f64 / self.piece_bytes).collect();
+        for parts in demands.chunk_by_mut(|left, right| left.request == right.request) {
+            let rate = parts.iter().map(|part| part.shortfall).sum::<f64>() / parts[0].get_origin_time_s();
+            if rate > 0.0 && !rates.is_empty() {
+                let booked_share = rates.iter().map(|other| (other / rate).min(1.0)).sum::<f64>() / rates.len() as f64;
+                // The model takes `count / (1 + count)` as the probability that a cell fetches the clip anyway.
+                let count = parts[0].foreign_request_count;
+                let probability = booked_share.min(count / (1.0 + count));
+                parts.iter_mut().for_each(|part| part.foreign_request_count = probability / (1.0 - probability));
+            }
+        }
     }
 
     pub fn assess_demands(&self, state: CellState, demands: &[Demand]) -> Assessment {

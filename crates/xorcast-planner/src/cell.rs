@@ -9,7 +9,6 @@ use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, estimate_decode_time};
 use xorcast_proto::{RequestId, SEGMENT_END_TIMES, Scheme, Timestamp, VenueParameters};
 
 use crate::clip::{Clip, ClipSlot};
-use crate::demands::MIN_DELIVERY_RATIO;
 use crate::pairing::find_paired_shares;
 use crate::phones::{PhoneSlot, PhoneTable};
 use crate::request::{ReceptionSamples, Request, RequestSlot};
@@ -119,9 +118,9 @@ impl Cell {
         }
         request.has_peering = self.is_peering || (request.has_peering && self.has_bus);
         self.set_request_times(&mut request);
-        if !request.has_peering {
-            request.allowances.airtime = 0;
-        }
+        let configured_ratio = (1.0 - self.parameters.bus_loss).max(self.get_min_delivery_ratio());
+        request.allowances.airtime =
+            if request.has_peering { (request.allowances.airtime as f64 / configured_ratio) as i64 } else { 0 };
         let slot = self.requests.insert(request);
         self.clips[clip].requesters.push(slot);
         self.clips.iter_mut().for_each(|(_, clip)| clip.load_side_information(slot, phone, &mut pieces));
@@ -245,14 +244,31 @@ impl Cell {
         }
     }
 
+    /// A clip with few requesters yields too few reports for a quarantine. A sender that all of them have reported
+    /// supplies none of them, and a false report costs no other requester a sender.
+    fn update_ignored_senders(&mut self) {
+        for (_, clip) in self.clips.iter_mut().filter(|(_, clip)| clip.is_loaded()) {
+            let requests = clip.requesters.iter().map(|&slot| &self.requests[slot]);
+            let mut waiting = requests.filter(|request| request.sum_deficits() > 0);
+            let reported = waiting.next().into_iter().flat_map(|request| &request.reported_senders);
+            let ignored =
+                reported.filter(|sender| waiting.clone().all(|other| other.reported_senders.contains(sender)));
+            let senders = ignored.filter_map(|&sender| self.phones.find_slot(sender)).collect();
+            if clip.set_ignored_senders(senders) {
+                clip.requesters.iter().for_each(|&slot| self.requests[slot].discard_ordered_samples());
+            }
+        }
+    }
+
     /// Brings leases, delivery ratios and piece availability up to date.
     pub fn update_estimates(&mut self, now: Timestamp) {
         self.shift_silent_requests(now);
         self.phones.expire_leases(now, !self.requests.is_empty());
+        self.update_ignored_senders();
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {
-            clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
+            clip.refresh_availability(now, &self.phones, sharer_count, &self.envelope);
         }
         // Each receiver's weight is capped, so that one lossy or misreporting receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();
@@ -262,8 +278,11 @@ impl Cell {
             pooled.heard += request.samples.heard * scale;
         }
         // A bus that is not counted on yields few samples, so such an estimate must not be its own prior.
-        let prior_ratio =
-            if self.delivery_ratio < MIN_DELIVERY_RATIO { self.long_term_ratio } else { self.delivery_ratio };
+        let prior_ratio = if self.delivery_ratio < self.get_min_delivery_ratio() {
+            self.long_term_ratio
+        } else {
+            self.delivery_ratio
+        };
         let (measured_ratio, elapsed) = (pooled.estimate_ratio(prior_ratio), now - self.refreshed_at);
         let weight = (elapsed.as_secs_f64().min(1.0) * pooled.ordered / LONG_TERM_SAMPLE_SECONDS).min(1.0);
         self.long_term_ratio += weight * (measured_ratio - self.long_term_ratio);

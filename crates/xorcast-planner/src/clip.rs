@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use xorcast_admission::Envelope;
 use xorcast_placement::list_pieces;
 use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
 
@@ -96,6 +97,8 @@ pub struct Clip {
     sources: Vec<Source>,
     /// Phones that hold pieces outside their cache.
     uncached_holders: Vec<u64>,
+    /// Phones that count as holding nothing, because every requester discards their frames.
+    ignored_senders: Vec<PhoneSlot>,
     /// The time, the count of changes and the sharing `uncached_holders` at the last refresh; `None` if one is due.
     refreshed_at: Option<(Timestamp, u64, u32)>,
     /// Counts the changes of what a phone holds, which age `available` as changes of the sharers do.
@@ -132,6 +135,7 @@ impl Clip {
             side_information: BitMatrix::new(0, bits::count_words(bus_piece_count)),
             sources,
             uncached_holders: vec![0; phones.get_sharers().len()],
+            ignored_senders: Vec::new(),
             refreshed_at: None,
             reload_count: 0,
             is_loaded: false,
@@ -216,6 +220,16 @@ impl Clip {
         }
     }
 
+    /// Returns whether `senders` has one that was not ignored before.
+    pub fn set_ignored_senders(&mut self, senders: Vec<PhoneSlot>) -> bool {
+        let previous = std::mem::replace(&mut self.ignored_senders, senders.clone());
+        for &slot in previous.iter().chain(&senders).filter(|slot| previous.contains(slot) != senders.contains(slot)) {
+            self.reload_source(slot);
+            self.invalidate_availability();
+        }
+        senders.iter().any(|slot| !previous.contains(slot))
+    }
+
     pub fn remove_relayed_pieces(&mut self, slot: PhoneSlot, pieces: &[PieceIndex]) {
         pieces.iter().for_each(|&piece| bits::remove(self.holders.get_row_mut(piece.into()), slot));
         self.invalidate_availability();
@@ -245,6 +259,9 @@ impl Clip {
     }
 
     fn insert_source(&mut self, slot: PhoneSlot, pieces: &mut Vec<PieceIndex>) {
+        if self.ignored_senders.contains(&slot) {
+            return;
+        }
         self.list_held_pieces(slot, pieces);
         let held = self.held_pieces.get_row_mut(slot);
         for &piece in pieces.iter() {
@@ -331,7 +348,7 @@ impl Clip {
         now: Timestamp,
         phones: &PhoneTable,
         sharer_count: usize,
-        survival_probability: f64,
+        envelope: &Envelope,
     ) {
         self.cached_supply = self.cached_fraction * sharer_count as f64;
         let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.get_sharers());
@@ -343,6 +360,7 @@ impl Clip {
         if is_current || !self.is_loaded {
             return;
         }
+        let survival_probability = envelope.get_survival_probability(phones.phone_count(), sharer_count);
         self.refreshed_at = Some((now, phones.change_count() + self.reload_count, uncached_holder_count));
         // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
         let mut caching_sharers = phones.get_sharers().to_vec();
@@ -361,14 +379,18 @@ impl Clip {
             (0..).zip(histogram).map(|(holder_count, count)| function(holder_count) * f64::from(count)).sum::<f64>()
                 / available_count
         };
-        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
+        let dispersion = self.measure_cache_dispersion(&caching_sharers);
+        // Each sharer leaves independently, so a small cell can lose far more of them than the venue's mean. The
+        // variance of their count adds to that of `dispersion`, which is applied below.
+        let added_dispersion = (dispersion.powi(2) + 1.0 / sharer_count.max(1) as f64).sqrt() - dispersion;
+        let survivor_share =
+            envelope.bound_survivor_share(survival_probability, SUPPLY_DEVIATION_COUNT * added_dispersion);
+        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survivor_share).powi(holder_count));
         // Unequal caches make the supply depend on which sharers survive.
         let sole_copy_count = get_mean(&|holder_count| {
             f64::from(holder_count) * (1.0 - survival_probability).powi((holder_count - 1).max(0))
         });
-        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt()
-            * self.measure_cache_dispersion(&caching_sharers)
-            * sole_copy_count;
+        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt() * dispersion * sole_copy_count;
         self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
         let is_sharing_completed_copy = |&slot: &PhoneSlot| {
             phones.is_sharer(slot) && self.sources[slot].encoded_piece_count > self.source_piece_count

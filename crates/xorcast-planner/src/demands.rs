@@ -8,7 +8,7 @@ use crate::bits;
 use crate::bus_clock::BusClock;
 use crate::cell::Cell;
 use crate::flow::Flow;
-use crate::request::RequestSlot;
+use crate::request::{MIN_MEASURED_RATIO, RequestSlot};
 use crate::weights::{estimate_price, estimate_receiver_count};
 
 /// The bus is not counted on for a receiver whose delivery ratio is below this share of the cell's.
@@ -21,6 +21,14 @@ const RELAY_MARGIN: f64 = 0.12;
 const SUPPLY_MARGIN: f64 = 1.02;
 
 impl Cell {
+    /// Returns the delivery ratio below which the bus is not counted on. Admission counts on the configured ratio, so
+    /// the limit stays far enough below it that the error of a measurement cannot cross it.
+    pub fn get_min_delivery_ratio(&self) -> f64 {
+        MIN_DELIVERY_RATIO
+            .min(MIN_RELATIVE_DELIVERY_RATIO * (1.0 - self.parameters.bus_loss))
+            .max(MIN_MEASURED_RATIO * 2.0)
+    }
+
     /// Returns the demands of the incomplete segments in deadline order, for a schedule that is planned at `now`.
     /// A request for which `is_included` is false keeps its position, but has no work and shares none.
     pub fn list_demands(
@@ -31,7 +39,8 @@ impl Cell {
     ) -> Vec<Demand> {
         let start = clock.get_start_time(now);
         let is_bus_usable = !bits::is_empty(self.phones.get_sharers()) && !clock.is_down();
-        let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(MIN_DELIVERY_RATIO);
+        let min_delivery_ratio = (MIN_RELATIVE_DELIVERY_RATIO * self.delivery_ratio).max(self.get_min_delivery_ratio());
+        let can_lose_all_relays = self.envelope.can_lose_all_sharers(self.phones.count_sharers());
         let mut demands = Vec::with_capacity(2 * self.queue.len());
         let mut requester_counts = vec![0; self.clips.capacity()];
         self.queue
@@ -68,6 +77,7 @@ impl Cell {
                     fetches_per_piece: 1.0,
                     replacement_count: 0.0,
                     is_reachable: false,
+                    can_lose_all_relays,
                     is_shortfall_relayed: false,
                     is_paced: false,
                     is_supply_short: false,

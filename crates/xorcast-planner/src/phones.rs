@@ -15,7 +15,7 @@ use crate::bits;
 /// A sender is quarantined when this many different receivers have reported it.
 const QUARANTINE_REPORT_COUNT: usize = 3;
 /// One receiver's reports count against at most this many senders.
-const MAX_REPORTS_PER_RECEIVER: usize = 128;
+pub const MAX_REPORTS_PER_RECEIVER: usize = 128;
 /// Phone sets grow in steps of this many words, because each step copies every holder matrix.
 const GROWTH_WORDS: usize = bits::BLOCK_WORDS;
 

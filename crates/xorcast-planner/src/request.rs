@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use xorcast_proto::timing::{MIN_SUSPENSION, PROGRESS_INTERVAL};
 use xorcast_proto::{
-    MAX_SEGMENTS, PerSegment, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
+    MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
     count_code_pieces,
 };
 
@@ -17,16 +17,18 @@ use crate::RequestSpec;
 use crate::bits;
 use crate::bus_clock::{BusClock, RoundIndex};
 use crate::clip::{Clip, ClipSlot};
-use crate::phones::PhoneSlot;
+use crate::phones::{MAX_REPORTS_PER_RECEIVER, PhoneSlot};
 use crate::schedule::MIN_RELAY_TIME_S;
 
 /// The schedule lets playback start this long after the admission at the latest.
 const STARTUP_TIME: Duration = Duration::from_millis(400);
 /// Weight of the cell's delivery ratio in a receiver's, in transmissions.
 const PRIOR_WEIGHT: f64 = 48.0;
+/// Lower limit on an estimated delivery ratio.
+pub const MIN_MEASURED_RATIO: f64 = 0.02;
 /// Weight that reception samples keep over one [`PROGRESS_INTERVAL`].
 const SAMPLE_DECAY: f64 = 0.85;
-/// The initial [`Allowances`], as multiples of the clip.
+/// The initial [`Allowances`], as multiples of the clip. [`crate::cell::Cell`] adds the configured loss to the airtime.
 const AIRTIME_ALLOWANCE: f64 = 2.5;
 const GRANT_ALLOWANCE: f64 = 1.5;
 /// A file of up to 2% of a typical clip, such as a poster or a playlist, is due at once.
@@ -77,7 +79,7 @@ pub struct ReceptionSamples {
 
 impl ReceptionSamples {
     pub fn estimate_ratio(self, prior_ratio: f64) -> f64 {
-        ((self.heard + PRIOR_WEIGHT * prior_ratio) / (self.ordered + PRIOR_WEIGHT)).clamp(0.02, 1.0)
+        ((self.heard + PRIOR_WEIGHT * prior_ratio) / (self.ordered + PRIOR_WEIGHT)).clamp(MIN_MEASURED_RATIO, 1.0)
     }
 }
 
@@ -132,6 +134,8 @@ pub struct Request {
     pub has_lost_playback: bool,
     /// Whether peering was on at the admission or at a resumption. Otherwise the request has no airtime.
     pub has_peering: bool,
+    /// Whether the planner has learned of the request from its phone, after some planner had accepted it.
+    pub is_resumed: bool,
     pub stage: Stage,
     pub segments: PerSegment<SegmentState>,
     /// Pieces of the whole code that the phone neither holds nor has been sent or granted.
@@ -146,10 +150,13 @@ pub struct Request {
     pub allowances: Allowances,
     /// Whether a deadline grant has ended without a piece, and no later grant has delivered one.
     pub has_failed_grant: bool,
+    /// The senders that the phone has reported for this request. It discards their frames.
+    pub reported_senders: Vec<PhoneId>,
     in_flight_rounds: VecDeque<InFlightRound>,
     in_flight_pieces: VecDeque<PieceIndex>,
     settled_frame_count: u32,
     has_settled_round: bool,
+    first_sampled_round: RoundIndex,
 }
 
 impl Request {
@@ -196,6 +203,7 @@ impl Request {
             playback_start: now + STARTUP_TIME,
             has_lost_playback: false,
             has_peering: spec.has_peering,
+            is_resumed: false,
             stage: Stage::Admitted,
             segments: spec.segments.iter().enumerate().map(build_segment).collect(),
             unsent,
@@ -210,10 +218,12 @@ impl Request {
                 relay: get_allowance(GRANT_ALLOWANCE),
             },
             has_failed_grant: false,
+            reported_senders: Vec::new(),
             in_flight_rounds: VecDeque::new(),
             in_flight_pieces: VecDeque::new(),
             settled_frame_count: 0,
             has_settled_round: false,
+            first_sampled_round: 0,
         }
     }
 
@@ -290,6 +300,20 @@ impl Request {
         (self.samples, self.has_settled_round) = (ReceptionSamples::default(), false);
     }
 
+    /// Like [`Self::discard_samples`], and also ignores the rounds in flight, whose frames the phone will discard.
+    pub fn discard_ordered_samples(&mut self) {
+        self.discard_samples();
+        self.first_sampled_round = self.in_flight_rounds.back().map_or(0, |round| round.index + 1);
+    }
+
+    pub fn record_reported_senders(&mut self, senders: &[PhoneId]) {
+        for &sender in senders {
+            if self.reported_senders.len() < MAX_REPORTS_PER_RECEIVER && !self.reported_senders.contains(&sender) {
+                self.reported_senders.push(sender);
+            }
+        }
+    }
+
     /// Credits the pieces of an ended grant, so that a round planned before the next report does not grant them again.
     pub fn record_fetch(&mut self, segment: usize, fetched_count: u32) {
         let segment = &mut self.segments[segment];
@@ -314,7 +338,7 @@ impl Request {
             .unwrap_or((first_unsettled, 0));
         let mut ordered_count = 0;
         while let Some(round) = self.in_flight_rounds.pop_front_if(|round| round.index < current_round) {
-            ordered_count += round.audible_count;
+            ordered_count += u32::from(round.index >= self.first_sampled_round) * round.audible_count;
             for (segment, useful_count) in self.segments.iter_mut().zip(round.useful_counts) {
                 segment.unsettled_count -= useful_count;
                 self.in_flight_pieces.drain(..useful_count as usize);

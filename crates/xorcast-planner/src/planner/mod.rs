@@ -92,7 +92,7 @@ impl Planner {
             // A random start keeps the grant serials of different planners apart.
             issuer: GrantIssuer::new(random.u64(..1 << 55)),
             inherited_pieces: InheritedPieces::default(),
-            admission: Admission::new(cell),
+            admission: Admission::new(cell, now),
             backlog_share: 0.0,
             next_round_at: now,
             estimated_at: now,
@@ -259,9 +259,12 @@ impl Planner {
         }
         if known_slot.is_none() {
             self.resumed_at = now;
+            self.cell.requests[slot].is_resumed = true;
             self.cell.requests[slot].playback_start = spec.deadline - self.cell.parameters.get_deadline();
         }
         self.handle_progress(now, slot, progress);
+        // A report that has crossed an earlier postponement still includes it.
+        self.cell.requests[slot].stalled_ms = progress.stalled_ms;
         let is_late = if was_suspended { !self.absorb_suspension(now, view, slot) } else { spec.deadline <= now };
         if is_late {
             self.postpone_late_request(now, view, slot);
@@ -357,9 +360,9 @@ impl Planner {
                 let pieces = pieces.clone();
                 self.inherited_pieces.insert_report(PieceReport { received_at: now, phone, content, pieces });
             }
-            PhoneMessage::ReportSenders { serial, ref senders }
-                if self.cell.find_request(RequestId { phone, serial }).is_some() =>
-            {
+            PhoneMessage::ReportSenders { serial, ref senders } => {
+                let Some(slot) = self.cell.find_request(RequestId { phone, serial }) else { return };
+                self.cell.requests[slot].record_reported_senders(senders);
                 self.handle_sender_report(phone, senders.clone(), outputs);
             }
             _ => {}

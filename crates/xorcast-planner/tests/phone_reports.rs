@@ -1,0 +1,66 @@
+//! What a requester's reports about senders and stalls change in the plan.
+
+mod support;
+
+use std::time::Duration;
+
+use support::{MockCell, create_reference_parameters};
+use xorcast_proto::*;
+
+const PHONE_COUNT: u64 = 100;
+const SOURCE_PIECE_COUNT: u32 = 2000;
+
+/// Returns a cell in which the first `requester_count` phones have requested the most popular clip that they all lack.
+fn start_requests(requester_count: usize) -> MockCell {
+    let parameters = VenueParameters {
+        phones_per_cell: PHONE_COUNT as u32,
+        typical_quota_bytes: 5 * 1344 * u64::from(SOURCE_PIECE_COUNT),
+        ..create_reference_parameters()
+    };
+    let mut cell = MockCell::new(parameters, Default::default(), 20, SOURCE_PIECE_COUNT, 1);
+    cell.placement.holdings[0][..requester_count].fill(Holding::default());
+    for phone in 0..requester_count {
+        assert!(cell.request_clip(PhoneId(phone as u64), ContentId(0)));
+    }
+    cell
+}
+
+#[test]
+fn sender_gets_no_orders_exactly_if_every_requester_of_the_clip_has_reported_it() {
+    for (reporter_count, are_orders_expected) in [(1, true), (2, false)] {
+        let mut cell = start_requests(2);
+        let senders: Vec<_> = (2..PHONE_COUNT / 2).map(PhoneId).collect();
+        for download in &cell.open[..reporter_count] {
+            let RequestId { phone, serial } = download.spec.id;
+            let message = PhoneMessage::ReportSenders { serial, senders: senders.clone() };
+            cell.planner.handle_message(cell.now, phone, &message, &mut Vec::new());
+        }
+        cell.run_for(20.0, 0.0);
+        let has_orders = senders.iter().any(|sender| cell.phones[sender.0 as usize].ordered_count > 0);
+        assert_eq!(has_orders, are_orders_expected, "{reporter_count} reporters");
+        assert_eq!(cell.finished.iter().filter(|download| download.is_served() && download.plain_count > 0).count(), 2);
+    }
+}
+
+#[test]
+fn report_that_crosses_a_postponement_does_not_lengthen_the_next_one() {
+    let mut cell = start_requests(1);
+    let mut spec = cell.open.remove(0).spec;
+    let create_progress = |stalled_ms| Progress {
+        serial: spec.id.serial,
+        segments: (spec.segments.iter())
+            .map(|segment| SegmentProgress { deficit: segment.source_piece_count, open_fetch_piece_count: 0 })
+            .collect(),
+        stalled_ms,
+        ..Progress::default()
+    };
+    // The second suspension lasts 3 s. No sharer has a lease, and the origin needs over 4 s, so neither postponement fits.
+    let [first, second] = [5000, 5000 - 3500 + 3000].map(create_progress);
+    let (mut now, deadline) = (spec.deadline - Duration::from_secs(1), spec.deadline);
+    spec.deadline = cell.planner.resume_request(now, &cell.placement, spec.clone(), &first, true);
+    assert_eq!(spec.deadline - deadline, Duration::from_millis(3500));
+    cell.planner.handle_message(now, spec.id.phone, &PhoneMessage::Progress(first), &mut Vec::new());
+    now += Duration::from_secs(3);
+    let second_deadline = cell.planner.resume_request(now, &cell.placement, spec.clone(), &second, true);
+    assert_eq!(second_deadline - spec.deadline, Duration::from_secs(3));
+}
