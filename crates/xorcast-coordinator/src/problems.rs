@@ -61,6 +61,12 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     }));
     problems
         .extend(list_incompatible_servers("replica", &replicas).chain(list_incompatible_servers("origin", &origins)));
+    problems.extend(origins.list_samples().filter_map(|(index, sample)| {
+        Some(Problem {
+            summary: format!("Origin {index} cannot store clips: {}", sample.report.disk_fault.as_ref()?),
+            remedy: format!("Free or replace the disk of origin {index}; it then copies the clips that it has missed"),
+        })
+    }));
     match *context.clock_state.borrow() {
         ClockState::Unknown => {}
         ClockState::Wrong { offset_s } => problems.push(describe_clock(&format!("replica {own_index}"), offset_s)),

@@ -77,6 +77,9 @@ pub struct NodeReport {
     /// The duration so far of the write to a replica's log that is in progress, or zero.
     #[serde(default)]
     pub log_write_s: f64,
+    /// Why an origin cannot store clips.
+    #[serde(default)]
+    pub disk_fault: Option<String>,
 }
 
 impl NodeReport {
@@ -96,6 +99,7 @@ impl NodeReport {
             is_origin_alive: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,
+            disk_fault: None,
         }
     }
 }

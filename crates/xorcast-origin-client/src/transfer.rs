@@ -1,14 +1,17 @@
 //! Uploads and downloads of whole clips. Files are streamed, so memory does not depend on their size.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, SeekFrom};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use reqwest::StatusCode;
+use reqwest::header::RANGE;
 use tokio::fs::File;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use xorcast_api::Clip;
 use xorcast_coding::{ManifestError, VerifyingKey, hash_encoding, validate_clip_size, verify_manifest};
 use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
@@ -26,7 +29,8 @@ const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_FAILED_PROBES: u32 = 4;
 /// With several origins, an upload succeeds only if it survives the loss of one.
 const MIN_COPY_COUNT: usize = 2;
-/// An upload with one copy waits this long for an origin that restarts, as each does in a change of the configuration.
+/// An upload with one copy, or a download without progress, waits this long for an origin that restarts, as each does
+/// in a change of the configuration.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,6 +51,26 @@ struct Failures {
     causes: BTreeMap<Address, String>,
     /// The origins whose last upload failed. An upload with enough copies does not wait for them.
     addresses: BTreeSet<Address>,
+}
+
+/// A download in progress. The bytes that `hasher` has counted are valid.
+struct PartialFile {
+    file: File,
+    hasher: blake3::Hasher,
+    max_size_bytes: u64,
+    /// When `max_size_bytes` last increased.
+    grown_at: Instant,
+}
+
+impl PartialFile {
+    async fn append_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.file.write_all(chunk).await?;
+        self.file.flush().await?;
+        if self.hasher.update(chunk).count() > self.max_size_bytes {
+            (self.max_size_bytes, self.grown_at) = (self.hasher.count(), Instant::now());
+        }
+        Ok(())
+    }
 }
 
 impl Publisher {
@@ -122,34 +146,57 @@ impl Publisher {
         }
     }
 
-    /// Writes the published file of `clip` to `output_path`, from the first origin that has it intact.
+    /// Writes the published file of `clip` to `output_path`. Outside the placement phase, only the origin with the cap
+    /// lease sends it, so each attempt continues where the previous one has ended.
     pub async fn download_clip(&self, clip: &Clip, output_path: &Path) -> Result<(), PublishError> {
-        let mut causes = Vec::new();
-        for address in self.addresses.iter() {
-            let download = self.download_from_origin(address, clip, output_path);
-            let is_stored = AtomicBool::new(false);
-            let probe = self.wait_until_unresponsive(address, &is_stored);
-            match tokio::select! { result = download => result, cause = probe => Err(cause) } {
-                Ok(()) => return Ok(()),
-                Err(cause) => causes.push(format!("{address}: {cause}")),
+        let describe_error = |cause| format!("cannot write {}: {cause}", output_path.display());
+        let file = File::create(output_path).await;
+        let file = file.map_err(|cause| PublishError::Download { causes: vec![describe_error(cause)] })?;
+        let mut output =
+            PartialFile { file, hasher: blake3::Hasher::new(), max_size_bytes: 0, grown_at: Instant::now() };
+        loop {
+            let (mut causes, is_last_round) = (Vec::new(), output.grown_at.elapsed() >= RESTART_TIMEOUT);
+            for address in self.addresses.iter() {
+                let download = self.download_from_origin(address, clip, &mut output, describe_error);
+                let is_stored = AtomicBool::new(false);
+                let probe = self.wait_until_unresponsive(address, &is_stored);
+                match tokio::select! { result = download => result, cause = probe => Err(cause) } {
+                    Ok(()) => return Ok(()),
+                    Err(cause) => causes.push(format!("{address}: {cause}")),
+                }
             }
+            if is_last_round && output.grown_at.elapsed() >= RESTART_TIMEOUT {
+                return Err(PublishError::Download { causes });
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
         }
-        Err(PublishError::Download { causes })
     }
 
-    async fn download_from_origin(&self, address: &Address, clip: &Clip, output_path: &Path) -> Result<(), String> {
+    async fn download_from_origin(
+        &self,
+        address: &Address,
+        clip: &Clip,
+        output: &mut PartialFile,
+        describe_error: impl Fn(io::Error) -> String,
+    ) -> Result<(), String> {
         let request = self.http_client.get(address.format_url(&format_clip_path(&clip.encoding_hash)));
+        let request = request.header(RANGE, format!("bytes={}-", output.hasher.count()));
         let mut response = send_request(request.timeout(TRANSFER_TIMEOUT)).await?;
-        let describe_error = |cause| format!("cannot write {}: {cause}", output_path.display());
-        let (mut file, mut hasher) = (File::create(output_path).await.map_err(describe_error)?, blake3::Hasher::new());
-        while let Some(chunk) = response.chunk().await.map_err(|error| error.to_string())? {
-            hasher.update(&chunk);
-            file.write_all(&chunk).await.map_err(describe_error)?;
+        if response.status() != StatusCode::PARTIAL_CONTENT {
+            output.hasher.reset();
         }
-        file.flush().await.map_err(describe_error)?;
-        match *hasher.finalize().as_bytes() {
-            actual if actual == clip.clip_hash => Ok(()),
-            actual => Err(ManifestError::ClipHashMismatch { expected: clip.clip_hash, actual }.to_string()),
+        output.file.seek(SeekFrom::Start(output.hasher.count())).await.map_err(&describe_error)?;
+        while let Some(chunk) = response.chunk().await.map_err(|error| error.to_string())? {
+            output.append_chunk(&chunk).await.map_err(&describe_error)?;
+        }
+        match *output.hasher.finalize().as_bytes() {
+            actual if actual == clip.clip_hash => {
+                output.file.set_len(output.hasher.count()).await.map_err(describe_error)
+            }
+            actual => {
+                output.hasher.reset();
+                Err(ManifestError::ClipHashMismatch { expected: clip.clip_hash, actual }.to_string())
+            }
         }
     }
 

@@ -24,6 +24,10 @@ const EXTENSION_INTERVAL: Duration = Duration::from_secs(10);
 const EXTENSION_DELAY: Duration = Duration::from_secs(2);
 /// Limit on unexpired authorizations that have been used. Further ones are `Unavailable`.
 const MAX_ALLOWANCES: usize = 1 << 22;
+/// An editor's download must start within this time.
+const DOWNLOAD_START_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Stands for every editor in a redirect.
+const EDITOR_PHONE_ID: PhoneId = PhoneId(u64::MAX);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +36,7 @@ enum AllowanceId {
     Acceptance(RequestSerial),
     Seek(RequestSerial),
     Fill { expires_at: Timestamp },
+    Download,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +63,10 @@ impl Permission {
 
     pub fn is_acceptance(&self) -> bool {
         matches!(self.key.id, AllowanceId::Acceptance(_))
+    }
+
+    pub fn is_download(&self) -> bool {
+        self.key.id == AllowanceId::Download
     }
 
     pub fn is_seek(&self) -> bool {
@@ -93,6 +102,18 @@ pub(crate) enum Action {
 pub struct VerifiedFill {
     pub(crate) permission: Permission,
     pub(crate) byte_limit: u64,
+}
+
+impl VerifiedFill {
+    /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.
+    pub fn for_download(now: Timestamp) -> Self {
+        let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };
+        let expires_at = now + DOWNLOAD_START_TIMEOUT;
+        Self {
+            permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at },
+            byte_limit: u64::MAX,
+        }
+    }
 }
 
 /// Checks the signature of a request from the authenticated `phone`. This is most of a request's CPU cost, and needs

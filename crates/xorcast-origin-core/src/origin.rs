@@ -208,6 +208,9 @@ impl<S: PieceSource> Origin<S> {
         if byte_count == 0 {
             permission.deadline = now;
         }
+        if permission.is_download() {
+            self.redirector.record_fetch(now, connection, permission.get_phone(), self.lease.is_held(now));
+        }
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
             self.reject_fetch(key, FetchRejection::Unavailable);

@@ -37,11 +37,13 @@ impl<C: ClipPieces> Entry<C> {
         }
     }
 
-    /// Returns `None` for a fill.
+    /// Returns `None` for a phone's fill, which does not move the lease.
     pub fn get_fetching_phone(&self) -> Option<PhoneId> {
         match self {
             Self::Loading(fetch) => Some(fetch.permission.get_phone()),
-            Self::Ready(transfer) => (!transfer.is_fill()).then(|| transfer.permission.get_phone()),
+            Self::Ready(transfer) => {
+                (!transfer.is_fill() || transfer.permission.is_download()).then(|| transfer.permission.get_phone())
+            }
         }
     }
 }

@@ -17,8 +17,8 @@ use xorcast_origin_client::protocol::{
     FILL_GRANT_HEADER, FILL_PART_SEPARATOR, FILL_SIGNATURE_BYTES, FillResource, MAX_FILL_PARTS, get_max_fill_pieces,
     parse_fill_grant, parse_piece_list,
 };
-use xorcast_origin_core::{ClipPieces, OriginOutput, VerifiedFill, verify_fill};
-use xorcast_proto::{FetchRejection, Hash, OriginResponse, PieceIndex};
+use xorcast_origin_core::{ClipPieces, VerifiedFill, verify_fill};
+use xorcast_proto::{FetchRejection, Hash, PieceIndex};
 
 use crate::clip::StoredClip;
 use crate::codeword::Purpose;
@@ -27,9 +27,9 @@ use crate::http_error::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
 
 /// Upper bound on a response's status line and headers.
-const HTTP_HEADER_BYTES: usize = 200;
+pub const HTTP_HEADER_BYTES: usize = 200;
 /// A free fill is copied out of the store in chunks of about this size, so a slow phone holds little memory.
-const FREE_CHUNK_BYTES: usize = 64 << 10;
+pub const FREE_CHUNK_BYTES: usize = 64 << 10;
 
 pub async fn get_fill(
     State(context): State<Arc<Context>>,
@@ -148,16 +148,9 @@ struct PacedReader {
 
 impl PacedReader {
     async fn receive_chunk(&mut self) -> Result<Bytes, FetchRejection> {
-        match self.connection.outputs.recv().await {
-            Some(OriginOutput::SendFill { byte_count, charged_bytes, .. }) => {
-                self.connection.report_flush(charged_bytes).await;
-                self.permitted_bytes += byte_count as usize;
-                let chunk_bytes = self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset;
-                self.reader.read_chunk(chunk_bytes, chunk_bytes)
-            }
-            Some(OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. }) => Err(reason),
-            _ => Err(FetchRejection::Unavailable),
-        }
+        self.permitted_bytes += self.connection.receive_permit().await?;
+        let chunk_bytes = self.permitted_bytes.saturating_sub(HTTP_HEADER_BYTES) - self.reader.offset;
+        self.reader.read_chunk(chunk_bytes, chunk_bytes)
     }
 }
 

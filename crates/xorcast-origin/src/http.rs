@@ -17,6 +17,7 @@ use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
 
 use crate::context::Context;
+use crate::download::pace_download;
 use crate::http_error::HttpError;
 use crate::pacer::{Command, LEASE_PATH};
 use crate::retained_clips::{STORED_FILES_PATH, list_stored_files};
@@ -29,10 +30,12 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u6
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let report = NodeReport::new(state.config.revision, &state.config, started_at);
-        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, ..report })
+        let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
+        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, disk_fault, ..report })
     };
+    let get_clip = get(upload::get_clip).route_layer(from_fn_with_state(context.clone(), pace_download));
     Router::new()
-        .route("/v1/clips/{hash}", get(upload::get_clip).put(upload::put_clip))
+        .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))

@@ -9,6 +9,7 @@ mod codeword;
 mod collector;
 mod context;
 mod disk_monitor;
+mod download;
 mod egress_log;
 mod fetch;
 mod fill;

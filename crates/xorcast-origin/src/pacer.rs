@@ -11,7 +11,7 @@ use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput, VerifiedFill, VerifiedRequest, Voter,
 };
-use xorcast_proto::{OriginResponse, Priority, Timestamp};
+use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
 use crate::egress_log::EgressLog;
 use crate::library_source::LibrarySource;
@@ -79,6 +79,18 @@ impl PacerHandle {
 }
 
 impl PacedConnection {
+    /// Returns the number of bytes that the connection's fill may send next.
+    pub async fn receive_permit(&mut self) -> Result<usize, FetchRejection> {
+        match self.outputs.recv().await {
+            Some(OriginOutput::SendFill { byte_count, charged_bytes, .. }) => {
+                self.report_flush(charged_bytes).await;
+                Ok(byte_count as usize)
+            }
+            Some(OriginOutput::Send { response: OriginResponse::Rejected { reason, .. }, .. }) => Err(reason),
+            _ => Err(FetchRejection::Unavailable),
+        }
+    }
+
     pub async fn report_flush(&self, charged_bytes: u64) {
         self.pacer.send_command(Command::Flush { connection: self.id, charged_bytes }).await;
     }

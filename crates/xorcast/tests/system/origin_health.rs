@@ -58,3 +58,17 @@ async fn request_that_no_origin_can_complete_is_refused_and_the_status_names_the
     assert!(matches!(phone.request_clip("goal").await?, ClientEvent::Received(_)));
     Ok(())
 }
+
+#[tokio::test]
+async fn status_names_an_origin_that_cannot_store_clips() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut cluster = LocalCluster::start(ClusterOptions::new(XORCAST, VenueParameters::reference(50))).await?;
+    let (origin, directory) = (NodeId::Origin(0), cluster.get_data_directory(NodeId::Origin(0)));
+    cluster.pause_node(origin);
+    std::fs::rename(&directory, directory.with_extension("moved"))?;
+    std::fs::write(&directory, "")?;
+    cluster.recover_node(origin).await?;
+    wait_for_problems(&cluster, &["Origin 0 cannot store clips"]).await?;
+    std::fs::remove_file(&directory)?;
+    wait_for_problems(&cluster, &[]).await
+}
