@@ -3,6 +3,9 @@
 //! The lowest index has precedence until an origin is *needed*: it has a fetch of a phone that the holder has failed
 //! (see [`crate::redirect`]). The origin with the most urgent priority then has precedence. Origins with equal priorities
 //! take turns of [`LEASE_TURN`], and a holder keeps the lease while no other origin has a fetch waiting.
+//!
+//! A *slow* origin (see [`crate::voter_latency`]) would idle the cap between its votes. It comes last, unless it is needed
+//! and no other origin has anything to send.
 
 use std::time::Duration;
 
@@ -28,12 +31,17 @@ pub struct LeaseBid {
     /// Of the transfer that the origin would send next.
     pub(crate) priority: Option<Priority>,
     pub(crate) turn: Turn,
+    #[serde(default)]
+    pub(crate) is_slow: bool,
 }
 
 impl LeaseBid {
-    /// Returns `None` if neither origin is needed.
+    /// Returns `None` if neither origin is needed, and both or neither are slow.
     pub(crate) fn has_precedence(self, origin_index: u8, other: Self, other_index: u8) -> Option<bool> {
-        let get_rank = |bid: Self, index: u8| (bid.priority.is_none(), bid.priority, bid.turn, index);
-        (self.is_needed || other.is_needed).then(|| get_rank(self, origin_index) < get_rank(other, other_index))
+        let get_rank = |Self { is_needed, priority, turn, is_slow }, index: u8| {
+            (is_slow && !is_needed, priority.is_none(), is_slow, priority, turn, index)
+        };
+        (self.is_needed || other.is_needed || self.is_slow != other.is_slow)
+            .then(|| get_rank(self, origin_index) < get_rank(other, other_index))
     }
 }

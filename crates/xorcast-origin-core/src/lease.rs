@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_proto::{Priority, ReplicaIndex, Timestamp};
 
 use crate::bid::{LEASE_TURN, LeaseBid, Turn};
+use crate::voter_latency::VoterLatencies;
 use crate::{OriginConfig, OriginOutput};
 
 /// A candidate asks every voter at this interval.
@@ -26,6 +27,7 @@ pub const CAP_LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 pub const CAP_LEASE_DURATION: Duration = Duration::from_millis(400);
 /// A candidate stops using a vote this much earlier, to allow for clocks that run at different rates.
 const CLOCK_DRIFT_MARGIN: Duration = Duration::from_millis(5);
+pub(crate) const VOTE_LIFETIME: Duration = CAP_LEASE_DURATION.saturating_sub(CLOCK_DRIFT_MARGIN);
 /// The replicas are asked once an origin's vote has less than this left, which is after one missed renewal.
 const MIN_REMAINING_VOTE: Duration = Duration::from_millis(320);
 /// A replica compares a request with the other origins' requests of this interval.
@@ -104,6 +106,9 @@ pub(crate) struct CapLease {
     acquired_at: Timestamp,
     /// [`LeaseBid::is_needed`] of the request that has acquired the lease.
     is_needed: bool,
+    /// The last request for which a fetch was waiting.
+    fetch_waited_at: Timestamp,
+    pub latencies: VoterLatencies,
 }
 
 impl CapLease {
@@ -121,6 +126,8 @@ impl CapLease {
             next_renewal: now,
             acquired_at: now,
             is_needed: false,
+            fetch_waited_at: Timestamp(0),
+            latencies: VoterLatencies::new(config),
         }
     }
 
@@ -134,17 +141,23 @@ impl CapLease {
     }
 
     pub fn next_timeout(&self) -> Option<Timestamp> {
-        let next_request = self.next_renewal.max(self.candidate_from).max(self.first_valid_request);
+        // A slow origin keeps asking the other origins, whose answers show when its links have recovered.
+        let candidate_from = if self.latencies.is_slow() { Timestamp(0) } else { self.candidate_from };
+        let next_request = self.next_renewal.max(candidate_from).max(self.first_valid_request);
         (self.origin_votes.len() > 1).then_some(next_request)
     }
 
     fn create_request(&self, now: Timestamp, priority: Option<Priority>) -> LeaseRequest {
+        let is_slow = self.latencies.is_slow();
+        // A slow holder is needed for one turn only, because its own phones never reach the other origins.
+        let is_holder_needed = self.is_needed && (!is_slow || now < self.fetch_waited_at + LEASE_TURN);
         let (is_needed, turn) = match self.is_held(now) {
             false => (priority.is_some(), Turn::Awaited),
-            true if priority.is_none() || now < self.acquired_at + LEASE_TURN => (self.is_needed, Turn::Current),
-            true => (self.is_needed, Turn::Expired),
+            true if priority.is_none() || now < self.acquired_at + LEASE_TURN => (is_holder_needed, Turn::Current),
+            true => (is_holder_needed, Turn::Expired),
         };
-        LeaseRequest { origin_index: self.origin_index, sent_at: now, bid: LeaseBid { is_needed, priority, turn } }
+        let bid = LeaseBid { is_needed, priority, turn, is_slow };
+        LeaseRequest { origin_index: self.origin_index, sent_at: now, bid }
     }
 
     pub fn is_request_due(&self, now: Timestamp) -> bool {
@@ -154,6 +167,9 @@ impl CapLease {
     /// Call when [`Self::is_request_due`].
     pub fn request_votes(&mut self, now: Timestamp, priority: Option<Priority>, outputs: &mut Vec<OriginOutput>) {
         self.next_renewal = now + CAP_LEASE_RENEWAL_INTERVAL;
+        if !self.is_held(now) && priority.is_some() {
+            self.fetch_waited_at = now;
+        }
         let request = self.create_request(now, priority);
         let origins = (0..self.origin_votes.len() as u8).filter(|&index| index != self.origin_index).map(Voter::Origin);
         // While every origin votes, the lease needs no replica.
@@ -174,13 +190,14 @@ impl CapLease {
             self.replica_votes.fill(Timestamp(0));
             (self.expires_at, self.first_valid_request) = (Timestamp(0), Timestamp(now.0 + 1));
             (self.own_vote_expiry, self.candidate_from) = (now + CAP_LEASE_DURATION, now + CAP_LEASE_DURATION);
-        } else if own_request.bid.is_needed {
+        } else if own_request.bid.is_needed || request.bid.is_slow {
             self.candidate_from = now;
         }
         is_granted
     }
 
     pub fn handle_vote(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
+        self.latencies.record_answer(now, voter, request.sent_at);
         if request.sent_at < self.first_valid_request {
             return;
         }
@@ -191,7 +208,7 @@ impl CapLease {
             Voter::Origin(index) => &mut self.origin_votes[usize::from(index)],
             Voter::Replica(index) => &mut self.replica_votes[usize::from(index.0)],
         };
-        *vote = (*vote).max(request.sent_at + (CAP_LEASE_DURATION - CLOCK_DRIFT_MARGIN));
+        *vote = (*vote).max(request.sent_at + VOTE_LIFETIME);
         let votes = &self.replica_votes;
         let has_majority = |&expiry: &&Timestamp| 2 * votes.iter().filter(|&vote| vote >= expiry).count() > votes.len();
         let expiry = votes.iter().filter(has_majority).max().max(self.origin_votes.iter().min());

@@ -17,6 +17,7 @@ mod redirect;
 mod selection;
 mod source;
 mod transfer;
+mod voter_latency;
 
 pub use authorization::{VerifiedFill, VerifiedRequest, verify_fill, verify_request};
 pub use bid::LeaseBid;

@@ -247,7 +247,7 @@ impl<S: PieceSource> Origin<S> {
         request: LeaseRequest,
         outputs: &mut Vec<OriginOutput>,
     ) -> bool {
-        let is_yielding = self.lease.is_held(now) && request.bid.is_needed;
+        let is_yielding = self.lease.is_held(now) && request.bid.is_needed && !self.lease.latencies.is_slow();
         let is_granted = self.lease.handle_request(now, request, self.find_bid_priority(now));
         if is_granted {
             if is_yielding {
@@ -272,6 +272,11 @@ impl<S: PieceSource> Origin<S> {
         self.handle_timeout(now, outputs);
     }
 
+    /// Reports that `voter` has refused `request`, or has not answered it.
+    pub fn handle_lease_failure(&mut self, now: Timestamp, voter: Voter, request: LeaseRequest) {
+        self.lease.latencies.record_answer(now, voter, request.sent_at);
+    }
+
     pub fn next_timeout(&self) -> Option<Timestamp> {
         let keepalive_scan = (self.queue.entry_count() > 0).then_some(self.next_keepalive_scan);
         let source_poll = (!self.queue.loading_keys().is_empty()).then_some(self.next_source_poll);
@@ -280,6 +285,9 @@ impl<S: PieceSource> Origin<S> {
 
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<OriginOutput>) {
         if self.lease.is_request_due(now) {
+            if self.lease.latencies.exceeds_vote_lifetime() {
+                self.redirector.clear_waits();
+            }
             self.lease.request_votes(now, self.find_bid_priority(now), outputs);
         }
         let is_lease_held = self.lease.is_held(now);

@@ -55,6 +55,10 @@ impl Redirector {
     }
 
     pub fn record_acquisition(&mut self) {
+        self.clear_waits();
+    }
+
+    pub fn clear_waits(&mut self) {
         self.waits.clear();
         self.yield_wait_end = Timestamp::default();
     }

@@ -47,6 +47,7 @@ pub enum Command {
     },
     LeaseRequest(LeaseRequest, oneshot::Sender<bool>),
     LeaseVote(Voter, LeaseRequest),
+    LeaseFailure(Voter, LeaseRequest),
 }
 
 #[derive(Clone)]
@@ -156,6 +157,8 @@ impl Pacer {
                     && let Ok(true) = response.json().await
                 {
                     pacer.send_command(Command::LeaseVote(voter, request)).await;
+                } else {
+                    pacer.send_command(Command::LeaseFailure(voter, request)).await;
                 }
             }
         }
@@ -208,6 +211,7 @@ impl Pacer {
                 _ = reply.send(self.origin.handle_lease_request(now, request, outputs))
             }
             Command::LeaseVote(voter, request) => self.origin.handle_lease_vote(now, voter, request, outputs),
+            Command::LeaseFailure(voter, request) => self.origin.handle_lease_failure(now, voter, request),
         }
     }
 

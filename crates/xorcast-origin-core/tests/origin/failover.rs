@@ -28,7 +28,11 @@ pub struct Cluster {
     pub cut_links: BTreeSet<(usize, usize)>,
     /// Messages in flight, by receiver.
     messages: BTreeMap<usize, Vec<(Timestamp, Message)>>,
+    /// Refusals in flight, each with its arrival time. They take as long as the request did.
+    refusals: Vec<(Timestamp, Voter, LeaseRequest)>,
     pub max_delay_ms: u64,
+    /// Added to each message from or to a node.
+    pub node_delays_ms: BTreeMap<usize, u64>,
     rng: fastrand::Rng,
     fetch_count: u64,
     pub charges: Vec<(Timestamp, u64)>,
@@ -49,7 +53,9 @@ impl Cluster {
             paused_nodes: BTreeSet::new(),
             cut_links: BTreeSet::new(),
             messages: BTreeMap::new(),
+            refusals: Vec::new(),
             max_delay_ms: 20,
+            node_delays_ms: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             fetch_count: 0,
             charges: Vec::new(),
@@ -69,7 +75,8 @@ impl Cluster {
 
     fn send_message(&mut self, sender: usize, receiver: usize, message: Message) {
         if !self.cut_links.contains(&(sender, receiver)) {
-            let arrival = self.now + Duration::from_millis(self.rng.u64(0..=self.max_delay_ms));
+            let node_delay_ms: u64 = [sender, receiver].iter().filter_map(|node| self.node_delays_ms.get(node)).sum();
+            let arrival = self.now + Duration::from_millis(node_delay_ms + self.rng.u64(0..=self.max_delay_ms));
             self.messages.entry(receiver).or_default().push((arrival, message));
         }
     }
@@ -92,9 +99,17 @@ impl Cluster {
                     FIRST_ORIGIN + usize::from(request.origin_index),
                     Message { is_vote: true, ..message },
                 );
+            } else if !is_vote {
+                self.refusals.push((now + (now - request.sent_at), voter, request));
             }
         }
         let Some(origin) = node.checked_sub(FIRST_ORIGIN).map(|index| &mut self.origins[index]) else { return };
+        let has_arrived = |(arrival, _, request): &mut (_, _, LeaseRequest)| {
+            *arrival <= now && FIRST_ORIGIN + usize::from(request.origin_index) == node
+        };
+        for (_, voter, request) in self.refusals.extract_if(.., has_arrived) {
+            origin.handle_lease_failure(now, voter, request);
+        }
         origin.handle_timeout(now, &mut outputs);
         if self.has_backlog && origin.holds_lease(now) && origin.count_open_transfers() < 2 {
             self.fetch_count += 1;

@@ -140,6 +140,31 @@ fn lease_leaves_an_origin_that_no_phone_reaches_and_stays_away() {
 }
 
 #[test]
+fn lease_leaves_an_origin_with_slow_links_to_its_voters_and_stays_away() {
+    for (round_trip_ms, pause_ms) in [(240, 0), (240, 700), (360, 20), (450, 0), (450, 700), (900, 100)] {
+        println!("round trip of {round_trip_ms} ms, pause of {pause_ms} ms");
+        let mut venue = Venue::new(2, 1);
+        (0..5).for_each(|index| venue.add_phone(0b11, 0, Duration::from_millis(pause_ms + 13 * index)));
+        venue.cluster.node_delays_ms.insert(FIRST_ORIGIN, round_trip_ms / 2);
+        venue.assert_latency(5000, 2500);
+        venue.reset_latencies();
+        venue.assert_latency(30_000, 100);
+        assert_eq!(venue.cluster.list_holders(), [1]);
+    }
+}
+
+#[test]
+fn slow_origin_gets_the_lease_if_no_other_can_serve() {
+    for is_other_paused in [false, true] {
+        let mut venue = Venue::new(2, 1);
+        venue.add_phone(0b01, 0, Duration::from_millis(300));
+        venue.cluster.node_delays_ms.insert(FIRST_ORIGIN, 120);
+        venue.cluster.paused_nodes.extend(is_other_paused.then_some(FIRST_ORIGIN + 1));
+        venue.assert_latency(30_000, 2500);
+    }
+}
+
+#[test]
 fn busy_origins_take_turns_for_phones_that_reach_only_one() {
     for cut_nodes in [vec![], vec![FIRST_ORIGIN + 1]] {
         let mut venue = Venue::new(2, 1);
