@@ -12,7 +12,7 @@ use xorcast_net::{Scope, ServerRole, build_https_client};
 use xorcast_proto::CellId;
 use xorcast_workload::PartitionDirection;
 
-use crate::scripted_phone::create_publication;
+use crate::scripted_phone::create_stored_publication;
 use crate::{CLIP_COUNT, TIMEOUT, connect_to_replica, find_leader, start_cluster};
 
 /// Time for a signal or a request to arrive.
@@ -35,8 +35,8 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
     let mut requests = Vec::new();
     for (method, path, body) in [
         ("POST", "/v1/takedowns", json!(["3", "0"]).to_string()),
-        ("POST", "/v1/clips", json!([create_publication(&setup, 1)]).to_string()),
-        ("POST", "/v1/clips", json!([create_publication(&setup, CLIP_COUNT)]).to_string()),
+        ("POST", "/v1/clips", json!([create_stored_publication(&cluster, 1)]).to_string()),
+        ("POST", "/v1/clips", json!([create_stored_publication(&cluster, CLIP_COUNT)]).to_string()),
         ("PATCH", "/v1/forecast", json!([{"clip_id": "2", "forecast_weight": 5}]).to_string()),
         ("PUT", "/v1/phase", json!("closed").to_string()),
         ("PUT", "/v1/peering", "false".to_owned()),
@@ -61,7 +61,7 @@ async fn check_delayed_writes(delay: Delay) -> Result<()> {
 
     // Three of these writes leave the state unchanged, and must still supersede the delayed ones.
     let api = connect_to_replica(&cluster, (leader + 2) % 3)?;
-    api.publish_clips(&[create_publication(&setup, 0), create_publication(&setup, 1)]).await?;
+    api.publish_clips(&[create_stored_publication(&cluster, 0), create_stored_publication(&cluster, 1)]).await?;
     assert!(api.take_down_clips(&[CLIP_COUNT.to_string()]).await.unwrap_err().to_string().contains("404"));
     api.set_forecast(&[Forecast { clip_id: "2".into(), forecast_weight: 7.0 }]).await?;
     api.set_phase(Phase::Placement).await?;

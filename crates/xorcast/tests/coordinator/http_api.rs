@@ -131,7 +131,8 @@ async fn seat_map_from_a_spreadsheet_reads_like_a_clean_one() -> Result<()> {
 async fn rejected_catalog_change_changes_nothing() -> Result<()> {
     let cluster = start_cluster(1).await?;
     let (api, setup) = (&cluster.operator.api, &cluster.setup);
-    let (expected, valid) = (api.list_clips().await?, create_publication(setup, CLIP_COUNT));
+    let (expected, valid) =
+        (api.list_clips().await?, crate::scripted_phone::create_stored_publication(&cluster, CLIP_COUNT));
 
     let mut altered = create_publication(setup, 0);
     altered.manifest.payload.clip_hash[0] ^= 1;

@@ -10,7 +10,7 @@ use xorcast_net::{ClusterConfig, Scope, ServerRole, build_https_client};
 use xorcast_proto::CellId;
 
 use crate::intercepting_proxy::InterceptingProxy;
-use crate::scripted_phone::create_publication;
+use crate::scripted_phone::create_stored_publication;
 use crate::{CLIP_COUNT, EXECUTABLE, TIMEOUT, start_cluster};
 
 /// Lets the first attempt of `write` take effect, runs `later_write`, and only then makes the client retry.
@@ -40,13 +40,13 @@ async fn retry_after_a_lost_response_does_not_undo_a_later_write() -> Result<()>
     let find_clip =
         async |clip_id: &str| other.list_clips().await.unwrap().into_iter().find(|clip| clip.clip_id == clip_id);
 
-    let (publications, clip_ids) = ([create_publication(setup, CLIP_COUNT)], [CLIP_COUNT.to_string()]);
+    let (publications, clip_ids) = ([create_stored_publication(&cluster, CLIP_COUNT)], [CLIP_COUNT.to_string()]);
     let clips =
         lose_first_response(proxy, api.publish_clips(&publications), other.take_down_clips(&clip_ids)).await??;
     assert_eq!(find_clip(&clip_ids[0]).await, None);
     assert_eq!((clips[0].version, clips[0].clip_hash), (1, publications[0].manifest.payload.clip_hash));
 
-    let (publications, clip_ids) = ([create_publication(setup, 0)], ["0".to_owned()]);
+    let (publications, clip_ids) = ([create_stored_publication(&cluster, 0)], ["0".to_owned()]);
     lose_first_response(proxy, api.take_down_clips(&clip_ids), other.publish_clips(&publications)).await??;
     assert_eq!(find_clip("0").await.unwrap().version, 2);
     lose_first_response(proxy, api.take_down_clips(&clip_ids), other.list_clips()).await??;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use xorcast_api::Publication;
-use xorcast_harness::LocalCluster;
+use xorcast_harness::{LocalCluster, NodeId};
 use xorcast_net::{ClusterConfig, ClusterSetup, Connector, MessageReader, MessageWriter, Scope, ServerRole, Token};
 use xorcast_proto::{
     Assignment, CellId, CoordinatorMessage, Holding, Manifest, PhoneId, PhoneMessage, count_code_pieces,
@@ -35,8 +35,20 @@ pub fn create_publication(setup: &ClusterSetup, index: usize) -> Publication {
     }
 }
 
+/// Gives the origin an empty file for `manifest`. That lets the manifest be published, and then counts as lost.
+pub fn store_placeholder(cluster: &LocalCluster, manifest: &Manifest) {
+    let name = xorcast_coding::format_hash(&xorcast_coding::hash_encoding(manifest));
+    std::fs::write(cluster.get_data_directory(NodeId::Origin(0)).join("clips").join(name), "").unwrap();
+}
+
+pub fn create_stored_publication(cluster: &LocalCluster, index: usize) -> Publication {
+    let publication = create_publication(&cluster.setup, index);
+    store_placeholder(cluster, &publication.manifest.payload);
+    publication
+}
+
 pub async fn publish_catalog(cluster: &LocalCluster, clip_count: usize) -> Result<()> {
-    let publications: Vec<_> = (0..clip_count).map(|index| create_publication(&cluster.setup, index)).collect();
+    let publications: Vec<_> = (0..clip_count).map(|index| create_stored_publication(cluster, index)).collect();
     cluster.operator.api.publish_clips(&publications).await?;
     cluster.operator.wait_for_allocation().await
 }

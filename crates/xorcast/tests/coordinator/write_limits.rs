@@ -90,6 +90,9 @@ async fn playback_times_are_bounded_and_equal_in_both_renditions() -> Result<()>
         let mut publication =
             Publication { manifest: create_manifest(setup, duration, start_time), ..create_publication(setup, 0) };
         let manifest = create_manifest(setup, low_duration, Duration::from_secs(1));
+        [&publication.manifest, &manifest]
+            .iter()
+            .for_each(|signed| crate::scripted_phone::store_placeholder(&cluster, &signed.payload));
         publication.details.low_rendition = Some(LowRendition { manifest, media_type: MediaType::Mp4 });
         match (api.publish_clips(&[publication]).await, expected_error) {
             (Err(error), Some(expected)) if error.to_string().contains(expected) => {}
