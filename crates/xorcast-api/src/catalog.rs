@@ -4,8 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash, Manifest, MediaType, Signed};
 
+/// The path at which an origin takes encoding hashes, restarts their retention times, and returns those that it stores.
+pub const RETENTION_PATH: &str = "/v1/retention";
 /// Part of the error message, with status 409, for a wrong [`Publication::expected_version`].
 pub const VERSION_CONFLICT_TEXT: &str = "has been published, replaced or taken down meanwhile";
+/// Part of the error message, with status 409, for a last [`BatchPart`] whose earlier parts are not stored.
+pub const MISSING_PART_TEXT: &str = "send all parts again";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +25,18 @@ pub struct Publication {
     /// The publication is refused unless this is the current version. 0 stands for a clip that is not in the catalog.
     #[serde(default)]
     pub expected_version: Option<u32>,
+}
+
+/// The query of a request that is one of several, which commit all of their clips or none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchPart {
+    /// Random, and equal in all parts.
+    pub batch_id: u64,
+    /// Counted from 0.
+    pub part_index: u32,
+    /// The last part commits the batch, and gets the clips of all parts. Any other is only stored, and gets none.
+    pub is_last: bool,
 }
 
 /// A change to a stored version.

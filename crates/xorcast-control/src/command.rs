@@ -202,6 +202,8 @@ pub enum Response {
     /// The command changed nothing.
     Rejected(CommandError),
     Revoked(Revocation),
+    /// Replaces `Published` in the response to an `ApiWrite`. It describes the clips as the write has left them.
+    Clips(Vec<xorcast_api::Clip>),
 }
 
 /// One rendition of a version.
@@ -243,8 +245,13 @@ pub enum CommandError {
     RevokedIssuer,
     #[error("clip {clip_id:?} {}: its version is {actual}, not {expected}", xorcast_api::VERSION_CONFLICT_TEXT)]
     UnexpectedVersion { clip_id: String, expected: u32, actual: u32 },
-    #[error("an earlier attempt of this request has taken effect, and its versions have since been purged")]
+    #[error("an earlier attempt of this request has taken effect, but its response is no longer stored")]
     SupersededWrite,
     #[error("the match is live, and phones would lose their pieces; change the segments in another phase")]
     MatchIsLive,
+    #[error(
+        "part {0} of the batch is missing, or has been dropped for another batch or a change of the cluster; {text}",
+        text = xorcast_api::MISSING_PART_TEXT
+    )]
+    MissingPart(u32),
 }

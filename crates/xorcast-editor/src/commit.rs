@@ -1,52 +1,76 @@
-//! Commits any number of clips: in one request if they fit, and otherwise in as few as possible.
+//! Commits any number of clips, all or none, in as few requests as possible.
 
 use serde::Serialize;
-use xorcast_api::{ApiError, Clip};
+use xorcast_api::{ApiError, BatchPart, Clip, MISSING_PART_TEXT};
 
-use crate::EditorError;
+/// The cluster drops staged parts at a change of its configuration, at the end of a match, and for a later batch.
+const MAX_BATCH_ATTEMPTS: usize = 5;
 
-/// Calls `commit` with consecutive parts of `items`, each of at most `max_body_bytes` as a JSON array.
+/// Calls `send_part` with consecutive parts of `items`, each of at most `max_body_bytes` as a JSON array.
 pub(crate) async fn commit_in_parts<T: Serialize>(
     items: &[T],
     max_body_bytes: usize,
-    commit: impl AsyncFn(&[T]) -> Result<Vec<Clip>, ApiError>,
-) -> Result<Vec<Clip>, EditorError> {
-    // A comma or a bracket follows each item.
-    let count_bytes = |item| serde_json::to_vec(item).expect("the API's types have only string keys").len() + 1;
-    let (sizes, mut clips): (Vec<_>, _) = (items.iter().map(count_bytes).collect(), Vec::new());
-    let mut start = 0;
-    while start < items.len() {
+    send_part: impl AsyncFn(BatchPart, &[T]) -> Result<Vec<Clip>, ApiError>,
+) -> Result<Vec<Clip>, ApiError> {
+    let (parts, mut attempt_count) = (split_items(items, max_body_bytes), 0);
+    loop {
+        attempt_count += 1;
+        let (batch_id, mut result) = (u64::from_le_bytes(xorcast_net::generate_random_bytes()), Ok(Vec::new()));
+        for (part_index, part) in (0..).zip(&parts) {
+            result?;
+            let is_last = part_index as usize + 1 == parts.len();
+            result = send_part(BatchPart { batch_id, part_index, is_last }, part).await;
+        }
+        match result {
+            Err(ApiError::Rejected { status: 409, message })
+                if message.contains(MISSING_PART_TEXT) && attempt_count < MAX_BATCH_ATTEMPTS => {}
+            result => return result,
+        }
+    }
+}
+
+fn split_items<T: Serialize>(mut items: &[T], max_body_bytes: usize) -> Vec<&[T]> {
+    let mut parts = Vec::new();
+    while !items.is_empty() {
         let mut body_bytes = 1;
-        let is_within_limit = |size: &&usize| {
-            body_bytes += **size;
+        let is_within_limit = |item: &&T| {
+            // A comma or a bracket follows each item.
+            body_bytes += serde_json::to_vec(item).expect("the API's types have only string keys").len() + 1;
             body_bytes <= max_body_bytes
         };
-        let end = start + sizes[start..].iter().take_while(is_within_limit).count().max(1);
-        clips.extend(commit(&items[start..end]).await.map_err(|cause| match start {
-            0 => cause.into(),
-            committed_count => EditorError::PartialCommit { committed_count, clip_count: items.len(), cause },
-        })?);
-        start = end;
+        let (part, remainder) = items.split_at(items.iter().take_while(is_within_limit).count().max(1));
+        parts.push(part);
+        items = remainder;
     }
-    Ok(clips)
+    parts
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use super::*;
 
-    #[tokio::test]
-    async fn parts_fill_the_limit_and_a_failure_states_the_progress() {
-        let commit = async |part: &[u32]| match part {
-            [.., 99] => Err(ApiError::Unavailable { causes: vec![] }),
-            _ => Ok(vec![Clip { version: part.len() as u32, ..Clip::default() }; part.len()]),
-        };
+    #[test]
+    fn parts_fill_the_limit() {
         // "[10,11,12]" has 10 bytes.
-        for (max_body_bytes, expected) in [(10, [3, 3, 3, 1]), (9, [2; 4]), (13, [4; 4])] {
-            let clips = commit_in_parts(&[10, 11, 12, 13], max_body_bytes, commit).await.unwrap();
-            assert_eq!(clips.iter().map(|clip| clip.version).collect::<Vec<_>>(), expected);
+        for (max_body_bytes, expected) in [(10, &[3, 1][..]), (9, &[2, 2]), (13, &[4])] {
+            let parts = split_items(&[10, 11, 12, 13], max_body_bytes);
+            assert_eq!(Vec::from_iter(parts.iter().map(|part| part.len())), expected);
         }
-        let message = commit_in_parts(&[10, 11, 12, 99], 10, commit).await.unwrap_err().to_string();
-        assert!(message.contains("3 of the 4 clips are committed"), "{message}");
+    }
+
+    #[tokio::test]
+    async fn dropped_parts_are_sent_again() {
+        let sent_parts = RefCell::new(Vec::new());
+        let send_part = async |part: BatchPart, _: &[u32]| {
+            sent_parts.borrow_mut().push((part.part_index, part.is_last));
+            match sent_parts.borrow().len() {
+                2 => Err(ApiError::Rejected { status: 409, message: MISSING_PART_TEXT.to_owned() }),
+                _ => Ok(Vec::new()),
+            }
+        };
+        commit_in_parts(&[10, 11, 12, 13], 10, send_part).await.unwrap();
+        assert_eq!(*sent_parts.borrow(), [(0, false), (1, true), (0, false), (1, true)]);
     }
 }

@@ -1,6 +1,5 @@
 //! The steps that use the coordinator and the origins.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -24,7 +23,7 @@ const SEGMENTATION_CHUNK_CLIPS: usize = 1000;
 
 pub struct Editor {
     pub api: ApiClient,
-    /// A larger batch takes several commits, each of whole clips. At most [`MAX_BODY_BYTES`].
+    /// A larger batch takes several requests. At most [`MAX_BODY_BYTES`].
     pub max_body_bytes: usize,
     publisher: Publisher,
     geometry: Geometry,
@@ -79,10 +78,9 @@ impl Editor {
         Ok(batch)
     }
 
-    /// Uploads all files, and then commits the clips: all or none, if they fit in `max_body_bytes`.
+    /// Uploads all files, and then commits the clips: all or none.
     /// It fails if a clip no longer has the version against which it was checked. `on_upload` gets each uploaded file's size in bytes.
     pub async fn commit_batch(&self, batch: Batch, on_upload: impl Fn(u64)) -> Result<Vec<Clip>, EditorError> {
-        let indexes: HashMap<_, _> = batch.clips.iter().map(|clip| clip.clip_id.clone()).zip(0..).collect();
         let uploads = stream::iter(batch.clips).map(async |mut clip| {
             if let (true, Some(file), Some(current)) = (clip.is_unchanged, &mut clip.original, &clip.current) {
                 // The version keeps its pieces, so an origin that has lost the file needs it with the stored segments.
@@ -108,13 +106,8 @@ impl Editor {
         if !updates.is_empty() {
             return self.commit_updates(&updates).await;
         }
-        // A new clip's default weight is the catalog's mean, which the weights of earlier parts would move.
-        publications.sort_by_key(|publication| publication.forecast_weight.is_some());
-        let mut clips =
-            commit_in_parts(&publications, self.max_body_bytes, async |part| self.api.publish_clips(part).await)
-                .await?;
-        clips.sort_by_key(|clip| indexes[&clip.clip_id]);
-        Ok(clips)
+        let send_part = async |part, clips: &_| self.api.publish_part(part, clips).await;
+        Ok(commit_in_parts(&publications, self.max_body_bytes, send_part).await?)
     }
 
     /// Sets the weights of stored or taken-down clips. The ID of a stored one can have an extension.
@@ -128,7 +121,8 @@ impl Editor {
     }
 
     async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {
-        commit_in_parts(updates, self.max_body_bytes, async |part| self.api.update_clips(part).await).await
+        Ok(commit_in_parts(updates, self.max_body_bytes, async |part, clips| self.api.update_part(part, clips).await)
+            .await?)
     }
 
     /// Downloads each of `clips` from an origin, and stores its media type and segments. Version numbers do not change.

@@ -43,8 +43,6 @@ pub enum EditorError {
         "the posters would have more than the limit of {MAX_TOTAL_POSTER_BYTES} bytes in total; use smaller images"
     )]
     PostersTooLarge,
-    #[error("{cause}; {committed_count} of the {clip_count} clips are committed, so repeat the command")]
-    PartialCommit { committed_count: usize, clip_count: usize, cause: ApiError },
     #[error("the named clips are taken down, but the files of their playlists remain in `clip list`: {0}")]
     FilesRemain(Box<Self>),
     #[error("{} is a DASH manifest; publish an HLS playlist of its segments, as from `ffmpeg -hls_playlist 1`", .0.display())]

@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
-use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, REVOKED_TOKENS_PATH};
+use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::LeaseRequest;
@@ -20,10 +20,12 @@ use crate::context::Context;
 use crate::download::pace_download;
 use crate::http_error::HttpError;
 use crate::pacer::{Command, LEASE_PATH};
-use crate::retained_clips::{STORED_FILES_PATH, list_stored_files};
+use crate::retained_clips::{STORED_FILES_PATH, list_stored_files, restart_retention};
 use crate::{fill, upload};
 
 const MAX_JSON_BYTES: usize = 1024;
+/// Covers both renditions of a full catalog.
+const MAX_HASH_LIST_BYTES: usize = 2 << 20;
 
 /// `token_id` names the origin's own token.
 pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u64>) -> Router {
@@ -37,6 +39,7 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u6
     Router::new()
         .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
+        .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(STORED_FILES_PATH, get(list_stored_files))

@@ -54,6 +54,26 @@ pub async fn list_stored_files(
     .await
 }
 
+/// A replica calls it before it commits a publication. Returns the `encoding_hashes` whose files are stored.
+pub async fn restart_retention(
+    State(context): State<Arc<Context>>,
+    headers: HeaderMap,
+    Json(mut encoding_hashes): Json<Vec<String>>,
+) -> Result<Json<Vec<String>>, HttpError> {
+    context.access.authenticate_request(&headers)?.require_scope(Scope::Origin)?;
+    run_blocking(move || {
+        let Context { library, collector, .. } = &*context;
+        let is_stored = |hash: &_| {
+            // In this order, no deletion can follow the check.
+            collector.record_upload(hash);
+            library.store.get_stamp(hash).is_some() && !library.inventory.is_damaged(hash)
+        };
+        encoding_hashes.retain(|text| parse_hash(text).as_ref().is_some_and(is_stored));
+        Ok(Json(encoding_hashes))
+    })
+    .await
+}
+
 pub async fn copy_retained_clips(context: Arc<Context>, http_client: reqwest::Client, peers: Vec<Address>) {
     let mut surveys = context.surveyor.survey.subscribe();
     _ = surveys.wait_for(Option::is_some).await;

@@ -66,6 +66,18 @@ impl ApiClient {
         self.send_json(Method::PATCH, "/v1/clips", &updates).await
     }
 
+    /// Like [`Self::publish_clips`], for one part of a batch.
+    pub async fn publish_part(&self, part: BatchPart, publications: &[Publication]) -> Result<Vec<Clip>, ApiError> {
+        let add_body = |request: RequestBuilder| request.query(&part).json(publications);
+        Ok(self.send_with_failover(Method::POST, "/v1/clips", add_body).await?.json().await?)
+    }
+
+    /// Like [`Self::update_clips`], for one part of a batch.
+    pub async fn update_part(&self, part: BatchPart, updates: &[ClipUpdate]) -> Result<Vec<Clip>, ApiError> {
+        let add_body = |request: RequestBuilder| request.query(&part).json(updates);
+        Ok(self.send_with_failover(Method::PATCH, "/v1/clips", add_body).await?.json().await?)
+    }
+
     pub async fn list_clips(&self) -> Result<Vec<Clip>, ApiError> {
         self.get_json("/v1/clips").await
     }

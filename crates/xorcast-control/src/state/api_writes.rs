@@ -1,16 +1,20 @@
 //! Applies the API's writes: each at most once, and only if what its handler has checked still holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xorcast_api::{BatchPart, Clip};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::{ContentId, Rendition};
+use xorcast_proto::ContentId;
 
 use super::VenueState;
 use crate::{ClipVersion, Command, CommandError, Phase, Response};
 
 /// A write is recognized until this many later ones with an ID have been applied.
 const MAX_APPLIED_WRITE_COUNT: usize = 1 << 16;
+/// A response is kept until the later ones have this many clips, which bounds their memory.
+const MAX_RESPONSE_CLIP_COUNT: usize = MAX_APPLIED_WRITE_COUNT;
 
 /// Equal for all attempts of one request, and for no other request.
 pub type WriteId = [u8; 16];
@@ -27,21 +31,51 @@ pub struct WriteConditions {
     pub phase: Option<Phase>,
     /// The key must verify the manifests from this content ID on.
     pub manifest_key: Option<(ContentId, VerifyingKey)>,
+    /// The command takes effect only together with the other parts of its batch.
+    pub batch_part: Option<BatchPart>,
 }
 
-/// Oldest first, each with the next content ID after it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct AppliedWrites(VecDeque<(WriteId, ContentId)>);
+pub(super) struct AppliedWrites {
+    /// Oldest first.
+    write_ids: VecDeque<WriteId>,
+    /// The responses that have clips, oldest first.
+    responses: VecDeque<(WriteId, Arc<Vec<Clip>>)>,
+    /// Over `responses`.
+    clip_count: usize,
+}
 
 impl AppliedWrites {
-    fn find_next_content(&self, write_id: WriteId) -> Option<ContentId> {
-        self.0.iter().rev().find(|(applied_id, _)| *applied_id == write_id).map(|&(_, next_content)| next_content)
+    fn record_write(&mut self, write_id: WriteId, response: &Response) {
+        self.write_ids.push_back(write_id);
+        self.write_ids.drain(..self.write_ids.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+        if let Response::Clips(clips) = response
+            && !clips.is_empty()
+        {
+            self.responses.push_back((write_id, Arc::new(clips.clone())));
+            self.clip_count += clips.len();
+        }
+        while let Some((_, clips)) =
+            self.responses.pop_front_if(|(_, clips)| self.clip_count - clips.len() >= MAX_RESPONSE_CLIP_COUNT)
+        {
+            self.clip_count -= clips.len();
+        }
+    }
+
+    fn repeat_response(&self, write_id: WriteId, command: &Command) -> Result<Response, CommandError> {
+        match (self.responses.iter().rev().find(|(id, _)| *id == write_id), command) {
+            (Some((_, clips)), _) => Ok(Response::Clips(clips.to_vec())),
+            (None, Command::Publish(clips)) if clips.is_empty() => Ok(Response::Clips(Vec::new())),
+            (None, Command::UpdateClips(clips)) if clips.is_empty() => Ok(Response::Clips(Vec::new())),
+            (None, Command::Publish(_) | Command::UpdateClips(_)) => Err(CommandError::SupersededWrite),
+            (None, _) => Ok(Response::Done),
+        }
     }
 }
 
 impl VenueState {
     pub fn has_applied_write(&self, write_id: WriteId) -> bool {
-        self.applied_writes.find_next_content(write_id).is_some()
+        self.applied_writes.write_ids.contains(&write_id)
     }
 
     /// Returns whether `command` is an API write that has already been applied.
@@ -57,17 +91,47 @@ impl VenueState {
         command: &Command,
     ) -> Result<Response, CommandError> {
         let write_id = conditions.write_id.filter(|_| can_undo_later_writes(command));
-        if let Some(next_content) = write_id.and_then(|write_id| self.applied_writes.find_next_content(write_id)) {
-            return self.repeat_response(command, next_content);
+        if let Some(write_id) = write_id.filter(|&write_id| self.has_applied_write(write_id)) {
+            return self.applied_writes.repeat_response(write_id, command);
         }
         self.check_conditions(conditions)?;
+        let result = match conditions.batch_part {
+            None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
+                self.apply_unless_superseded(base_revision, command)
+            }
+            Some(part) if part.is_last => self.apply_batch(base_revision, part, command),
+            Some(part) => {
+                self.staged_parts.stage_part(part, self.config.revision, command);
+                return Ok(Response::Clips(Vec::new()));
+            }
+        };
+        if let (Some(write_id), Ok(response)) = (write_id, &result) {
+            self.applied_writes.record_write(write_id, response);
+        }
+        result
+    }
+
+    fn apply_unless_superseded(&mut self, base_revision: u64, command: &Command) -> Result<Response, CommandError> {
         self.write_revisions.check_conflicts(command, base_revision)?;
         let result = self.try_apply(command);
         self.write_revisions.record_write(command, result.is_err());
-        if let Some(write_id) = write_id.filter(|_| result.is_ok()) {
-            let writes = &mut self.applied_writes.0;
-            writes.push_back((write_id, self.catalog.next_content));
-            writes.drain(..writes.len().saturating_sub(MAX_APPLIED_WRITE_COUNT));
+        let Ok(Response::Published(versions)) = result else { return result };
+        let describe_version =
+            |version: &ClipVersion| self.describe_version(&self.catalog.versions[&version.content].clip_id, version);
+        Ok(Response::Clips(versions.iter().map(describe_version).collect()))
+    }
+
+    fn apply_batch(
+        &mut self,
+        base_revision: u64,
+        last_part: BatchPart,
+        last_command: &Command,
+    ) -> Result<Response, CommandError> {
+        let command = self.staged_parts.merge_parts(last_part, self.config.revision, last_command)?;
+        let result = self.apply_unless_superseded(base_revision, &command);
+        // The client repeats only the last part after a conflict.
+        if !matches!(result, Err(CommandError::WriteConflict(_))) {
+            self.staged_parts.remove_batch(last_part.batch_id);
         }
         result
     }
@@ -88,30 +152,6 @@ impl VenueState {
             return Ok(());
         };
         Err(CommandError::WriteConflict(changed_target.to_owned()))
-    }
-
-    /// Rebuilds the response that `command` got. Each clip then had its last original below `next_content`.
-    fn repeat_response(&self, command: &Command, next_content: ContentId) -> Result<Response, CommandError> {
-        let mut entries = Vec::from_iter(self.catalog.versions.values());
-        entries.retain(|entry| entry.version.content < next_content && entry.version.rendition == Rendition::Original);
-        entries.sort_unstable_by_key(|entry| entry.version.content);
-        let originals: BTreeMap<_, _> = entries.into_iter().map(|entry| (&entry.clip_id, &entry.version)).collect();
-        let find_version = |clip_id: &String, is_result: &dyn Fn(&ClipVersion) -> bool| {
-            originals.get(clip_id).copied().filter(|version| is_result(version)).cloned()
-        };
-        let versions: Option<_> = match command {
-            Command::Publish(clips) => (clips.iter())
-                .map(|clip| {
-                    let clip_hash = clip.manifest.payload.clip_hash;
-                    find_version(&clip.clip_id, &|stored| stored.manifest.payload.clip_hash == clip_hash)
-                })
-                .collect(),
-            Command::UpdateClips(clips) => {
-                clips.iter().map(|clip| find_version(&clip.clip_id, &|stored| stored.version == clip.version)).collect()
-            }
-            _ => return Ok(Response::Done),
-        };
-        versions.map(Response::Published).ok_or(CommandError::SupersededWrite)
     }
 }
 

@@ -21,6 +21,7 @@ mod queries;
 mod readiness;
 mod reopening;
 mod restoration;
+mod staged_parts;
 mod totals;
 mod write_revisions;
 
@@ -40,6 +41,7 @@ use phones::PhoneTable;
 pub use restoration::LostChange;
 use restoration::Restoration;
 use serde::{Deserialize, Serialize};
+use staged_parts::StagedParts;
 use totals::RequestTotals;
 use write_revisions::WriteRevisions;
 use xorcast_admission::{ArrivalHistory, Booking, OriginLedger};
@@ -80,6 +82,7 @@ pub struct VenueState {
     changed_phones: VecDeque<PhoneId>,
     write_revisions: WriteRevisions,
     applied_writes: AppliedWrites,
+    staged_parts: StagedParts,
     config: StoredConfig,
     totals: RequestTotals,
     origin_health: Vec<OriginHealth>,
@@ -109,6 +112,7 @@ impl Default for VenueState {
             changed_phones: VecDeque::new(),
             write_revisions: WriteRevisions::default(),
             applied_writes: AppliedWrites::default(),
+            staged_parts: StagedParts::default(),
             config: StoredConfig::default(),
             totals: RequestTotals::default(),
             origin_health: Vec::new(),
@@ -135,6 +139,7 @@ impl VenueState {
                 }
                 if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Placement {
                     self.totals.end_match();
+                    self.staged_parts.clear_parts();
                     self.purge_versions();
                 }
                 if phase == Phase::Live {

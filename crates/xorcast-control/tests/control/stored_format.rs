@@ -99,6 +99,7 @@ fn list_commands() -> Vec<Command> {
                 config_revision: Some(0),
                 phase: Some(Phase::Live),
                 manifest_key: None,
+                batch_part: None,
             }),
             command: Box::new(Command::SetPeering(false)),
         },

@@ -1,18 +1,18 @@
 //! The editor's handlers.
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::{Path, State};
-use xorcast_api::{Clip, ClipDetails, ClipUpdate, Forecast, Publication};
+use axum::extract::{Path, Query, State};
+use axum::http::Uri;
+use xorcast_api::{BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, Publication};
 use xorcast_coding::{hash_encoding, verify_manifest};
-use xorcast_control::{Command, Response};
+use xorcast_control::{Command, Response, validate_command};
 use xorcast_proto::{ContentId, MAX_CLIP_COUNT, Manifest, Playback, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
+use super::stored_files::require_stored_files;
 use crate::context::Context;
 
 type ClipList<T> = Json<BoundedList<T, MAX_CLIP_COUNT>>;
@@ -31,25 +31,25 @@ pub async fn get_playback(
 pub async fn publish_clips(
     State(context): ContextState,
     committer: Committer,
+    uri: Uri,
     Json(BoundedList(publications)): ClipList<Publication>,
 ) -> JsonResult<Vec<Clip>> {
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
     }
-    let clip_ids = publications.iter().map(|publication| publication.clip_id.clone()).collect();
-    commit_versions(context, committer, clip_ids, Command::Publish(publications)).await
+    commit_versions(&context, committer, &uri, Command::Publish(publications)).await
 }
 
 pub async fn update_clips(
     State(context): ContextState,
     committer: Committer,
+    uri: Uri,
     Json(BoundedList(updates)): ClipList<ClipUpdate>,
 ) -> JsonResult<Vec<Clip>> {
     for ClipUpdate { clip_id, manifest, details, .. } in &updates {
         check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
     }
-    let clip_ids = updates.iter().map(|update| update.clip_id.clone()).collect();
-    commit_versions(context, committer, clip_ids, Command::UpdateClips(updates)).await
+    commit_versions(&context, committer, &uri, Command::UpdateClips(updates)).await
 }
 
 pub async fn take_down_clips(committer: Committer, Json(BoundedList(clip_ids)): ClipList<String>) -> JsonResult<()> {
@@ -63,20 +63,26 @@ pub async fn set_forecast(
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 
-/// The response names the versions that `command` left, even if another editor has replaced them since.
+/// The query of `uri` is a [`BatchPart`], if it names a batch.
 async fn commit_versions(
-    context: Arc<Context>,
-    committer: Committer,
-    clip_ids: Vec<String>,
+    context: &Context,
+    mut committer: Committer,
+    uri: &Uri,
     command: Command,
 ) -> JsonResult<Vec<Clip>> {
-    let Response::Published(versions) = committer.commit_command(command).await? else {
-        unreachable!("the response to Publish and UpdateClips is Published or Rejected");
+    if uri.query().is_some_and(|query| query.contains("batch_id")) {
+        let part = Query::<BatchPart>::try_from_uri(uri);
+        committer.conditions.batch_part =
+            Some(part.map_err(|error| HttpError::new(error.status(), error.body_text()))?.0);
+    }
+    if !committer.is_repeated() {
+        validate_command(&command)?;
+        require_stored_files(context, &command).await?;
+    }
+    let Response::Clips(clips) = committer.commit_command(command).await? else {
+        unreachable!("the response to an API write of Publish or UpdateClips is Clips or Rejected");
     };
-    query_state(context, move |_, state| {
-        clip_ids.iter().zip(&versions).map(|(clip_id, version)| state.describe_version(clip_id, version)).collect()
-    })
-    .await
+    Ok(Json(clips))
 }
 
 async fn check_manifests(

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::extract::{ConnectInfo, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::Next;
+use xorcast_api::BatchPart;
 use xorcast_control::{Command, Response, WriteConditions, validate_command};
 use xorcast_net::HttpsEndpoint;
 
@@ -87,7 +88,15 @@ impl Committer {
 
     fn create_write(&self, command: Command) -> Result<Command, HttpError> {
         validate_command(&command)?;
-        describe_command(&command).into_iter().for_each(|text| self.audit_entry.describe_request(text));
+        let prefix = match self.conditions.batch_part {
+            None | Some(BatchPart { part_index: 0, is_last: true, .. }) => String::new(),
+            Some(BatchPart { batch_id, part_index, is_last }) => {
+                format!("{} part {part_index} of batch {batch_id}: ", if is_last { "commit with" } else { "stage" })
+            }
+        };
+        describe_command(&command)
+            .into_iter()
+            .for_each(|text| self.audit_entry.describe_request(prefix.clone() + &text));
         let (conditions, command) = (Box::new(self.conditions.clone()), Box::new(command));
         Ok(Command::ApiWrite { base_revision: self.base_revision, conditions, command })
     }

@@ -58,6 +58,7 @@ impl From<CommandError> for HttpError {
             CommandError::StaleConfig { .. }
             | CommandError::UnexpectedVersion { .. }
             | CommandError::SupersededWrite
+            | CommandError::MissingPart(_)
             | CommandError::MatchIsLive => Self::new(StatusCode::CONFLICT, error),
             CommandError::WriteConflict(_) => Self::for_unavailable_service(error),
             CommandError::OpenRequests(count) => Self::for_wait(format_args!(

@@ -15,6 +15,7 @@ mod origins;
 mod requests;
 mod restoration;
 mod status;
+mod stored_files;
 mod tokens;
 
 use std::convert::Infallible;

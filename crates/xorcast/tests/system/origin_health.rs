@@ -72,3 +72,31 @@ async fn status_names_an_origin_that_cannot_store_clips() -> Result<()> {
     std::fs::remove_file(&directory)?;
     wait_for_problems(&cluster, &[]).await
 }
+
+#[tokio::test]
+async fn manifest_whose_file_no_origin_has_is_not_published() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let options = ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, VenueParameters::reference(50)) };
+    let mut cluster = LocalCluster::start(options).await?;
+    let clip = ClipContent { clip_id: "goal".to_owned(), content: vec![7; 200_000].into(), forecast_weight: 1.0 };
+    let (api, publications) = (cluster.operator.api.clone(), [cluster.operator.upload_clip(clip.clone()).await?]);
+    let origins = [0, 1].map(NodeId::Origin);
+    for origin in origins {
+        cluster.kill_node(origin).await;
+    }
+    cluster.recover_nodes(xorcast_harness::ProcessKind::Origin, true).await?;
+    // An origin that does not answer yet can have the file, so each attempt has its own clip ID.
+    let attempt_count = std::cell::Cell::new(0);
+    wait_until("a refusal", TIMEOUT, || async {
+        let clip_id = attempt_count.replace(attempt_count.get() + 1).to_string();
+        let result = api.publish_clips(&[xorcast_api::Publication { clip_id, ..publications[0].clone() }]).await;
+        Ok(result.is_err_and(|error| error.to_string().contains("no origin has the file")))
+    })
+    .await?;
+    assert!(api.publish_clips(&publications).await.is_err());
+
+    cluster.kill_node(origins[0]).await;
+    cluster.operator.upload_clip(clip).await?;
+    api.publish_clips(&publications).await?;
+    Ok(())
+}

@@ -47,6 +47,7 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         // The empty list is the encoding of the empty map `rejected_targets`.
         write_revisions: transcode_value((state.write_revisions, Vec::<()>::new())),
         applied_writes: Default::default(),
+        staged_parts: Default::default(),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
         totals: transcode_value(totals),
         origin_health: transcode_value(state.origin_health),

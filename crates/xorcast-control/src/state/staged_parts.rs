@@ -1,0 +1,84 @@
+//! The parts of a batch that is too large for one request. They change nothing until the last one commits them all.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xorcast_api::{BatchPart, ClipDetails};
+use xorcast_proto::{MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
+
+use crate::{Command, CommandError};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct StagedPart {
+    batch_id: u64,
+    part_index: u32,
+    /// The part's manifests have been checked against this configuration.
+    config_revision: u64,
+    command: Arc<Command>,
+}
+
+/// Oldest first. Together they are within the limits of one catalog, so an interrupted batch yields to a later one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct StagedParts(VecDeque<StagedPart>);
+
+impl StagedParts {
+    /// `command` must be `Publish` or `UpdateClips`.
+    pub(super) fn stage_part(&mut self, part: BatchPart, config_revision: u64, command: &Command) {
+        let BatchPart { batch_id, part_index, .. } = part;
+        self.0.retain(|other| (other.batch_id, other.part_index) != (batch_id, part_index));
+        self.0.push_back(StagedPart { batch_id, part_index, config_revision, command: Arc::new(command.clone()) });
+        while self.exceeds_limits() {
+            self.0.pop_front();
+        }
+    }
+
+    /// Returns one command with the clips of all parts, in their order.
+    pub(super) fn merge_parts(
+        &self,
+        last_part: BatchPart,
+        config_revision: u64,
+        last_command: &Command,
+    ) -> Result<Command, CommandError> {
+        let find_command = |index| {
+            let key = (last_part.batch_id, index, config_revision);
+            let part = self.0.iter().find(|part| (part.batch_id, part.part_index, part.config_revision) == key);
+            part.map(|part| &*part.command).ok_or(CommandError::MissingPart(index))
+        };
+        let mut merged = last_command.clone();
+        for index in (0..last_part.part_index).rev() {
+            match (&mut merged, find_command(index)?) {
+                (Command::Publish(clips), Command::Publish(part)) => drop(clips.splice(..0, part.iter().cloned())),
+                (Command::UpdateClips(clips), Command::UpdateClips(part)) => {
+                    drop(clips.splice(..0, part.iter().cloned()))
+                }
+                _ => return Err(CommandError::MissingPart(index)),
+            }
+        }
+        Ok(merged)
+    }
+
+    pub(super) fn remove_batch(&mut self, batch_id: u64) {
+        self.0.retain(|part| part.batch_id != batch_id);
+    }
+
+    pub(super) fn clear_parts(&mut self) {
+        self.0.clear();
+    }
+
+    fn exceeds_limits(&self) -> bool {
+        let details = Vec::from_iter(self.0.iter().flat_map(|part| list_details(&part.command)));
+        let poster_bytes: usize =
+            details.iter().flat_map(|details| &details.poster).map(|poster| poster.data.len()).sum();
+        details.len().max(self.0.len()) > MAX_CLIP_COUNT || poster_bytes > MAX_TOTAL_POSTER_BYTES
+    }
+}
+
+/// Has one element for each clip of a `Publish` or an `UpdateClips`.
+fn list_details(command: &Command) -> Vec<&ClipDetails> {
+    match command {
+        Command::Publish(clips) => clips.iter().map(|clip| &clip.details).collect(),
+        Command::UpdateClips(clips) => clips.iter().map(|clip| &clip.details).collect(),
+        _ => Vec::new(),
+    }
+}
