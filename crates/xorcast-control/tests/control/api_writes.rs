@@ -65,6 +65,13 @@ fn repeated_write_gets_the_first_response_and_does_not_wait() {
 
     // The next placement purges version 1.
     state.apply(&Command::SetPhase(Phase::Placement));
+    assert_eq!(state.apply(&create_write(&state, first.clone(), create_publish("a", 1))), response);
+    // Later responses with about 70,000 clips displace it.
+    for byte in 3..10 {
+        let publications = (1..MAX_CLIP_COUNT).map(|index| create_publication(&index.to_string(), 1, None)).collect();
+        let conditions = WriteConditions { write_id: Some([byte; 16]), ..Default::default() };
+        state.apply(&create_write(&state, conditions, Command::Publish(publications)));
+    }
     let response = state.apply(&create_write(&state, first, create_publish("a", 1)));
     assert_eq!(response, Response::Rejected(CommandError::SupersededWrite));
     assert_eq!(state.get_current_version("a").unwrap().version, 2);
@@ -92,7 +99,7 @@ fn rejected_takedown_conflicts_only_with_publications_of_its_clips() {
     let [a, b, c] = ["a", "b", "c"].map(|clip_id| create_write(&state, Default::default(), create_publish(clip_id, 1)));
     take_down_clips(&mut state, vec!["a".into(), "c".into()]);
     assert!(matches!(state.apply(&a), Response::Rejected(CommandError::WriteConflict(_))));
-    assert!(matches!(state.apply(&b), Response::Published(_)));
+    assert!(matches!(state.apply(&b), Response::Clips(_)));
     // The state forgets the IDs, but not the conflict.
     take_down_clips(&mut state, (0..MAX_CLIP_COUNT).map(|index| index.to_string()).collect());
     assert!(matches!(state.apply(&c), Response::Rejected(CommandError::WriteConflict(_))));
@@ -120,4 +127,39 @@ fn segments_change_only_outside_a_match() {
     }
     state.apply(&Command::SetPhase(Phase::Closed));
     assert!(matches!(state.apply(&create_update(Some(segmented))), Response::Published(_)));
+}
+
+#[test]
+fn batch_commits_all_of_its_parts_or_none() {
+    let mut state = VenueState::default();
+    let send_part = |state: &mut VenueState, batch_id: u64, part_index: u32, command| {
+        let batch_part = Some(xorcast_api::BatchPart { batch_id, part_index, is_last: part_index == 2 });
+        let write_id = Some([batch_id as u8 * 4 + part_index as u8; 16]);
+        state.apply(&create_write(state, WriteConditions { batch_part, write_id, ..Default::default() }, command))
+    };
+    send_part(&mut state, 1, 0, create_publish("a", 1));
+    send_part(&mut state, 2, 1, create_publish("other", 1));
+    assert_eq!(send_part(&mut state, 1, 2, create_publish("c", 3)), Response::Rejected(CommandError::MissingPart(1)));
+    assert_eq!(send_part(&mut state, 1, 1, create_publish("b", 2)), Response::Clips(Vec::new()));
+    assert_eq!(state.count_clips(), 0);
+
+    // A later batch of the largest size displaces this one.
+    let (mut displaced, clip_ids) = (state.clone(), (0..MAX_CLIP_COUNT).map(|index| index.to_string()));
+    send_part(&mut displaced, 3, 0, Command::Publish(clip_ids.map(|id| create_publication(&id, 1, None)).collect()));
+    assert!(matches!(send_part(&mut displaced, 1, 2, create_publish("c", 3)), Response::Rejected(_)));
+    assert_eq!(displaced.count_clips(), 0);
+
+    let response = send_part(&mut state, 1, 2, create_publish("c", 3));
+    assert_eq!(response, Response::Clips(state.list_clips()));
+    assert_eq!(Vec::from_iter(state.list_clips().into_iter().map(|clip| clip.clip_id)), ["a", "b", "c"]);
+    assert_eq!(send_part(&mut state, 1, 2, create_publish("c", 3)), response);
+}
+
+#[test]
+fn response_describes_the_clips_as_of_the_commit() {
+    let (mut state, mut publication) = (VenueState::default(), create_publication("a", 1, Some(3.0)));
+    publication.details.title = Some("first".into());
+    let response = state.apply(&create_write(&state, Default::default(), Command::Publish(vec![publication])));
+    let Response::Clips(clips) = response else { panic!("expected the clips, got {response:?}") };
+    assert_eq!((clips[0].title.as_deref(), clips[0].forecast_weight), (Some("first"), 3.0));
 }

@@ -1,6 +1,6 @@
-//! A batch that needs several commits is interrupted between them.
+//! A batch that needs several requests is interrupted between them.
 
-use xorcast_editor::{EditorError, Selection, select_new_clips};
+use xorcast_editor::{Selection, select_new_clips};
 use xorcast_net::Scope;
 
 use super::*;
@@ -33,7 +33,7 @@ async fn count_replaced_clips(editor: &Editor, first_poster_bytes: Option<usize>
 }
 
 #[tokio::test]
-async fn interrupted_batch_leaves_whole_clips_and_its_repetition_completes_it() -> Result<()> {
+async fn interrupted_batch_changes_no_clip_and_its_repetition_changes_all() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
     write_clips(&editor, 1)?;
@@ -48,22 +48,27 @@ async fn interrupted_batch_leaves_whole_clips_and_its_repetition_completes_it() 
     let selection = Selection { table: Some(editor.get_path("clips.csv")), ..Selection::default() };
     let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
     let interrupt_batch = async {
-        while count_replaced_clips(&editor, first_poster_bytes).await? == 0 {}
+        while count_replaced_clips(&editor, first_poster_bytes).await? == 0
+            && !editor.read_coordinator_logs()?.contains("stage part 1 of batch")
+        {}
         anyhow::Ok(api.revoke_token(token.read_unverified_claims()?.id).await?)
     };
     let (result, interruption) = tokio::join!(library.commit_batch(batch, drop), interrupt_batch);
     interruption?;
-    let Err(EditorError::PartialCommit { committed_count, clip_count: CLIP_COUNT, .. }) = result else {
-        anyhow::bail!("expected a partial commit, got {result:?}");
-    };
-    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, committed_count);
+    // On a busy machine, the revocation can follow the last part.
+    let expected_count = if result.is_ok() { CLIP_COUNT } else { 0 };
+    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, expected_count, "{result:?}");
     let phone = editor.start_phone(0).await?;
     for index in 0..CLIP_COUNT {
         let clip = phone.fetch_clip(&index.to_string(), TIMEOUT).await?;
         assert_eq!(clip.read_bytes(0, 100)?, format!("{index:20}").repeat(clip.version.version as usize).as_bytes());
     }
 
-    editor.run_line("publish clips --csv clips.csv").await?;
+    let mut library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(Scope::Editor))?;
+    library.max_body_bytes = 1;
+    let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
+    let clips = library.commit_batch(batch, drop).await?;
+    assert!(clips.len() == CLIP_COUNT && clips.iter().all(|clip| clip.version == 2), "{clips:?}");
     assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, CLIP_COUNT);
     Ok(())
 }
