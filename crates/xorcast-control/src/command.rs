@@ -187,6 +187,8 @@ pub struct AnonymousReport {
     pub clip_id: Option<String>,
     pub cell: CellId,
     pub stage: RequestStage,
+    /// On the replica's clock, and later than the request by the report's time in the network.
+    pub requested_at: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -20,6 +20,8 @@ pub struct RequestReport {
     /// The phone's cell at the time of the request.
     pub cell: CellId,
     pub stage: RequestStage,
+    /// The time from the request to this transmission of the report. It decides in which match the request counts.
+    pub age_ms: u32,
 }
 
 /// A request reaches each stage at most once.

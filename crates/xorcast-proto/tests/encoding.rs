@@ -94,8 +94,9 @@ fn delivery_messages_match_their_vectors() {
         clip_id: "a".into(),
         cell: CELL,
         stage: RequestStage::Accepted(Rendition::Low),
+        age_ms: 7,
     }];
-    assert_encoding(PhoneMessage::ReportRequests { sequence: 2, reports }, "0d 02 01 04 0161 03 0101");
+    assert_encoding(PhoneMessage::ReportRequests { sequence: 2, reports }, "0d 02 01 04 0161 03 0101 07");
     assert_encoding(CoordinatorMessage::RequestsRecorded { sequence: 2 }, "0d 02");
 }
 

@@ -167,7 +167,7 @@ impl Replica {
             }
             // A replica that is catching up does not know the catalog.
             PhoneMessage::ReportRequests { sequence, reports } if self.detector.is_available => {
-                return self.reports.add_reports(phone, sequence, reports);
+                return self.reports.add_reports(now, phone, sequence, reports);
             }
             _ => return,
         };

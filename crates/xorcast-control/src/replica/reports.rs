@@ -22,16 +22,16 @@ const MAX_PHONES_PER_BATCH: usize = 512;
 
 #[derive(Default)]
 pub(super) struct ReportBatcher {
-    /// Each phone's latest message, which repeats the unrecorded reports of its earlier ones.
-    waiting: BTreeMap<PhoneId, (u64, Vec<RequestReport>)>,
+    /// Each phone's latest message with its arrival time. It repeats the unrecorded reports of the earlier ones.
+    waiting: BTreeMap<PhoneId, (Timestamp, u64, Vec<RequestReport>)>,
     /// The serial of the last batch, and the phones' sequence numbers in it.
     in_flight: Option<(u64, Vec<(PhoneId, u64)>)>,
     proposed_at: Timestamp,
 }
 
 impl ReportBatcher {
-    pub(super) fn add_reports(&mut self, phone: PhoneId, sequence: u64, reports: Vec<RequestReport>) {
-        self.waiting.insert(phone, (sequence, reports));
+    pub(super) fn add_reports(&mut self, now: Timestamp, phone: PhoneId, sequence: u64, reports: Vec<RequestReport>) {
+        self.waiting.insert(phone, (now, sequence, reports));
     }
 
     pub(super) fn handle_tick(
@@ -47,11 +47,12 @@ impl ReportBatcher {
             return;
         }
         let (mut reports, mut sequences) = (Vec::new(), Vec::new());
-        for (phone, (sequence, originals)) in std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH)
+        for (phone, (received_at, sequence, originals)) in
+            std::iter::from_fn(|| self.waiting.pop_first()).take(MAX_PHONES_PER_BATCH)
         {
             // A report from a cell that does not exist is acknowledged too, so that it blocks no later one.
             let originals = originals.into_iter().filter(|report| report.cell.0 < config.parameters.cell_count);
-            reports.extend(originals.map(|report| anonymize_report(config, state, phone, report)));
+            reports.extend(originals.map(|report| anonymize_report(config, state, phone, received_at, report)));
             sequences.push((phone, sequence));
         }
         let command = Command::RecordRequests { replica: config.replica, now, reports };
@@ -72,9 +73,10 @@ fn anonymize_report(
     config: &ControlConfig,
     state: &VenueState,
     phone: PhoneId,
+    received_at: Timestamp,
     report: RequestReport,
 ) -> AnonymousReport {
-    let RequestReport { serial, clip_id, cell, mut stage } = report;
+    let RequestReport { serial, clip_id, cell, mut stage, age_ms } = report;
     let version = state.get_current_version(&clip_id);
     let compute_tag = |message: Vec<u8>| {
         let hash = hash_bytes(&[b"xorcast report tag", &config.report_key.to_secret_bytes()[..], &message].concat());
@@ -98,5 +100,6 @@ fn anonymize_report(
         clip_id: state.is_known_clip(&clip_id).then_some(clip_id),
         cell,
         stage,
+        requested_at: received_at - Duration::from_millis(age_ms.into()),
     }
 }

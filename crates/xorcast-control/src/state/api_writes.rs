@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xorcast_api::{BatchPart, Clip};
 use xorcast_coding::VerifyingKey;
-use xorcast_proto::ContentId;
+use xorcast_proto::{ContentId, Timestamp};
 
 use super::VenueState;
 use crate::{ClipVersion, Command, CommandError, Phase, Response};
@@ -33,6 +33,8 @@ pub struct WriteConditions {
     pub manifest_key: Option<(ContentId, VerifyingKey)>,
     /// The command takes effect only together with the other parts of its batch.
     pub batch_part: Option<BatchPart>,
+    /// The proposer's time. A write that ends a match ends it for the requests before this time.
+    pub proposed_at: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ impl VenueState {
             return self.applied_writes.repeat_response(write_id, command);
         }
         self.check_conditions(conditions)?;
+        let match_number = self.get_match_number();
         let result = match conditions.batch_part {
             None | Some(BatchPart { part_index: 0, is_last: true, .. }) => {
                 self.apply_unless_superseded(base_revision, command)
@@ -105,6 +108,9 @@ impl VenueState {
                 return Ok(Response::Clips(Vec::new()));
             }
         };
+        if self.get_match_number() != match_number {
+            self.totals.match_ended_at = conditions.proposed_at;
+        }
         if let (Some(write_id), Ok(response)) = (write_id, &result) {
             self.applied_writes.record_write(write_id, response);
         }

@@ -1,6 +1,7 @@
 //! The totals of the phones' reports. A report counts once, however often and through whichever replica it arrives.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,9 @@ use crate::AnonymousReport;
 
 /// A duplicate is recognized until at least this many other reports have been recorded.
 const TAG_GENERATION_SIZE: usize = 1 << 16;
+
+/// A `match_ended_at` that is further ahead of a batch of reports shows that the clocks have been corrected backwards.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(10);
 
 /// The requests since the last match ended, which is when the phase returned to `placement`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,16 +35,24 @@ pub(super) struct RequestTotals {
     report_tags: [FxHashSet<u64>; 2],
     pub(super) demand: Demand,
     pub(super) history: MatchHistory,
+    /// When the last match ended. An earlier request does not count in the current one.
+    pub(super) match_ended_at: Timestamp,
 }
 
 impl RequestTotals {
     pub(super) fn record_reports(&mut self, replica: ReplicaIndex, now: Timestamp, reports: &[AnonymousReport]) {
         self.demand.decay_counts(now);
-        for &AnonymousReport { report_tag, viewer_tag, ref clip_id, cell, stage } in reports {
+        if self.match_ended_at > now + MAX_COMMIT_DELAY {
+            self.match_ended_at = Timestamp::default();
+        }
+        for &AnonymousReport { report_tag, viewer_tag, ref clip_id, cell, stage, requested_at } in reports {
             if !self.insert_tag(report_tag) {
                 continue;
             }
             self.by_replica.entry(replica).or_default().record_stage(stage);
+            if requested_at < self.match_ended_at {
+                continue;
+            }
             self.current_match.by_cell.entry(cell).or_default().record_stage(stage);
             if let Some(clip_id) = clip_id {
                 self.current_match.by_clip.entry(clip_id.clone()).or_default().record_stage(stage);

@@ -36,7 +36,14 @@ fn phones_of_an_earlier_match_count_only_when_they_return_and_keep_their_records
     assert_eq!(get_counts(&state), (200, 30), "a rehearsal without a viewer changes nothing");
 
     let (clip_id, stage) = (Some("clip-1".into()), RequestStage::Accepted(Rendition::Original));
-    let reports = vec![AnonymousReport { report_tag: 1, viewer_tag: 1, clip_id, cell: CellId(0), stage }];
+    let reports = vec![AnonymousReport {
+        report_tag: 1,
+        viewer_tag: 1,
+        clip_id,
+        cell: CellId(0),
+        stage,
+        requested_at: Timestamp::default(),
+    }];
     state.apply(&Command::SetPhase(Phase::Live));
     state.apply(&Command::RecordRequests { replica: ReplicaIndex(0), now: MATCH_END, reports });
     state.apply(&Command::SetPhase(Phase::Placement));

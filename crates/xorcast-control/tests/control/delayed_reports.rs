@@ -1,27 +1,30 @@
 //! A phone's report that arrives after its match has ended.
 
-use xorcast_control::{Command, Phase};
+use xorcast_control::{Command, Phase, WriteConditions};
 use xorcast_proto::*;
 
 use crate::cluster::Cluster;
 
 #[test]
-#[should_panic(expected = "known bug: a delayed report counts in the next match")]
 fn delayed_report_does_not_count_in_the_next_match() {
     let mut cluster = Cluster::start();
-    let report_stage = |cluster: &mut Cluster, sequence, stage| {
-        let report = RequestReport { serial: RequestSerial(1), clip_id: "clip-20".into(), cell: CellId(0), stage };
+    let report_stage = |cluster: &mut Cluster, sequence, serial, stage, age_ms| {
+        let (serial, clip_id) = (RequestSerial(serial), "clip-20".into());
+        let report = RequestReport { serial, clip_id, cell: CellId(0), stage, age_ms };
         cluster.send_message(0, 0, PhoneMessage::ReportRequests { sequence, reports: vec![report] });
         cluster.advance_ms(1000);
     };
     cluster.state.apply(&Command::SetPhase(Phase::Live));
-    report_stage(&mut cluster, 1, RequestStage::Accepted(Rendition::Original));
+    report_stage(&mut cluster, 1, 1, RequestStage::Accepted(Rendition::Original), 0);
     assert_ne!(cluster.state.list_cell_totals(1), [RequestCounts::default()]);
-    cluster.state.apply(&Command::SetPhase(Phase::Placement));
-    report_stage(&mut cluster, 2, RequestStage::Late);
-    assert_eq!(
-        cluster.state.list_cell_totals(1)[0].late_count,
-        0,
-        "known bug: a delayed report counts in the next match"
-    );
+    cluster.state.apply(&Command::ApiWrite {
+        base_revision: cluster.state.get_write_revision(),
+        conditions: Box::new(WriteConditions { proposed_at: cluster.now, ..Default::default() }),
+        command: Box::new(Command::SetPhase(Phase::Placement)),
+    });
+    report_stage(&mut cluster, 2, 1, RequestStage::Late, 1000);
+    assert_eq!(cluster.state.list_cell_totals(1), [RequestCounts::default()]);
+    assert_eq!(cluster.state.get_replica_totals(ReplicaIndex(0)).late_count, 1);
+    report_stage(&mut cluster, 3, 2, RequestStage::Late, 900);
+    assert_eq!(cluster.state.list_cell_totals(1)[0].late_count, 1);
 }

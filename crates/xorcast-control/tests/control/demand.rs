@@ -17,7 +17,8 @@ const LOW: RequestStage = RequestStage::Accepted(Rendition::Low);
 
 fn send_report(cluster: &mut Cluster, (phone, serial): (usize, u64), replica: usize, stage: RequestStage) {
     let cell = cluster.phones[phone].cell;
-    let reports = vec![RequestReport { serial: RequestSerial(serial), clip_id: "clip-3".to_owned(), cell, stage }];
+    let reports =
+        vec![RequestReport { serial: RequestSerial(serial), clip_id: "clip-3".to_owned(), cell, stage, age_ms: 0 }];
     cluster.send_message(phone, replica, PhoneMessage::ReportRequests { sequence: serial, reports });
     cluster.advance_ms(1200);
 }
@@ -99,6 +100,7 @@ fn start_match() -> VenueState {
 /// Adds a refused viewer for each of `tags`. Every tenth names `clip_id`, and the others one of the clips 10 to 99.
 fn add_viewers(state: &mut VenueState, time_s: u64, tags: Range<u64>, clip_id: &str) {
     let create_report = |tag: u64| AnonymousReport {
+        requested_at: Timestamp::default(),
         report_tag: tag,
         viewer_tag: tag,
         clip_id: Some(if tag % 100 < 10 { clip_id.to_owned() } else { (tag % 100).to_string() }),

@@ -50,6 +50,7 @@ fn list_reports() -> Vec<AnonymousReport> {
         clip_id: Some("a".into()),
         cell: CellId(2),
         stage,
+        requested_at: Timestamp(6),
     };
     (0..).zip(stages).map(create_report).collect()
 }
@@ -100,6 +101,7 @@ fn list_commands() -> Vec<Command> {
                 phase: Some(Phase::Live),
                 manifest_key: None,
                 batch_part: None,
+                proposed_at: Timestamp(5),
             }),
             command: Box::new(Command::SetPeering(false)),
         },

@@ -13,7 +13,7 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use xorcast_api::BatchPart;
 use xorcast_control::{Command, Response, WriteConditions, validate_command};
-use xorcast_net::HttpsEndpoint;
+use xorcast_net::{HttpsEndpoint, get_timestamp};
 
 use super::audit::{AuditEntry, describe_command};
 use super::body::ReceivedBody;
@@ -97,7 +97,8 @@ impl Committer {
         describe_command(&command)
             .into_iter()
             .for_each(|text| self.audit_entry.describe_request(prefix.clone() + &text));
-        let (conditions, command) = (Box::new(self.conditions.clone()), Box::new(command));
+        let conditions = WriteConditions { proposed_at: get_timestamp(), ..self.conditions.clone() };
+        let (conditions, command) = (Box::new(conditions), Box::new(command));
         Ok(Command::ApiWrite { base_revision: self.base_revision, conditions, command })
     }
 

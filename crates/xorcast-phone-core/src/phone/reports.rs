@@ -41,8 +41,11 @@ impl OpenRequest {
         self.deadline.filter(|_| self.acceptance.is_some()).map(|deadline| deadline + Duration::from_micros(1))
     }
 
-    fn create_report(&self, stage: RequestStage) -> RequestReport {
-        RequestReport { serial: self.serial, clip_id: self.clip_id.clone(), cell: self.cell, stage }
+    fn create_report(&self, stage: RequestStage) -> (Timestamp, RequestReport) {
+        (
+            self.requested_at,
+            RequestReport { serial: self.serial, clip_id: self.clip_id.clone(), cell: self.cell, stage, age_ms: 0 },
+        )
     }
 
     /// Records that the first `stream_bytes` of the clip have become readable.
@@ -59,7 +62,8 @@ impl OpenRequest {
 #[derive(Default)]
 pub(super) struct RequestReporter {
     requests: Vec<OpenRequest>,
-    unrecorded: VecDeque<RequestReport>,
+    /// Each with the time of its request.
+    unrecorded: VecDeque<(Timestamp, RequestReport)>,
     /// Counts the reports that have left `unrecorded`.
     recorded_count: u64,
     send_at: Option<Timestamp>,
@@ -137,7 +141,7 @@ impl RequestReporter {
         }
     }
 
-    fn enqueue_report(&mut self, now: Timestamp, report: RequestReport) {
+    fn enqueue_report(&mut self, now: Timestamp, report: (Timestamp, RequestReport)) {
         if self.unrecorded.len() < MAX_UNRECORDED_REPORTS {
             self.unrecorded.push_back(report);
             self.send_at.get_or_insert(now);
@@ -160,7 +164,11 @@ impl RequestReporter {
         self.send_at.filter(|&send_at| send_at <= now)?;
         self.send_at = Some(now + RETRY_INTERVAL * (1 << self.unanswered_count.min(MAX_DOUBLING_COUNT)));
         self.unanswered_count += 1;
-        let reports: Vec<_> = self.unrecorded.iter().take(MAX_REQUEST_REPORTS).cloned().collect();
+        let add_age = |(requested_at, report): &(Timestamp, RequestReport)| RequestReport {
+            age_ms: (now - *requested_at).as_millis().try_into().unwrap_or(u32::MAX),
+            ..report.clone()
+        };
+        let reports: Vec<_> = self.unrecorded.iter().take(MAX_REQUEST_REPORTS).map(add_age).collect();
         let sequence = self.recorded_count + reports.len() as u64;
         Some((PhoneMessage::ReportRequests { sequence, reports }, self.unanswered_count - 1))
     }

@@ -84,3 +84,16 @@ fn startup_time_is_the_earliest_start_without_a_stall() {
         assert_eq!(completion.startup, Some(Duration::from_millis(expected_ms)));
     }
 }
+
+#[test]
+fn each_transmission_of_a_report_has_the_age_of_its_request() {
+    let mut fixture = Fixture::new();
+    fixture.request_clip(1);
+    fixture.advance_time(DECISION_TIMEOUT + Duration::from_secs(5));
+    let select_age = |(_, message): &(_, PhoneMessage)| match message {
+        PhoneMessage::ReportRequests { reports, .. } => Some(u128::from(reports[0].age_ms)),
+        _ => None,
+    };
+    let ages_ms = Vec::from_iter(fixture.log.messages.iter().filter_map(select_age));
+    assert_eq!(ages_ms, [0, 1500, 4500].map(|delay_ms| DECISION_TIMEOUT.as_millis() + delay_ms));
+}

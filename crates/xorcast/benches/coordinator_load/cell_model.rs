@@ -201,7 +201,8 @@ impl CellModel {
                     sender.send(&PhoneMessage::Close { serial: SERIAL });
                     if xorcast_net::get_timestamp() > *deadline {
                         let (clip_id, stage) = (String::new(), RequestStage::Late);
-                        let reports = vec![RequestReport { serial: SERIAL, clip_id, cell: CellId(0), stage }];
+                        let reports =
+                            vec![RequestReport { serial: SERIAL, clip_id, cell: CellId(0), stage, age_ms: 0 }];
                         sender.send(&PhoneMessage::ReportRequests { sequence: 1, reports });
                     }
                 } else if (tick + *phone_index).is_multiple_of(progress_ticks) {

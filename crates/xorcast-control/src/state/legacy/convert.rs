@@ -49,7 +49,7 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         applied_writes: Default::default(),
         staged_parts: Default::default(),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
-        totals: transcode_value(totals),
+        totals: transcode_value((totals, Timestamp::default())),
         origin_health: transcode_value(state.origin_health),
         operations: transcode_value(operations),
         restoration: Default::default(),
