@@ -1,49 +1,37 @@
-//! An editor's download of a whole clip, and the cap.
+//! Each test shows a known issue of the README, and fails once that is fixed.
 
 use std::time::{Duration, Instant};
 
-use xorcast_proto::VenueParameters;
+use xorcast_net::{Connector, Scope, ServerRole};
+use xorcast_origin_client::protocol::MAX_RESPONSE_BYTES;
+use xorcast_proto::{OriginResponse, PieceIndex};
 
 use crate::cluster::*;
 
 #[tokio::test]
-async fn editor_download_in_a_match_stays_under_the_cap() {
-    let venue = VenueParameters { geometry: GEOMETRY, origin_mbit_s: 0.1, ..VenueParameters::reference(50) };
-    let cluster = Cluster::start_venue(venue, 1).await;
-    let clip = cluster.upload_clip(300_000).await;
-    cluster.set_live_phase().await;
-    let (start, path) = (Instant::now(), cluster.get_path(0, "download"));
-    cluster.create_publisher().download_clip(&clip.to_catalog_entry(), &path).await.unwrap();
-    assert!(start.elapsed() > Duration::from_secs(23), "the download has taken only {:?}", start.elapsed());
-}
-
-#[tokio::test]
-async fn editor_download_continues_at_the_next_lease_holder() {
-    const SIZE_BYTES: usize = 8_000_000;
-    let mut cluster = Cluster::start(2).await;
-    let clip = cluster.upload_clip(SIZE_BYTES).await;
-    cluster.set_live_phase().await;
-    let (publisher, entry, path) =
-        (cluster.create_publisher(), clip.to_catalog_entry(), cluster.get_path(1, "download"));
-    let stop_holder = async {
-        wait_until(async || std::fs::metadata(&path).is_ok_and(|status| status.len() > 2_000_000)).await;
-        cluster.stop_origin(0).await;
-    };
-    tokio::join!(publisher.download_clip(&entry, &path), stop_holder).0.unwrap();
-    assert!(std::fs::read(&path).unwrap() == clip.content);
-    cluster.stop_origin(1).await;
-    let capped_bytes = [0, 1].map(|index| cluster.read_egress_log(index).iter().sum::<u64>() as usize);
-    assert!((SIZE_BYTES..SIZE_BYTES * 6 / 5).contains(&(capped_bytes[0] + capped_bytes[1])), "{capped_bytes:?}");
-}
-
-#[tokio::test]
-async fn editor_download_moves_the_lease_from_a_holder_that_it_cannot_reach() {
-    let cluster = Cluster::start(2).await;
-    let clip = cluster.upload_clip(300_000).await;
-    cluster.set_live_phase().await;
-    let (mut config, path) = (cluster.setup.config.clone(), cluster.get_path(1, "download"));
-    config.origins.remove(0);
-    let publisher =
-        xorcast_origin_client::Publisher::new(&config, &cluster.setup.issue_token(xorcast_net::Scope::Editor));
-    publisher.unwrap().download_clip(&clip.to_catalog_entry(), &path).await.unwrap();
+#[should_panic(expected = "known bug: stalled readers exceed the cap")]
+async fn stalled_readers_stay_under_the_cap_when_they_resume() {
+    let cluster = Cluster::start(1).await;
+    let (clip, config) = (cluster.upload_clip(1_000_000).await, &cluster.setup.config);
+    let pieces = Vec::from_iter(0..clip.manifest.source_piece_count as PieceIndex);
+    let connector = Connector::for_phone(config, ServerRole::Origin, cluster.setup.issue_token(Scope::Phone(PHONE)));
+    let (connector, mut connections) = (connector.unwrap(), Vec::new());
+    for _ in 0..6 {
+        let (reader, mut writer) =
+            connector.connect(&config.origins[0].fetch_address, MAX_RESPONSE_BYTES).await.unwrap();
+        writer.send(&cluster.build_fetch(&clip, &pieces)).await.unwrap();
+        connections.push((reader, writer));
+    }
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    let start = Instant::now();
+    for (reader, _) in &mut connections {
+        let mut received_bytes = 0;
+        while received_bytes < clip.content.len() {
+            if let OriginResponse::Symbols { data, .. } = reader.receive().await.unwrap() {
+                received_bytes += data.len();
+            }
+        }
+    }
+    // The cap is 1 MB/s, and the phones' own sockets hold less than 2 MB in total.
+    assert!(start.elapsed() > Duration::from_secs(4), "known bug: stalled readers exceed the cap");
 }

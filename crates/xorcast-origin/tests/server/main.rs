@@ -5,6 +5,7 @@ mod catalog_record;
 mod cluster;
 mod copies;
 mod delivery;
+mod downloads;
 mod handover;
 mod health;
 mod known_bugs;
