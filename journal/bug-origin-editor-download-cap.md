@@ -1,10 +1,16 @@
-# An editor's download is outside the cap
+# An editor's download was outside the cap
 
-State: open
+State: fixed
 
-A model's reading of `get_clip` suspected it, and a test confirmed it. `GET /v1/clips/HASH` with an editor's token sends at the link's rate in any phase.
-Phones cannot use the endpoint. In a match, `xorcast clip` uses it only to replace a clip that has no type with a file that is not a video.
+A model's reading of `get_clip` suspected it, and a test confirmed it. `GET /v1/clips/HASH` with an editor's token sent at the link's rate in any phase.
 
-No fix has been tried. Pacing it like a fill would make every origin without the lease refuse the download, and each handover abort it.
+**Cause.** Origins copy clips from each other through the same endpoint, which never met the pacer.
 
-**Test.** `known_bugs::editor_download_in_a_match_stays_under_the_cap` in crates/xorcast-origin is expected to fail.
+**Fix.** Outside the `placement` phase, an editor's download is paced like a fill (download.rs), also if the phase changes during it. Only the
+lease holder sends it, so the endpoint takes `Range: bytes=N-`, and the editor continues at the next origin until 5 s pass without progress.
+An editor that returns to an origin makes it bid for the lease, as a phone does.
+
+**Cost.** In `live` and `closed`, a download takes the cap's time, and waits for every fetch. That includes `clip segment`. An origin without the
+lease answers 503 at first. A continued download reads the file from its start again, and a failure takes 5 s longer.
+
+**Tests.** crates/xorcast-origin/tests/server/downloads.rs. The first was the expected failure; the others cover a handover and an unreachable holder.

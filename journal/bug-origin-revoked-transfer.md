@@ -12,4 +12,4 @@ waits for its disk between two polls of the revocations.
 **Cost.** Each new revocation wakes every connection once. Not measured.
 
 **Tests.** crates/xorcast-origin/tests/server/revocation.rs has a fetch, a capped fill and an upload. All three fail without the fix.
-The tester's script passes with and without its trigger.
+The tester's script speaks protocol version 3. A copy for version 4, whose acceptance has one more field, passes with and without its trigger.

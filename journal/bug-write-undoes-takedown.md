@@ -16,8 +16,8 @@ The storage tester also dropped the response to a publication, took the clip dow
 - A publication can have an `expected_version`, which the commit checks. `publish` and `replace` send the version against which they
   checked the file. After a conflict they check and upload again, at most 20 times, and fail if the clip has been taken down.
 - All attempts of a write have one `Idempotency-Key`. The replica hashes it with the token, the path and the body, and the state keeps
-  the last 65,536 hashes of applied writes. A repetition changes nothing and gets the first response, which is rebuilt from the content
-  counter of that time. This covers the catalog, the forecast, the phase, peering, seats and the configuration. A staff token's ID is
+  the last 65,536 hashes of applied writes. A repetition changes nothing and gets the first response ([stored](bug-write-response-from-later-state.md) since a later
+  fix). This covers the catalog, the forecast, the phase, peering, seats and the configuration. A staff token's ID is
   derived from the hash, so a retry lists no second token.
 
 Keeping the first attempt's base revision for the retry was rejected without being built: the retry could not tell its own write from a later
