@@ -8,7 +8,8 @@ use std::process::{Command, Stdio};
 use xorcast_net::{CONFIG_FILE, ClusterConfig, Topology};
 
 /// Kills the shell's process group when the test closes the shell's standard input, or after a timeout in seconds.
-const WATCHDOG: &str = "{ read -rt 150 || kill -KILL 0; } <&0 & disown; exec < /dev/null";
+/// It is no child of the shell, whose `wait` can otherwise block on it after a process substitution.
+const WATCHDOG: &str = "( { read -rt 150 || kill -KILL 0; } <&0 & ); exec < /dev/null";
 
 /// Returns the standard output and the standard error of `script`, which must succeed.
 pub fn run_script(directory: &Path, script: &str) -> String {
