@@ -2,6 +2,8 @@
 //!
 //! The file is in `$XORCAST_RUNTIME_DIRECTORY`, or else in `/dev/shm`. It holds the count in 8 little-endian bytes and then the
 //! path of the data directory. It needs no sync, because it matters only until the machine restarts.
+//!
+//! Each user has its own file for a data directory, because `xorcast restore` can run as another user than the replica.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -24,13 +26,18 @@ pub struct CommitCounter {
 }
 
 impl CommitCounter {
-    /// Also returns the stored count, unless the file is new.
+    /// Also returns the stored count, unless the file is new or another user has opened the data directory since its last change.
     pub fn open(data_directory: &Path) -> io::Result<(Self, Option<u64>)> {
         let directory = std::env::var_os(DIRECTORY_VARIABLE).map_or_else(|| DEFAULT_DIRECTORY.into(), PathBuf::from);
-        remove_orphans(&directory);
+        Self::open_for_user(&directory, data_directory, rustix::process::geteuid().as_raw())
+    }
+
+    fn open_for_user(directory: &Path, data_directory: &Path, user_id: u32) -> io::Result<(Self, Option<u64>)> {
+        remove_orphans(directory);
         let data_directory = data_directory.canonicalize()?;
         let path_bytes = data_directory.as_os_str().as_bytes();
-        let path = directory.join(format!("{FILE_PREFIX}{}", format_hash(&hash_bytes(path_bytes))));
+        let prefix = format!("{FILE_PREFIX}{}-", format_hash(&hash_bytes(path_bytes)));
+        let path = directory.join(format!("{prefix}{user_id}"));
         let open_file = || {
             let mut options = File::options();
             options.read(true).write(true).create(true).truncate(false).mode(0o600);
@@ -43,7 +50,13 @@ impl CommitCounter {
             let mut bytes = [0xff; 8];
             let count = file.read_exact_at(&mut bytes, 0).ok().map(|()| u64::from_le_bytes(bytes));
             file.write_all_at(&[&bytes, path_bytes].concat(), 0)?;
-            Ok((Self { file }, count.filter(|&count| count != u64::MAX)))
+            let modified_at = metadata.modified()?;
+            let is_later = |entry: fs::DirEntry| {
+                entry.path() != path
+                    && entry.metadata().and_then(|other| other.modified()).is_ok_and(|time| time >= modified_at)
+            };
+            let is_outdated = list_files(directory, &prefix).any(is_later);
+            Ok((Self { file }, count.filter(|&count| count != u64::MAX && !is_outdated)))
         };
         open_file().map_err(super::format::describe_error("open", &path))
     }
@@ -61,9 +74,33 @@ fn remove_orphans(directory: &Path) {
         let bytes = fs::read(entry.path()).ok()?;
         Some(!Path::new(OsStr::from_bytes(bytes.get(8..)?)).try_exists().ok()?)
     };
-    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
-        if entry.file_name().as_bytes().starts_with(FILE_PREFIX.as_bytes()) && is_orphan(&entry) == Some(true) {
-            _ = fs::remove_file(entry.path());
-        }
+    for entry in list_files(directory, FILE_PREFIX).filter(|entry| is_orphan(entry) == Some(true)) {
+        _ = fs::remove_file(entry.path());
+    }
+}
+
+fn list_files(directory: &Path, prefix: &str) -> impl Iterator<Item = fs::DirEntry> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter(move |entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_user_invalidates_the_count_for_one_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let replace_count = |user_id, count| {
+            // File times have the resolution of the kernel's tick.
+            std::thread::sleep(Duration::from_millis(30));
+            let (counter, previous) =
+                CommitCounter::open_for_user(directory.path(), directory.path(), user_id).unwrap();
+            counter.set_count(count).unwrap();
+            previous
+        };
+        let counts =
+            [(0, 1), (7, 2), (7, 3), (0, 4), (7, 5), (7, 6)].map(|(user_id, count)| replace_count(user_id, count));
+        assert_eq!(counts, [None, None, Some(2), None, None, Some(5)]);
     }
 }
