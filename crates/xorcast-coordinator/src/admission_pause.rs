@@ -13,6 +13,8 @@ use crate::context::Context;
 
 /// Outside a match, a rollout waits this long for a server that is down or not ready. It exceeds a server's restart.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a server that could restart by the leader's survey, but whose own survey can lack a link.
+const UNEXPLAINED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigError> {
     let mut configs = context.latest_config.subscribe();
@@ -42,6 +44,7 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
                 Some((_, Some(dependency))) if dependency.is_stall() => {
                     phase != Phase::Live && progress_time.elapsed() >= STALL_TIMEOUT
                 }
+                Some((_, None)) => phase != Phase::Live && progress_time.elapsed() >= UNEXPLAINED_STALL_TIMEOUT,
                 _ => {
                     progress_time = Instant::now();
                     false

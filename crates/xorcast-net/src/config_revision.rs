@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use toml::Value;
 use xorcast_coding::{format_hash, hash_bytes};
 use xorcast_proto::wire::encode_message;
 
-use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, check_setting};
+use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Surveyor, check_setting};
 
 /// File name of a node's copy within its data directory.
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
@@ -104,6 +105,19 @@ impl ClusterConfig {
 
     pub fn is_superseded_by(&self, other: &Self) -> bool {
         other.revision > self.revision && self.validate_successor(other).is_ok()
+    }
+
+    /// Returns the first later revision that a replica reports with other addresses of the replicas.
+    pub async fn wait_for_replica_move(&self) -> Arc<Self> {
+        if let Ok(mut surveyor) = Surveyor::spawn(self, ServerRole::Coordinator) {
+            while surveyor.surveys.changed().await.is_ok() {
+                let next = surveyor.surveys.borrow().find_later_config(self);
+                if let Some(next) = next.filter(|next| next.coordinators != self.coordinators) {
+                    return next;
+                }
+            }
+        }
+        std::future::pending().await
     }
 
     /// Returns the copy in `data_directory` if that is a later revision, and otherwise this configuration.

@@ -1,12 +1,13 @@
 //! The revocation list, for a server that has no token with which to call the API.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::{Address, Claims, ClusterConfig, ConfigError, ServerRole, TokenError, build_https_client};
+use crate::{Claims, ClusterConfig, ConfigError, ServerRole, TokenError, build_https_client};
 
 /// The path at which a replica lists the revoked IDs. It needs no token, because an ID alone grants nothing.
 pub const REVOCATIONS_PATH: &str = "/v1/revocations";
@@ -17,7 +18,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The union of what every replica has answered. Dropping it ends the polling.
 pub struct RevocationList {
     revoked_ids: watch::Sender<HashSet<u64>>,
-    _tasks: JoinSet<()>,
+    _task: JoinSet<()>,
 }
 
 impl RevocationList {
@@ -25,27 +26,8 @@ impl RevocationList {
     pub fn spawn(config: &ClusterConfig) -> Result<Self, ConfigError> {
         let client = build_https_client(config, ServerRole::Coordinator, None)?;
         let revoked_ids = watch::Sender::new(HashSet::new());
-        let poll_replica = |address: &Address| {
-            let (client, url, revoked_ids) =
-                (client.clone(), address.format_url(REVOCATIONS_PATH), revoked_ids.clone());
-            async move {
-                loop {
-                    let fetch_ids =
-                        async { client.get(&url).timeout(REQUEST_TIMEOUT).send().await?.json::<Vec<u64>>().await };
-                    match fetch_ids.await {
-                        Ok(ids) => {
-                            revoked_ids.send_if_modified(|known_ids| {
-                                ids.into_iter().filter(|&id| known_ids.insert(id)).count() > 0
-                            });
-                        }
-                        Err(error) => tracing::debug!(url, %error, "cannot read the revocations"),
-                    }
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                }
-            }
-        };
-        let tasks = config.list_http_addresses(ServerRole::Coordinator).into_iter().map(poll_replica).collect();
-        Ok(Self { revoked_ids, _tasks: tasks })
+        let task = follow_replicas(Arc::new(config.clone()), client, revoked_ids.clone());
+        Ok(Self { revoked_ids, _task: JoinSet::from_iter([task]) })
     }
 
     pub fn check_claims(&self, claims: Claims) -> Result<Claims, TokenError> {
@@ -57,5 +39,35 @@ impl RevocationList {
         drop(
             self.revoked_ids.subscribe().wait_for(|revoked_ids| claims.is_revoked(|id| revoked_ids.contains(id))).await,
         );
+    }
+}
+
+/// Polls the replicas at the addresses of their latest configuration.
+async fn follow_replicas(
+    mut config: Arc<ClusterConfig>,
+    client: reqwest::Client,
+    revoked_ids: watch::Sender<HashSet<u64>>,
+) {
+    loop {
+        let urls = config
+            .list_http_addresses(ServerRole::Coordinator)
+            .into_iter()
+            .map(|address| address.format_url(REVOCATIONS_PATH));
+        let _tasks = JoinSet::from_iter(urls.map(|url| poll_replica(client.clone(), url, revoked_ids.clone())));
+        config = config.wait_for_replica_move().await;
+    }
+}
+
+async fn poll_replica(client: reqwest::Client, url: String, revoked_ids: watch::Sender<HashSet<u64>>) {
+    loop {
+        let fetch_ids = async { client.get(&url).timeout(REQUEST_TIMEOUT).send().await?.json::<Vec<u64>>().await };
+        match fetch_ids.await {
+            Ok(ids) => {
+                revoked_ids
+                    .send_if_modified(|known_ids| ids.into_iter().filter(|&id| known_ids.insert(id)).count() > 0);
+            }
+            Err(error) => tracing::debug!(url, %error, "cannot read the revocations"),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

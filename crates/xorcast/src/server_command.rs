@@ -19,7 +19,7 @@ pub struct Server<'a> {
     pub role: ServerRole,
     pub index: usize,
     /// Keeps the latest configuration across restarts of the process.
-    pub data_directory: Option<&'a Path>,
+    pub data_directory: &'a Path,
 }
 
 enum Change {
@@ -35,8 +35,7 @@ enum Stop {
 impl Server<'_> {
     pub fn load_config(&self, path: &Path) -> Result<ClusterConfig, ConfigError> {
         let file_config = ClusterConfig::load(path)?;
-        let config =
-            self.data_directory.map_or_else(|| file_config.clone(), |directory| file_config.load_latest(directory));
+        let config = file_config.load_latest(self.data_directory);
         file_config.check_server_addresses(&config, self.role, self.index).map(|()| config)
     }
 
@@ -52,7 +51,6 @@ impl Server<'_> {
             let survey = self.fetch_first_survey(&config).await?;
             let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
             if let Some(next) = survey.find_later_config(&config) {
-                self.data_directory.map(std::fs::create_dir_all).transpose()?;
                 self.adopt_config(&config, &next)?;
                 config = next;
             }
@@ -103,7 +101,9 @@ impl Server<'_> {
     /// Stores `next`, and fails if it has moved this server.
     fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        if let Some(Err(error)) = self.data_directory.map(|directory| next.save_latest(directory)) {
+        // A failure to create the directory shows in the write.
+        _ = std::fs::create_dir_all(self.data_directory);
+        if let Err(error) = next.save_latest(self.data_directory) {
             tracing::error!(%error, "cannot store the configuration");
         }
         config.check_server_addresses(next, self.role, self.index)
@@ -143,6 +143,7 @@ impl Server<'_> {
                     return Ok(Change::Config(next));
                 }
                 // A revision that needs no restart can still move a replica.
+                self.adopt_config(config, &next)?;
                 (surveyor, latest) = (Surveyor::spawn(&next, ServerRole::Coordinator)?, next);
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });

@@ -34,7 +34,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { config: config_path, index, data_directory, secrets, egress_log, retention_hours } = arguments;
     let data_directory = data_directory.unwrap_or_else(|| config_path.with_file_name(format!("origin-{index}")));
-    let server = Server { role: ServerRole::Origin, index, data_directory: Some(&data_directory.clone()) };
+    let server = Server { role: ServerRole::Origin, index, data_directory: &data_directory.clone() };
     let config = server.load_config(&config_path)?;
     let secrets = OriginSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Origin.get_path(&config_path)), &config)?;
     server.run(config, move |config, stop_signal| {

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// This server's index in the configuration's `radios`.
     #[arg(long, default_value_t = 0)]
     index: usize,
+    /// Directory for the latest configuration [default: radio-INDEX beside the configuration]
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
     /// The radios' secrets [default: secrets/radio.toml beside the configuration]
     #[arg(long, value_name = "FILE")]
     secrets: Option<PathBuf>,
@@ -44,11 +47,22 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { config, index, secrets, seed, loss_burst_frames, frame_log, sender_log, traffic_log, threads } =
-        arguments;
+    let Arguments {
+        config,
+        index,
+        data_directory,
+        secrets,
+        seed,
+        loss_burst_frames,
+        frame_log,
+        sender_log,
+        traffic_log,
+        threads,
+    } = arguments;
     let secrets = RadioSecrets::load(&secrets.unwrap_or_else(|| SecretFile::Radio.get_path(&config)))?;
     let options = BusServerOptions { index, seed, loss_burst_frames, frame_log, sender_log, traffic_log };
-    let server = Server { role: ServerRole::Radio, index, data_directory: None };
+    let data_directory = data_directory.unwrap_or_else(|| config.with_file_name(format!("radio-{index}")));
+    let server = Server { role: ServerRole::Radio, index, data_directory: &data_directory };
     server.run(server.load_config(&config)?, move |config, stop_signal| {
         build_runtime(&config, index, threads)?.block_on(async {
             let bus_server = BusServer::bind(config, &secrets, options.clone())?;

@@ -105,3 +105,66 @@ async fn radio_follows_a_change_after_every_replica_has_moved() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn radio_follows_revocations_and_restarts_after_every_replica_has_moved() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        wait_until 'grep "the radio is listening" radio-0.log'
+        for index in 0 1 2; do
+            xorcast config move replica $index 127.0.0.2
+            wait ${pids[coordinator-$index]}
+            install_files coordinator-$index; start_server coordinator-$index
+            wait_for_replica $index
+        done
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone
+        radio_port=$(grep -A3 -F '[[radios]]' cluster.toml | grep -Po 'address = .*:\K[0-9]+')
+        is_radio_connected() { grep -E "^ *[0-9]+: [0-9A-F]+:$(printf %04X $radio_port) [0-9A-F:]+ 01 " /proc/net/tcp; }
+        wait_until is_radio_connected
+        # A running phone would close the connection itself.
+        kill -STOP $phone_pid
+        xorcast token revoke --file phone.token
+        for count in {1..50}; do is_radio_connected || break; sleep 0.2; done
+        if is_radio_connected; then false; fi
+        kill -KILL $phone_pid; wait $phone_pid || true
+
+        stop_process ${pids[radio-0]}; start_server radio-0
+        xorcast config add-cell
+        timeout 30 bash -c 'until (( $(grep -c "the radio is listening" radio-0.log) == 3 )); do sleep 0.2; done'
+        "#,
+    )
+    .await;
+}
+
+/// A preloaded library fails one process's connections to `$BLOCKED_PORT`, whatever its configuration says.
+#[tokio::test]
+async fn change_outside_a_match_takes_effect_although_an_origin_cannot_reach_the_other() {
+    run_cluster_script(
+        r#"
+        cat > block.c << 'END'
+#include <errno.h>
+#include <netinet/in.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const struct sockaddr *address, socklen_t length) {
+    if (address->sa_family != AF_INET || ntohs(((struct sockaddr_in *)address)->sin_port) != atoi(getenv("BLOCKED_PORT")))
+        return syscall(SYS_connect, socket, address, length);
+    errno = EHOSTUNREACH;
+    return -1;
+}
+END
+        cc -shared -fPIC -o block.so block.c
+        start_hosts
+        stop_process ${pids[origin-0]}
+        LD_PRELOAD=$PWD/block.so BLOCKED_PORT=${origin_urls[1]##*:} start_server origin-0
+        wait_until "call_api ${origin_urls[0]}/readyz"; wait_for_servers
+        xorcast phase closed
+        xorcast config set origin_mbit_s=1000000 --timeout 60s
+        grep 'waiting for origin 1, which is down' origin-0.log
+        "#,
+    )
+    .await;
+}
