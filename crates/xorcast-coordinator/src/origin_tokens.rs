@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
 use parking_lot::Mutex;
 use xorcast_api::Problem;
-use xorcast_net::{Claims, get_timestamp};
+use xorcast_net::{Claims, ClusterConfig, TokenError, authenticate_request, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::context::Context;
@@ -17,17 +19,34 @@ const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 pub const TOKEN_REMEDY: &str =
     "a token from `xorcast token issue origin` into secrets/origin.toml, and restart the origins one at a time";
 
-/// The time and the token of each origin's last report to this replica.
 #[derive(Default)]
-pub struct OriginTokens(Mutex<BTreeMap<usize, (Timestamp, Claims)>>);
+pub struct OriginTokens {
+    /// The time and the token of each origin's last report to this replica.
+    reports: Mutex<BTreeMap<usize, (Timestamp, Claims)>>,
+    /// By token ID, the `Authorization` header of each token with which an origin has called this replica.
+    headers: Mutex<BTreeMap<u64, HeaderMap>>,
+}
 
 impl OriginTokens {
     pub fn record_report(&self, origin_index: usize, claims: Claims) {
-        self.0.lock().insert(origin_index, (get_timestamp(), claims));
+        self.reports.lock().insert(origin_index, (get_timestamp(), claims));
+    }
+
+    pub fn record_request(&self, token_id: u64, headers: &HeaderMap) {
+        let copy_header =
+            || headers.get(AUTHORIZATION).map(|value| (AUTHORIZATION, value.clone())).into_iter().collect();
+        self.headers.lock().entry(token_id).or_insert_with(copy_header);
+    }
+
+    /// Returns whether this replica has seen the token, and `config` lacks the key that has signed it.
+    pub fn is_untrusted(&self, token_id: u64, config: &ClusterConfig) -> bool {
+        let headers = self.headers.lock().get(&token_id).cloned();
+        headers
+            .is_some_and(|headers| matches!(authenticate_request(&headers, config), Err(TokenError::InvalidSignature)))
     }
 
     pub fn get_recent_token_id(&self, origin_index: usize) -> Option<u64> {
-        let (reported_at, claims) = *self.0.lock().get(&origin_index)?;
+        let (reported_at, claims) = *self.reports.lock().get(&origin_index)?;
         (get_timestamp() - reported_at <= MAX_REPORT_AGE).then_some(claims.id)
     }
 }
@@ -39,7 +58,8 @@ pub fn list_token_problems(context: &Context) -> Vec<Problem> {
         if context.venue.read_state().get_revoked_token_ids().contains(&token_id) {
             return Some("has been revoked, so it serves nothing".to_owned());
         }
-        let (_, claims) = *context.origin_tokens.0.lock().get(&index).filter(|(_, claims)| claims.id == token_id)?;
+        let (_, claims) =
+            *context.origin_tokens.reports.lock().get(&index).filter(|(_, claims)| claims.id == token_id)?;
         match claims.expires_at - now {
             Duration::ZERO => Some("has expired, so it serves nothing".to_owned()),
             time_left if time_left > EXPIRY_NOTICE => None,

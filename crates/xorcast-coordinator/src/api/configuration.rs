@@ -21,6 +21,7 @@ use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::context::Context;
+use crate::origin_tokens::TOKEN_REMEDY;
 use crate::restore::check_manifests;
 
 /// A page of manifests ends at this many stripe hashes, which take about 8 MB in JSON and 2 MB in the log.
@@ -86,6 +87,7 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
         let first_unchecked_content = context.venue.read_state().get_next_content();
         committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
         check_trust(context.clone(), &current, next.clone()).await?;
+        check_origin_tokens(&context, &survey, &next)?;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
@@ -137,6 +139,18 @@ fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Resu
         count => Err(HttpError::for_wait(format_args!(
             "the requests that were accepted with the previous keys to finish ({count} now)"
         ))),
+    }
+}
+
+/// An origin with new certificates can still have a token that a replica signed with the previous key.
+fn check_origin_tokens(context: &Context, survey: &ClusterSurvey, next: &ClusterConfig) -> Result<(), HttpError> {
+    let is_untrusted = |token_id| context.origin_tokens.is_untrusted(token_id, next);
+    match survey.origins.list_samples().find(|(_, sample)| sample.report.token_id.is_some_and(is_untrusted)) {
+        Some((index, _)) => Err(HttpError::new(
+            StatusCode::CONFLICT,
+            format!("origin {index} runs with a token whose key the new `trust` does not accept; put {TOKEN_REMEDY}"),
+        )),
+        None => Ok(()),
     }
 }
 

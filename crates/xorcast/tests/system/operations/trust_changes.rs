@@ -112,3 +112,25 @@ async fn origin_gets_no_request_that_would_outlast_its_token() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn keys_are_not_retired_while_an_origin_has_a_token_of_the_previous_key() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        install_server() { stop_process ${pids[$1]}; install_files $1; start_server $1; wait_for_servers; }
+        set_token() { sed -i "s/^token = .*/token = \"$(xorcast token issue origin)\"/" secrets/origin.toml; }
+        xorcast keys rotate
+        set_token
+        for server in ${servers[@]}; do install_server $server; done
+        for url in ${origin_urls[@]}; do wait_until "call_api $url/readyz"; done
+        expect_error 'origin 0 runs with a token whose key' xorcast keys retire
+
+        set_token
+        for origin in 0 1; do install_server origin-$origin; wait_until "call_api ${origin_urls[origin]}/readyz"; done
+        xorcast keys retire | grep 'no longer accepted'
+        publish_clip goal
+        "#,
+    )
+    .await;
+}
