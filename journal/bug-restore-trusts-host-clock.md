@@ -11,5 +11,5 @@ long, and a later restore served at once.
 its clock, and leaves it to the others if that is wrong. A recovery token that is too old, also by a slow clock of its issuer, is refused
 with that cause.
 
-**Test.** `operations::restores::restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_must_be` failed without the fix. A
-replica with a wrong clock during a restore has no test. The tester's script passes with and without its trigger.
+**Test.** `operations::restores::restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_must_be` failed without the fix.
+The tester's script passes with and without its trigger.

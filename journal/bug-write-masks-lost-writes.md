@@ -13,6 +13,8 @@ since are not named. A replica that enters a history also reads the running orig
 
 **Cost.** After a reboot of all replicas, an origin whose host does not answer delays their start by up to 2 s. While every origin that
 remembers the lost writes is down, the cluster serves the earlier state, because nothing distinguishes it from that after a power failure.
+A `config set` in that time can reuse a lost configuration revision; the origins then exit at their start, and name the difference. That was seen
+once, and is not fixed.
 
 **Test.** `operations::restores::later_writes_do_not_hide_a_loss_from_origins_that_return` timed out without the fix. The tester's script passes
 in its four variants, and without its trigger.

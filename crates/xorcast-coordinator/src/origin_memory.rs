@@ -3,8 +3,9 @@
 use std::io;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory};
+use futures_util::future::{join_all, select_all};
+use serde::de::DeserializeOwned;
+use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, REVOKED_TOKENS_PATH};
 use xorcast_control::{Command, StoredConfig};
 use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, build_https_client, get_timestamp};
 use xorcast_proto::timing::COMMIT_TIMEOUT;
@@ -15,6 +16,7 @@ use crate::restore::is_config_usable;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The memory of a full catalog has a few megabytes.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Merges the memory of each origin that the last restore still lacks, and returns the indexes of those that failed.
@@ -55,10 +57,33 @@ pub async fn merge_origin_memory(
     result.inspect_err(|error| tracing::debug!(origin_index, %error, "cannot read an origin's memory"))
 }
 
-async fn fetch_memory(context: &Context, config: &ClusterConfig, address: &Address) -> io::Result<OriginMemory> {
+/// Returns once any origin lists `token_id` as revoked.
+pub async fn wait_for_origin_revocation(context: &Context, token_id: u64) {
+    let config = context.get_latest_config();
+    let Ok(client) = create_origin_client(context, &config) else { return };
+    let client = &client;
+    let poll_origin = |url: String| async move {
+        let is_listed = |ids: Vec<u64>| ids.contains(&token_id);
+        while !fetch_json(client, &url).await.is_ok_and(is_listed) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let urls = config.origins.iter().map(|origin| origin.http_address.format_url(REVOKED_TOKENS_PATH));
+    let polls = Vec::from_iter(urls.map(poll_origin).map(Box::pin));
+    select_all(polls).await;
+}
+
+fn create_origin_client(context: &Context, config: &ClusterConfig) -> io::Result<reqwest::Client> {
     let token = Token::issue(Claims::new(Scope::Viewer, TOKEN_LIFETIME), &context.secrets.token_key);
-    let client = build_https_client(config, ServerRole::Origin, Some(&token)).map_err(io::Error::other)?;
-    let request = client.get(address.format_url(ORIGIN_MEMORY_PATH)).timeout(TRANSFER_TIMEOUT);
+    build_https_client(config, ServerRole::Origin, Some(&token)).map_err(io::Error::other)
+}
+
+async fn fetch_memory(context: &Context, config: &ClusterConfig, address: &Address) -> io::Result<OriginMemory> {
+    fetch_json(&create_origin_client(context, config)?, &address.format_url(ORIGIN_MEMORY_PATH)).await
+}
+
+async fn fetch_json<T: DeserializeOwned>(client: &reqwest::Client, url: &str) -> io::Result<T> {
+    let request = client.get(url).timeout(TRANSFER_TIMEOUT);
     let response = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await?;
     response
         .and_then(reqwest::Response::error_for_status)

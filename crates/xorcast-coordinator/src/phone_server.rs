@@ -67,6 +67,8 @@ pub async fn serve_phones(
     let mut session: SessionId = 0;
     loop {
         let (stream, _) = accept_client(&listener, AcceptPolicy::PHONES).await;
+        // An origin that returns late can show a loss of writes at any time.
+        context.venue.wait_for_restore_confirmation().await;
         stream.set_user_timeout(USER_TIMEOUT);
         session += 1;
         let (context, acceptor, phone_runtime) = (context.clone(), acceptor.clone(), Handle::current());

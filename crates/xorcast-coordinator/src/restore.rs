@@ -99,8 +99,13 @@ async fn commit_time(
     is_recorded: impl Fn(&VenueState) -> bool,
     create_command: impl Fn(Timestamp) -> Command,
 ) {
+    let mut successors = context.peers.list_others().cycle();
     while !is_recorded(&context.venue.read_state()) {
         let is_clock_wrong = context.clock_state.borrow().is_wrong();
+        // As the leader, it could discard the others' commands as expired, and no replica sends heartbeats yet.
+        if is_clock_wrong && let Some(successor) = successors.next() {
+            context.raft.transfer_leadership(successor).await;
+        }
         if is_clock_wrong || context.proposer.commit_command(&create_command(get_timestamp())).await.is_none() {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

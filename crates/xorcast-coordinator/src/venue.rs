@@ -18,6 +18,8 @@ pub struct SharedVenue {
     legacy_state: Mutex<Option<LegacyState>>,
     /// Follows [`VenueState::get_write_revision`].
     pub write_revision: watch::Sender<u64>,
+    /// The highest write revision whose catalog record an origin has reported to this replica as stored.
+    pub remembered_revision: watch::Sender<u64>,
     /// Follows [`VenueState::get_listing_revision`].
     pub listing_revision: watch::Sender<ListingRevision>,
 }

@@ -350,6 +350,17 @@ fn lower_revision_takes_effect_only_after_a_commit() {
 }
 
 #[test]
+fn phone_follows_allocations_after_the_revision_has_moved_back() {
+    let mut model = Model::new(&[(1, 20)], 1.0);
+    model.revision = 1000;
+    model.complete_fill();
+    model.revision = 1;
+    model.change_allocation(&[(1, 20), (2, 10)]);
+    while model.run_step() {}
+    assert_eq!(model.stored, model.assigned);
+}
+
+#[test]
 fn fill_fraction_selects_a_prefix_of_the_download_order() {
     let mut model = Model::new(&[(1, 20), (2, 60), (3, 20)], 0.5);
     model.complete_fill();

@@ -12,6 +12,7 @@ use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state};
+use super::restoration::wait_for_origin_memory;
 use super::stored_files::require_stored_files;
 use crate::context::Context;
 
@@ -52,8 +53,14 @@ pub async fn update_clips(
     commit_versions(&context, committer, &uri, Command::UpdateClips(updates)).await
 }
 
-pub async fn take_down_clips(committer: Committer, Json(BoundedList(clip_ids)): ClipList<String>) -> JsonResult<()> {
-    committer.commit_command(Command::TakeDown { clip_ids }).await.map(|_| Json(()))
+pub async fn take_down_clips(
+    State(context): ContextState,
+    committer: Committer,
+    Json(BoundedList(clip_ids)): ClipList<String>,
+) -> JsonResult<()> {
+    committer.commit_command(Command::TakeDown { clip_ids }).await?;
+    wait_for_origin_memory(&context, None).await;
+    Ok(Json(()))
 }
 
 pub async fn set_forecast(

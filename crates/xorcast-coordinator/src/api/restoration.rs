@@ -10,10 +10,12 @@ use xorcast_net::{Address, get_timestamp};
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state, wait_for_commit};
 use crate::context::Context;
-use crate::origin_memory::{merge_origin_memories, merge_origin_memory};
+use crate::origin_memory::{merge_origin_memories, merge_origin_memory, wait_for_origin_revocation};
 
 /// For this long after a restore, the origins' health can be that of the backup.
 const HEALTH_DELAY: Duration = Duration::from_secs(2);
+/// Limit on the wait for an origin to learn of a write. It covers five of its polls.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn get_catalog_record(
     State(context): ContextState,
@@ -28,6 +30,12 @@ pub async fn get_catalog_record(
             let result = merge_origin_memory(&context, origin_index, Some(&address)).await;
             result.map_err(HttpError::for_unavailable_service)?;
         }
+    }
+    if !needs_merge() {
+        context
+            .venue
+            .remembered_revision
+            .send_if_modified(|known| (revision > *known).then(|| *known = revision).is_some());
     }
     if revision >= context.venue.read_state().get_write_revision() {
         return Ok(Json(None));
@@ -51,4 +59,23 @@ pub async fn require_origin_memories(context: &Context) -> Result<(), HttpError>
             "origin {origin_index} to send its revocations and its catalog, or to stop"
         )))
     })
+}
+
+/// Delays the response to a takedown or a revocation until a running origin remembers it, so that a restore from an
+/// earlier backup does not revive it unnoticed. The write has been committed, so a timeout is no error.
+pub async fn wait_for_origin_memory(context: &Context, revoked_token_id: Option<u64>) {
+    let (revision, origin_health) = {
+        let state = context.venue.read_state();
+        (state.get_write_revision(), state.get_origin_health().to_vec())
+    };
+    if !origin_health.iter().any(|origin| origin.is_alive) {
+        return;
+    }
+    let wait_until_remembered = async {
+        match revoked_token_id {
+            Some(token_id) => wait_for_origin_revocation(context, token_id).await,
+            None => drop(context.venue.remembered_revision.subscribe().wait_for(|&known| known >= revision).await),
+        }
+    };
+    _ = tokio::time::timeout(MEMORY_TIMEOUT, wait_until_remembered).await;
 }

@@ -18,6 +18,7 @@ use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
+use super::restoration::wait_for_origin_memory;
 use crate::origin_tokens::TOKEN_REMEDY;
 
 #[derive(Deserialize)]
@@ -125,5 +126,6 @@ pub async fn revoke_token(
     committer
         .audit_entry
         .describe_request(format!("revoke token {token_id} and the tokens it issued: {issued_ids:?}{exception}"));
+    wait_for_origin_memory(&context, Some(token_id)).await;
     Ok(Json(revocation))
 }

@@ -28,10 +28,10 @@ impl<A: Application> RaftNode<A> {
 
     /// Makes the pending backup the replica's state, as the last entry of `term`.
     ///
-    /// Its index becomes the Unix time in microseconds, which exceeds every index that an origin can remember.
+    /// Its index becomes the history's Unix time in microseconds, which exceeds every index that an origin can remember.
     pub(super) async fn install_backup(&self, machine: &mut StateMachine<A>, term: u64) -> io::Result<()> {
         let (restored_at, snapshot) = self.pending_backup.read_file()?;
-        let index = snapshot.meta.last_log_id.map_or(0, |log_id| log_id.index + 1).max(get_timestamp().0);
+        let index = snapshot.meta.last_log_id.map_or(0, |log_id| log_id.index + 1).max(term.saturating_mul(1000));
         let log_id = LogId::new(Vote::new(term, self.get_own_index() as u64).leader_id, index);
         tracing::info!(term, index, "no replica has newer state than the restored backup; starting from it");
         self.restore_marker.set_marker(Some(RestoreMarker { restored_at, backup_log_id: None }))?;

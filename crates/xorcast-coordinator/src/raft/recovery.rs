@@ -57,7 +57,7 @@ impl<A: Application> RaftNode<A> {
     pub(super) async fn enter_history(&self, machine: &mut StateMachine<A>) -> io::Result<bool> {
         let Poll { positions, plan } = self.wait_for_plan().await?;
         let own_position = self.get_position();
-        let new_id = select_history_id(&positions, get_timestamp().0 / 1000);
+        let new_id = select_history_id(&positions);
         let history = match &plan {
             None => own_position.lineage.history.clone(),
             Some(RecoveryPlan::Join(history)) => history.clone(),
@@ -117,6 +117,7 @@ impl<A: Application> RaftNode<A> {
             lineage: self.log_store.get_lineage(),
             backup: self.pending_backup.get_summary(),
             marker: self.restore_marker.get_marker(),
+            time: get_timestamp(),
         }
     }
 

@@ -13,6 +13,9 @@ use super::restore_marker::RestoreMarker;
 use super::storage::LogPosition;
 use super::types::LogId;
 
+/// Two histories that begin before the same future term get different IDs within this range after it.
+const FUTURE_ID_RANGE_MS: u64 = 60_000;
+
 /// The response to `GetPosition`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReplicaPosition {
@@ -23,6 +26,8 @@ pub struct ReplicaPosition {
     /// The last entry of a backup that `xorcast restore` has put into the directory, and the time of that command.
     pub backup: Option<(LogId, Timestamp)>,
     pub marker: Option<RestoreMarker>,
+    /// The replica's clock.
+    pub time: Timestamp,
 }
 
 impl ReplicaPosition {
@@ -107,14 +112,25 @@ pub fn find_overridden_restore(positions: &[ReplicaPosition], history: &History)
     restore_times.max().filter(|_| logs.count() <= positions.len() / 2)
 }
 
-/// Returns the ID of a history that begins at `unix_time_ms`. It exceeds every term in `positions`, whatever the clock.
-pub fn select_history_id(positions: &[ReplicaPosition], unix_time_ms: u64) -> u64 {
+/// Returns the median of the replicas' clocks, which a minority of wrong ones cannot move.
+pub fn find_cluster_time(positions: &[ReplicaPosition]) -> Timestamp {
+    let mut times = Vec::from_iter(positions.iter().map(|position| position.time));
+    times.sort_unstable();
+    times[(times.len() - 1) / 2]
+}
+
+/// Returns the ID of a history that begins now. It exceeds every term in `positions`, whatever the clocks.
+pub fn select_history_id(positions: &[ReplicaPosition]) -> u64 {
+    let unix_time_ms = find_cluster_time(positions).0 / 1000;
     let terms = positions.iter().flat_map(|position| {
         let log_ids = [position.log.last_log_id, position.get_backup_log_id()].into_iter().flatten();
         let leader_ids = log_ids.map(|log_id| log_id.leader_id).chain(position.log.vote.map(|vote| vote.leader_id));
         leader_ids.map(|leader_id| leader_id.term).chain([position.lineage.history.id])
     });
-    terms.map(|term| term + 1).fold(unix_time_ms, u64::max)
+    match terms.max() {
+        Some(term) if term >= unix_time_ms => term + 1 + unix_time_ms % FUTURE_ID_RANGE_MS,
+        _ => unix_time_ms,
+    }
 }
 
 /// Returns the highest log ID, and the lowest index of a replica that has it.
@@ -124,4 +140,25 @@ fn find_newest(
 ) -> Option<(LogId, usize)> {
     let candidates = positions.iter().enumerate().filter_map(|(index, position)| Some((get_log_id(position)?, index)));
     candidates.max_by_key(|&(log_id, index)| (log_id, Reverse(index)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_id(times_ms: [u64; 3], previous_id: u64) -> u64 {
+        let lineage = Lineage { history: History::new(previous_id), ..Lineage::default() };
+        select_history_id(&times_ms.map(|time_ms| ReplicaPosition {
+            time: Timestamp(time_ms * 1000),
+            lineage: lineage.clone(),
+            ..ReplicaPosition::default()
+        }))
+    }
+
+    #[test]
+    fn history_id_ignores_one_wrong_clock_and_is_not_repeated_after_a_future_term() {
+        assert_eq!([[9_000_000, 5000, 5000], [5000, 0, 5000]].map(|times| select_id(times, 100)), [5000; 2]);
+        let [first, second] = [5000, 6000].map(|time_ms| select_id([time_ms; 3], 9_000_000));
+        assert!(first > 9_000_000 && second > 9_000_000 && first != second);
+    }
 }

@@ -227,9 +227,12 @@ impl Placement {
     pub fn handle_message(&mut self, now: Timestamp, replica: ReplicaIndex, message: CoordinatorMessage) {
         match message {
             CoordinatorMessage::Assignment(assignment) => self.handle_assignment(now, assignment),
-            CoordinatorMessage::AllocationChanged { revision } if revision > self.revision => {
-                self.exchange.prefer_replica(replica);
-                self.plan.announced_revision = self.plan.announced_revision.max(revision);
+            CoordinatorMessage::AllocationChanged { revision } if revision != self.revision => {
+                // A lower revision is current if the cluster has lost writes. The enrolment finds that out.
+                if revision > self.revision {
+                    self.exchange.prefer_replica(replica);
+                    self.plan.announced_revision = self.plan.announced_revision.max(revision);
+                }
                 if !self.exchange.is_enrolling() && self.next_assignment.is_none() {
                     self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
                 }

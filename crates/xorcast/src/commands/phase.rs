@@ -21,15 +21,17 @@ pub struct Arguments {
 pub fn run(Arguments { phase, api, wait }: Arguments) -> anyhow::Result<()> {
     let mut is_closed = false;
     let result = api.call_api(async |client| {
-        match client.clone().with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
-            Err(ApiError::Waiting { .. }) => {
-                client.set_phase(Phase::Closed).await?;
-                is_closed = true;
-                eprintln!("The phase is closed until the open requests have finished.");
-                wait.configure_client(client).set_phase(phase).await
+        let waiting_client = wait.configure_client(client.clone());
+        // Only the placement waits for the open requests.
+        if phase == Phase::Placement {
+            match client.with_wait_timeout(Duration::ZERO, |_| ()).set_phase(phase).await {
+                Err(ApiError::Waiting { .. }) => waiting_client.set_phase(Phase::Closed).await?,
+                result => return result,
             }
-            result => result,
+            is_closed = true;
+            eprintln!("The phase is closed until the open requests have finished.");
         }
+        waiting_client.set_phase(phase).await
     });
     if let Some(ApiError::Waiting { message }) = result.as_ref().err().and_then(|error| error.downcast_ref())
         && is_closed

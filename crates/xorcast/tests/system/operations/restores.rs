@@ -215,6 +215,7 @@ async fn discarded_attempts_do_not_change_what_a_later_restore_names() {
 async fn later_writes_do_not_hide_a_loss_from_origins_that_return() {
     run_restore_script(
         r#"
+        xorcast token issue phone --phone-id 1 > phone.token
         publish_clip foul; publish_clip lineup; xorcast token issue editor > leaked.token; check_catalogs foul lineup
         kill_replicas 0 1 2
         for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
@@ -231,7 +232,9 @@ async fn later_writes_do_not_hide_a_loss_from_origins_that_return() {
         for index in 0 1; do start_server origin-$index; done
         wait_for_status 'undone the takedowns of "foul"\.'
         wait_for_status 'undone the publications of "goal"\.'
-        confirm_restore live; check_catalogs foul
+        start_phone --config hosts/app/cluster.toml; sleep 2
+        if curl -fsS "$(grep -om1 'http://[^"]*' phone.events)/catalog" | grep foul; then false; fi
+        confirm_restore live; check_catalogs foul; wait_for_listing foul
         expect_error 'has been revoked' xorcast clip list --token-file leaked.token
 
         # A power failure of all replicas loses nothing, and needs no confirmation.
@@ -257,4 +260,65 @@ async fn restore_on_a_host_with_a_fast_clock_can_be_confirmed_and_the_next_one_m
         confirm_restore live; check_catalogs goal
     "#;
     run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
+}
+
+/// The replica with the backup has the longest log, so it usually wins the first election.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_on_a_replica_with_a_fast_clock_forms_a_majority_with_the_right_time() {
+    let script = r#"
+        publish_clip goal; xorcast backup venue.backup
+        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
+        restore_replica 1 venue.backup
+        start_replicas 0 2; run_with_offset replica 7200 start_replicas 1
+        wait_for_replica 0; wait_for_replica 2
+        confirm_restore live
+        call_api ${replica_urls[0]}/v1/placement | grep -Po '"allocation_revision":\K[0-9]+' > revision.txt
+        (( $(cat revision.txt) < $(date +%s) + 3600 ))
+        call_api ${replica_urls[0]}/v1/status | grep -Po '"term":\K[0-9]+' > term.txt
+        (( $(cat term.txt) / 1000 < $(date +%s) + 3600 ))
+    "#;
+    run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
+}
+
+#[tokio::test]
+async fn phones_keep_their_catalog_while_a_rollback_of_all_replicas_is_unconfirmed() {
+    run_restore_script(
+        r#"
+        publish_clip foul; xorcast token issue phone --phone-id 1 > phone.token
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        xorcast clip take-down foul; publish_clip goal; wait_for_record goal
+        start_phone --config hosts/app/cluster.toml; wait_for_listing goal
+        kill_replicas 0 1 2
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        wait_for_status 'undone the takedowns of "foul"'; wait_for_servers
+        sleep 3
+        curl -fsS "$(grep -om1 'http://[^"]*' phone.events)/catalog" > listing.json
+        [[ $(list_field clip_id listing.json) == goal ]]
+        confirm_restore live; wait_for_listing foul
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn origin_remembers_a_takedown_and_a_revocation_when_the_command_returns() {
+    run_restore_script(
+        r#"
+        read_memories() { for url in ${origin_urls[@]}; do call_api $url/v1/memory; echo; done > memories.json; }
+        for index in {1..4}; do publish_clip foul-$index; done
+        wait_for_record foul-4
+        for index in {1..4}; do
+            xorcast clip take-down foul-$index
+            read_memories; grep -v foul-$index memories.json
+            xorcast token issue editor > leaked.token 2> issued.txt
+            xorcast token revoke --file leaked.token
+            read_memories; grep -w $(cut -d ' ' -f 2 issued.txt) memories.json
+        done
+        "#,
+    )
+    .await;
 }
