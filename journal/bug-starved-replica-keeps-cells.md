@@ -14,8 +14,7 @@ An independent model audit suspected it from the journal. It was reproduced on r
 | One | 100 | About 20 s | 24.4% | 34 | 33 s |
 | One, with the fix, two runs | 100 | About 20 s | 44.6, 45.1% | 0 | 17.8 s |
 
-So a steady shortage refuses, and makes nothing late. When all replicas suddenly lose nine tenths of the time that their accepted requests need, orders fall
-by as much, with no takeover. That is the loss of a majority: only admitting what the origin alone can serve would cover it. Every request still ended.
+So a steady shortage refuses, and makes nothing late. A sudden one on all replicas is [another bug](bug-all-replicas-starved.md).
 
 **Cause.** A replica that says that it is overloaded keeps its cells, because takeovers would spread an overload from the venue's own demand. The rule also
 protected one whose machine withheld the CPU, and that one took its cells back from healthy peers after each late heartbeat.

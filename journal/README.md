@@ -1,0 +1,132 @@
+# Journal
+
+Each `bug-*.md` file has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
+since 0.3.0 by its state. An open bug has a test that is expected to fail. [leads.md](leads.md) lists the suspicions that nobody has examined.
+
+## Open
+
+- [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
+- [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
+- [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+
+## Fixed
+
+- [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
+- [A backup could stop every replica, and an interrupted restore left a half-written directory](bug-backup-stops-replicas.md)
+- [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
+- [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
+- [Posters failed while one replica was paused](bug-catalog-read-failover.md)
+- [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
+- [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
+- [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
+- [The console's last event could deny that the phone shared](bug-consent-event-order.md)
+- [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
+- [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
+- [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
+- [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
+- [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
+- [The dashboard stayed on a replica without a majority](bug-dashboard-on-isolated-replica.md)
+- [A phone's default quota ignored later configurations](bug-default-quota-not-followed.md)
+- [An interrupted `config set` overrode the command that undid it](bug-delayed-config-overrides-undo.md)
+- [A delayed enrolment restored an old quota, and the phone evicted pieces](bug-delayed-enrolment.md)
+- [A report that arrived after `phase placement` counted in the next match](bug-delayed-report-in-next-match.md)
+- [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
+- [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
+- [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
+- [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
+- [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
+- [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
+- [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
+- [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
+- [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
+- [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
+- [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
+- [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
+- [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
+- [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
+- [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
+- [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
+- [`clip segment` left low renditions unsegmented](bug-low-rendition-not-segmented.md)
+- [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
+- [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
+- [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
+- [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
+- [Movers of a crowd were late in cells that had not fetched their clip](bug-movers-of-a-crowd.md)
+- [An MP4 file that was cut between fragments replaced a complete one](bug-mp4-cut-between-fragments.md)
+- [Multicast frames left a phone after its opt-out](bug-multicast-after-opt-out.md)
+- [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
+- [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
+- [Moving the only replica started an empty cluster](bug-only-replica-move.md)
+- [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
+- [Origins served earlier editor tokens while a restore was unconfirmed](bug-origin-editor-before-confirmation.md)
+- [An editor's download was outside the cap](bug-origin-editor-download-cap.md)
+- [An origin ran out of file descriptors, and accepted requests were late](bug-origin-file-limit.md)
+- [A healthy origin stood by while requests hung](bug-origin-lease-ignores-phones.md)
+- [A request whose version no origin held never ended](bug-origin-lost-version.md)
+- [With the origin down, fans and operators were told that the cell was overloaded](bug-origin-outage-reported-as-overload.md)
+- [An origin that had repaired its deleted store could not restart](bug-origin-repaired-store.md)
+- [An origin kept sending to a revoked phone](bug-origin-revoked-transfer.md)
+- [Requests for unknown hashes closed open clips](bug-origin-slot-eviction.md)
+- [Origins deleted a published clip against a stale catalog](bug-origin-stale-collection.md)
+- [The origins' token expired unannounced, and accepted requests hung](bug-origin-token-expiry.md)
+- [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
+- [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
+- [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
+- [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
+- [Posters exceeded the quota](bug-posters-exceed-quota.md)
+- [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
+- [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
+- [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
+- [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
+- [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
+- [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
+- [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
+- [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
+- [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
+- [The manual promised a repeated write its first response](bug-repeated-write-response.md)
+- [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
+- [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
+- [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
+- [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
+- [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
+- [A restore revived takedowns unnoticed, and origins then deleted the later clips](bug-restore-drops-later-clips.md)
+- [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
+- [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
+- [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
+- [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
+- [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
+- [A retired key still got acceptances renewed](bug-retired-key-renews.md)
+- [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
+- [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
+- [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
+- [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
+- [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
+- [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
+- [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
+- [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
+- [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
+- [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
+- [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
+- [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
+- [An origin with slow links to the other servers kept the cap lease from a healthy one](bug-slow-origin-keeps-lease.md)
+- [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
+- [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
+- [Requests were late when a small cell lost nearly all of its sharers](bug-small-cell-sharer-loss.md)
+- [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
+- [A restarted phone took its assignment and its catalog from a stale replica](bug-stale-replica-rolls-back-phone.md)
+- [A new planner gave away the capacity of a stalled phone's request](bug-stall-at-takeover.md)
+- [A cache hit was late after a tolerated stall](bug-stalled-cache-hit.md)
+- [A stalled origin disk hung `clip publish`](bug-stalled-origin-disk.md)
+- [A replica with a stalled disk kept its cells and refused their requests](bug-stalled-replica-disk.md)
+- [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
+- [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
+- [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
+- [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
+- [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
+- [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
+- [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
+- [A crash lost the upload count](bug-upload-count-lost.md)
+- [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
+- [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
+- [The response to a publication described a later state](bug-write-response-from-later-state.md)
+- [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
