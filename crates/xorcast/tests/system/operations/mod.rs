@@ -34,7 +34,7 @@ const FUNCTIONS: &str = r#"
         phone_pid=$!
         wait_until "grep -q gateway_url $phone.events"
     }
-    publish_clip() { head -c 20000 /dev/urandom > $1.bin; xorcast clip publish $1.bin; }
+    publish_clip() { head -c 20000 /dev/urandom > $1.bin; xorcast clip publish $1.bin "${@:2}"; }
     watch_clip() { curl -fsS "${@:2}" "$(grep -om1 'http://[^"]*' $phone.events)/clips/$1" | cmp - $1.bin; }
     start_cluster() {
         for index in 0 1 2; do start_replica $index; done
@@ -227,7 +227,7 @@ async fn keys_rotate_without_a_refusal_or_a_second_download() {
         stop_process $phone_pid
         start_phone --config first/cluster.toml --no-radio
         watch_clip goal --retry 20
-        publish_clip save
+        publish_clip save --allow-single-copy
         watch_clip save --retry 20
         "#,
     )
@@ -317,7 +317,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
 
         # The phone is in 1970, and in a cell of replica 0.
         wait_for_status 'Origins: +1 of 2'
-        publish_clip goal
+        publish_clip goal --allow-single-copy
         xorcast token issue phone --phone-id 1 > phone.token
         xorcast phase live
         run_with_offset phone $((100 - $(date +%s))) start_phone --no-radio --quota-bytes 0
@@ -327,7 +327,7 @@ async fn wrong_clocks_are_named_and_corrected_ones_recover() {
         wait_for_replica 0
         wait_until '! xorcast status | grep "Problem: The clock"'
         wait_for_status '^0 +1 +1 '
-        publish_clip save
+        publish_clip save --allow-single-copy
         watch_clip save --retry 20
 
         # A replica ignores a step of its system clock that the others do not share.

@@ -98,7 +98,7 @@ async fn origin_gets_no_request_that_would_outlast_its_token() {
         set_token --lifetime 1d; start_origin 0
         wait_for_status 'Problem: The token of origin 0 expires in 24.0 hours'
         watch_clip goal --retry 20
-        publish_clip save
+        publish_clip save --allow-single-copy
 
         stop_process ${origin_pids[0]}; set_token --lifetime 50s; start_origin 0
         wait_for_status 'Problem: The token of origin 0 expires in .* s, so it gets no new requests'
