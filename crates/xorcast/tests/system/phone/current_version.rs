@@ -131,7 +131,8 @@ async fn pin_outlasts_a_replacement_but_no_takedown_that_a_publication_follows()
     is_link_up.send_replace(false);
     wait_until("the disconnection", TIMEOUT, async || Ok(phone.get_status().connected_replica_count == 0)).await?;
     cluster.operator.api.take_down_clips(&["0".to_owned()]).await?;
-    cluster.operator.publish_clips([generate_clip("0", 7), generate_clip("1", 8)]).await?;
+    let uploads = [generate_clip("0", 7), generate_clip("1", 8)].map(|clip| cluster.operator.upload_clip(clip));
+    cluster.operator.api.publish_clips(&try_join_all(uploads).await?).await?;
     is_link_up.send_replace(true);
     phone.update_credentials(options.cluster, options.token)?;
     let is_updated = async || Ok(phone.get_catalog().list_clips().iter().all(|clip| clip.version == 2));
