@@ -20,4 +20,4 @@ One enrolment per repair.
 ## Test
 
 `phone::storage_recovery::running_phone_downloads_damaged_pieces_again_outside_a_match`, with damage before and during a match. Two tests that wait for a
-retraction now forbid the fill, because the repair would end that state. The exception for a version that awaits its eviction has no test.
+retraction now forbid the fill, because the repair would end that state. `damage_in_a_version_that_awaits_its_eviction_is_ignored` is in `xorcast-phone-core`.

@@ -458,3 +458,13 @@ fn filled_phone_follows_a_live_match_with_short_assignments_unless_it_lacks_olde
         assert_eq!((&kinds[..], &model.stored), (expected_kinds, &build_lengths(assigned)));
     }
 }
+
+#[test]
+fn damage_in_a_version_that_awaits_its_eviction_is_ignored() {
+    let mut model = Model::new(&[(0, 10), (1, 10)], 1.0);
+    model.complete_fill();
+    model.placement.discard_contents(&[ContentId(0)]);
+    let stored_bytes = model.placement.get_progress().stored_bytes;
+    model.damage_piece(ContentId(0), 3);
+    assert_eq!(model.placement.get_progress().stored_bytes, stored_bytes);
+}
