@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -246,13 +247,22 @@ async fn replica_that_cannot_connect_to_the_leader_alone_still_commits() -> Resu
 async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Result<()> {
     let mut cluster = start_cluster(3).await?;
     kill_replicas(&mut cluster, 0..3).await;
-    let mut exits = JoinSet::new();
+    let (mut exits, kill_signal) = (JoinSet::new(), tokio::sync::watch::Sender::new(()));
     for replica in 0..3 {
         let mut command = Command::new("sh");
         command.args(["-c", "trap '' XFSZ; ulimit -f 16384; exec \"$@\"", "sh", EXECUTABLE, "coordinator"]);
         command.arg("--config").arg(cluster.get_config_path()).args(["--index", &replica.to_string()]);
         command.arg("--data-directory").arg(cluster.get_data_directory(NodeId::Coordinator(replica)));
-        exits.spawn(command.kill_on_drop(true).output());
+        let mut child = command.kill_on_drop(true).stderr(std::process::Stdio::piped()).spawn()?;
+        let (mut stderr, mut kill_signal) = (child.stderr.take().unwrap(), kill_signal.subscribe());
+        exits.spawn(async move {
+            let mut log = String::new();
+            tokio::select! {
+                _ = stderr.read_to_string(&mut log) => {}
+                _ = kill_signal.changed() => child.start_kill()?,
+            }
+            anyhow::Ok((child.wait().await?, log))
+        });
     }
     cluster.wait_for_replicas().await?;
     // Each replica has a phone, so the writes continue whichever replica stops first.
@@ -263,21 +273,20 @@ async fn full_disks_stop_the_replicas_with_the_cause_and_lose_nothing() -> Resul
     let send_all = |(phone, connection)| async move { (phone, send_reports(connection, 1000, 55_000).await) };
     let reporters = JoinSet::from_iter(reporters.into_iter().map(send_all));
     for _ in 0..2 {
-        let output = timeout(TIMEOUT, exits.join_next()).await?.unwrap()??;
-        let last_line = str::from_utf8(&output.stderr)?.lines().last().unwrap();
-        assert_eq!(output.status.code(), Some(1));
+        let (status, log) = timeout(TIMEOUT, exits.join_next()).await?.unwrap()??;
+        let last_line = log.lines().last().unwrap();
+        assert_eq!(status.code(), Some(1));
         assert!(
             ["cannot write", "log.redb", "File too large"].iter().all(|text| last_line.contains(text)),
             "{last_line}"
         );
     }
-    exits.shutdown().await;
+    // A killed process can close its sockets before it unlocks its database.
+    drop(kill_signal);
+    timeout(TIMEOUT, exits.join_next()).await?.unwrap()??;
     let acknowledged_counts = reporters.join_all().await;
     assert!(acknowledged_counts.iter().all(|(_, count)| (1..1000).contains(count)), "{acknowledged_counts:?}");
 
-    for coordinator in &cluster.setup.config.coordinators {
-        wait_until("the exit", TIMEOUT, || async { Ok(coordinator.api_address.connect().await.is_err()) }).await?;
-    }
     recover_cluster(&mut cluster, false).await?;
     for (phone, acknowledged_count) in acknowledged_counts {
         assert!(count_recorded_reports(&cluster.operator.api, phone).await? >= acknowledged_count);
