@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
@@ -28,6 +28,8 @@ const FILE_LIMIT_PER_CLIP: u64 = 10;
 const MAX_SHORT_PASS_BYTES: u64 = 12 << 20;
 const MAX_SHORT_PASSES: usize = 8;
 const MAX_LONG_PASSES: usize = 4;
+/// At the file limit, an open is repeated at this interval until a transfer or a connection has ended.
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Library {
     pub store: Store,
@@ -232,9 +234,8 @@ impl Library {
         encoding_hash: Hash,
         verifies_pieces: bool,
     ) -> Result<Arc<StoredClip>, StoreError> {
-        let library = self.clone();
         let open = async {
-            let file = run_blocking(move || library.store.open_clip(&encoding_hash)).await?;
+            let file = self.open_within_file_limit(encoding_hash).await?;
             let (size_bytes, clip) = (file.manifest.size_bytes, self.create_clip(file));
             if !verifies_pieces {
                 return Ok(clip);
@@ -248,6 +249,39 @@ impl Library {
                 self.inventory.record_damage(encoding_hash, error);
             }
         })
+    }
+
+    /// Waits for a free file descriptor. Transfers keep evicted clips open, so `max_open_clips` does not ensure one.
+    async fn open_within_file_limit(self: &Arc<Self>, encoding_hash: Hash) -> Result<ClipFile, StoreError> {
+        let mut has_warned = false;
+        loop {
+            let library = self.clone();
+            match run_blocking(move || library.store.open_clip(&encoding_hash)).await {
+                Err(error) if error.is_file_limit() => {
+                    if !self.close_idle_clip() {
+                        if !std::mem::replace(&mut has_warned, true) {
+                            tracing::warn!(%error, "waiting for a free file descriptor; raise the file limit");
+                        }
+                        tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+                    }
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Closes the least recently used clip that no transfer or load holds, and returns whether there was one.
+    fn close_idle_clip(&self) -> bool {
+        let mut slots = lock_mutex(&self.slots);
+        let is_idle = |slot: &Arc<Slot>| {
+            Arc::strong_count(slot) == 1
+                && lock_mutex(&slot.clip).as_ref().is_some_and(|clip| Arc::strong_count(clip) == 1)
+        };
+        let idle_slots = slots.iter().filter(|(_, (_, slot))| is_idle(slot));
+        let oldest_use = idle_slots.map(|(&hash, &(used_at, _))| (used_at, hash)).min();
+        let closed_slot = oldest_use.and_then(|(_, hash)| slots.remove(&hash));
+        drop(slots);
+        closed_slot.is_some()
     }
 
     fn create_clip(&self, file: ClipFile) -> Arc<StoredClip> {
@@ -305,5 +339,38 @@ impl Library {
             ClipFile::write(draft, &content, &output).map_err(StoreError::Scratch)
         };
         Ok(self.run_pass(size_bytes, write_scratch).await?)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use xorcast_net::{ClusterSetup, ServerRole, Topology, build_https_client};
+    use xorcast_proto::VenueParameters;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known bug: queued transfers keep the files of evicted clips open")]
+    async fn open_files_do_not_grow_with_the_clips_of_queued_transfers() {
+        let (directory, geometry) = (tempfile::tempdir().unwrap(), Geometry { symbol_bytes: 1024, stripe_count: 1 });
+        let store = Store::open(directory.path(), geometry).unwrap();
+        let topology = Topology::allocate_loopback(1, 1, 1).unwrap();
+        let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
+        let config = ClusterSetup::generate(venue, topology).unwrap().config;
+        let http_client = build_https_client(&config, ServerRole::Origin, None).unwrap();
+        let library = Library::new(store, geometry, http_client, Vec::new());
+        let (library, mut queued_clips) = (Arc::new(Library { max_open_clips: 2, ..library }), Vec::new());
+        for size_bytes in 1000..1020 {
+            let content = library.allocate_content(size_bytes).await.unwrap();
+            let (bytes, mut draft) =
+                (vec![1; size_bytes as usize], draft_manifest(geometry, size_bytes, None).unwrap());
+            draft.clip_hash = xorcast_coding::hash_bytes(&bytes);
+            content.write_bytes(0, &bytes).unwrap();
+            let file = library.store_clip(draft, content).await.unwrap();
+            queued_clips.push(library.load_pieces(hash_encoding(&file.manifest), &[0], Purpose::Fetch).await.unwrap());
+        }
+        let targets = std::fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|entry| entry.path().read_link());
+        let file_count = targets.filter(|path| path.starts_with(directory.path())).count();
+        assert!(file_count < queued_clips.len(), "known bug: queued transfers keep the files of evicted clips open");
     }
 }

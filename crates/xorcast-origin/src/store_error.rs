@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use xorcast_coding::format_hash;
 use xorcast_proto::{Hash, StripeIndex};
 
@@ -41,5 +42,10 @@ pub enum Damage {
 impl StoreError {
     pub(crate) fn from_io(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    /// Returns whether the process or the system has no free file descriptor, which says nothing about the file.
+    pub(crate) fn is_file_limit(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE)))
     }
 }

@@ -23,7 +23,7 @@ const TIMEOUT: Duration = Duration::from_secs(25);
 
 async fn start_limited_cluster() -> Result<(LocalCluster, TempDir)> {
     let directory = tempfile::tempdir()?;
-    let wrapper = format!("#!/bin/sh\nulimit -n {FILE_LIMIT}\nexec {XORCAST} \"$@\"");
+    let wrapper = format!("#!/bin/sh\necho $$ > $0-$1.pid\nulimit -n {FILE_LIMIT}\nexec {XORCAST} \"$@\"");
     run_script(directory.path(), &format!("echo '{wrapper}' > xorcast; chmod +x xorcast"));
     let venue = VenueParameters { cell_count: 1, tolerated_cell_outages: 0, ..VenueParameters::reference(50) };
     let options = ClusterOptions::new(directory.path().join("xorcast"), venue);
@@ -88,4 +88,30 @@ async fn idle_fetch_connections_yield_to_an_accepted_request() -> Result<()> {
     let connections = stream::iter(0..CONNECTIONS_PER_PORT).map(connect_phone).buffer_unordered(FILE_LIMIT / 4);
     let _connections: Vec<_> = connections.try_collect().await?;
     timeout(TIMEOUT, check_service(&cluster)).await?
+}
+
+/// A new modification time makes the origin open the file again, while its limit allows no new descriptor.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn origin_without_a_free_descriptor_records_no_damage() -> Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let _permit = acquire_cluster_permit().await;
+    let (cluster, directory) = start_limited_cluster().await?;
+    let clip = ClipContent { clip_id: "lineup".to_owned(), content: vec![3; 200_000].into(), forecast_weight: 1.0 };
+    cluster.operator.publish_clips([clip]).await?;
+    cluster.operator.wait_for_allocation().await?;
+    let pid = Pid::from_raw(std::fs::read_to_string(directory.path().join("xorcast-origin.pid"))?.trim().parse()?);
+    let limit = prlimit(pid, Resource::Nofile, Rlimit { current: Some(0), maximum: Some(FILE_LIMIT as u64) })?;
+
+    let data_directory = cluster.get_data_directory(xorcast_harness::NodeId::Origin(0));
+    run_script(&data_directory, "touch clips/*");
+    let read_log = || std::fs::read_to_string(data_directory.with_extension("log"));
+    let has_failed_open =
+        || async { Ok(read_log()?.lines().any(|line| line.contains("/clips/") && line.contains("os error 24"))) };
+    xorcast_harness::wait_until("an open at the file limit", TIMEOUT, has_failed_open).await?;
+    prlimit(pid, Resource::Nofile, limit)?;
+    timeout(TIMEOUT, check_service(&cluster)).await??;
+    assert!(!read_log()?.contains("cannot read a clip"), "{}", read_log()?);
+    Ok(())
 }
