@@ -118,6 +118,9 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
             Some(Dependency::Start(other) | Dependency::Readiness(other)) => {
                 Some(format!("Repair {other}, or close the match with `xorcast phase closed`"))
             }
+            Some(Dependency::Answer(other)) => Some(format!(
+                "Check the network between {other} and the other servers, or close the match with `xorcast phase closed`"
+            )),
             Some(Dependency::Link(first, second)) => {
                 Some(format!("Connect {first} and {second}, or close the match with `xorcast phase closed`"))
             }

@@ -39,7 +39,7 @@ impl ClusterSurvey {
                 Some(Dependency::NoOpenRequest) => {
                     unsafe_changes.push(format!("move {server}, which no other replaces,"))
                 }
-                Some(Dependency::Start(missing)) if self.is_running(missing) => {
+                Some(Dependency::Answer(missing)) => {
                     return ChangeCondition::Unreachable(missing);
                 }
                 Some(Dependency::Start(missing)) => {
@@ -53,7 +53,7 @@ impl ClusterSurvey {
         } else if is_live && current.describe_differences(next, "").is_some() {
             for server in running_servers {
                 match self.find_missing_replacement(server) {
-                    Some(Dependency::Start(missing)) if self.is_running(missing) => {
+                    Some(Dependency::Answer(missing)) => {
                         return ChangeCondition::Unreachable(missing);
                     }
                     Some(Dependency::Start(missing)) => {

@@ -23,6 +23,9 @@ pub enum Dependency {
     Restart(ServerId),
     #[error("{0}, which is down")]
     Start(ServerId),
+    /// The server is in contact with a replica, but does not answer the observer.
+    #[error("{0}, which is running, but cannot be reached from every server")]
+    Answer(ServerId),
     #[error("{0} to become ready")]
     Readiness(ServerId),
     #[error("a connection between {0} and {1}")]
@@ -81,6 +84,7 @@ impl ClusterSurvey {
     pub(crate) fn find_missing_replacement(&self, server: ServerId) -> Option<Dependency> {
         let others = self.list_servers().filter(|&(other, _)| other.role == server.role && other != server);
         let find_dependency = |(other, report): (ServerId, Option<&NodeReport>)| match report {
+            None if self.is_running(other) => Some(Dependency::Answer(other)),
             None => Some(Dependency::Start(other)),
             Some(report) if !report.is_ready || self.is_silent_origin(other) => Some(Dependency::Readiness(other)),
             Some(report) if is_reconnecting(report) => Some(Dependency::Reconnection(other)),
@@ -89,7 +93,7 @@ impl ClusterSurvey {
         };
         let rank_dependency = |dependency: &Option<Dependency>| {
             dependency.map(|dependency| match dependency {
-                Dependency::Start(_) => 3,
+                Dependency::Start(_) | Dependency::Answer(_) => 3,
                 Dependency::Readiness(_) => 2,
                 // A replica that has just restarted can still lack its links.
                 Dependency::Reconnection(_) => 1,
@@ -259,6 +263,16 @@ pub(crate) mod tests {
             };
             let servers = survey.list_running_servers().filter(can_restart).map(|(server, _)| server.to_string());
             assert_eq!(Vec::from_iter(servers).join(", "), expected, "{states}");
+        }
+    }
+
+    #[test]
+    fn replica_that_only_the_observer_cannot_reach_is_not_called_down() {
+        for (states, expected) in [("NN OOO", "replica 2, which is running"), ("NN OO-", "replica 2, which is down")] {
+            let (config, mut survey) = create_survey(states);
+            survey.replicas.0[2] = Err(SampleError::Unreachable);
+            let dependency = survey.find_restart_dependency(REPLICAS[0], &config).unwrap().to_string();
+            assert!(dependency.starts_with(expected), "{dependency}");
         }
     }
 
