@@ -163,7 +163,7 @@ END
         wait_until "call_api ${origin_urls[0]}/readyz"; wait_for_servers
         xorcast phase closed
         xorcast config set origin_mbit_s=1000000 --timeout 60s
-        grep 'waiting for origin 1, which is down' origin-0.log
+        grep 'waiting for origin 1, which is running' origin-0.log
         "#,
     )
     .await;
