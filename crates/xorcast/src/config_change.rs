@@ -7,7 +7,7 @@ use anyhow::Context;
 use xorcast_api::ApiClient;
 use xorcast_net::{
     CA_FILE, ClusterConfig, ClusterSampler, ClusterSurvey, Dependency, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL,
-    ServerId, ServerRole, replace_file,
+    ServerId, ServerRole, Token, replace_file,
 };
 
 use crate::api_command::ApiArguments;
@@ -24,8 +24,13 @@ pub struct ConfigChange<'a> {
 
 impl<'a> ConfigChange<'a> {
     pub async fn load_committed(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow::Result<Self> {
-        let (local, token) = api.load_credentials()?;
-        let client = wait.configure_client(ApiClient::for_cluster(&local, &token)?);
+        Self::load_with_token(api, wait, &api.load_credentials()?.1).await
+    }
+
+    /// Like [`Self::load_committed`], with `token` instead of the one that `api` names.
+    pub async fn load_with_token(api: &'a ApiArguments, wait: &WaitArguments, token: &Token) -> anyhow::Result<Self> {
+        let local = ClusterConfig::load(&api.config)?;
+        let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
         let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
         Ok(Self { api, timeout: wait.get_timeout(), client, local, committed })
     }

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use xorcast_net::{CONFIG_FILE, ClusterConfig, ClusterSetup, SecretFile, TrustAnchors, replace_file};
+use xorcast_net::{CONFIG_FILE, ClusterConfig, ClusterSetup, SecretFile, Token, TrustAnchors, replace_file};
 
 pub struct PendingKeys<'a> {
     config_path: &'a Path,
@@ -26,6 +26,10 @@ impl<'a> PendingKeys<'a> {
     pub fn load_setup(&self) -> anyhow::Result<Option<ClusterSetup>> {
         let setup = self.directory.try_exists()?.then(|| ClusterSetup::load(&self.get_config_path())).transpose();
         setup.with_context(|| format!("repair {}, or move it away to give up its keys", self.directory.display()))
+    }
+
+    pub fn load_operator_token(&self) -> Option<Token> {
+        Token::load(&SecretFile::OperatorToken.get_path(&self.get_config_path())).ok()
     }
 
     /// Replaces any earlier keys, and returns once the new ones would survive a power loss.

@@ -4,6 +4,7 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use xorcast_api::ApiError;
 use xorcast_net::{ClusterConfig, ClusterSetup, CoordinatorSecrets, SecretFile, find_untrusted_server};
 use xorcast_proto::ContentId;
 
@@ -42,7 +43,7 @@ enum Action {
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     let _lock = lock_directory(&api.config)?;
     block_on(async {
-        let change = ConfigChange::load_committed(&api, &wait).await?;
+        let change = load_change(&api, &wait).await?;
         change.check_unedited()?;
         if !matches!(action, Action::Rotate { .. }) {
             PendingKeys::new(&api.config).install_if_trusted(&change.committed.trust)?;
@@ -54,6 +55,17 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         };
         change.print_result(&config, text)
     })?
+}
+
+/// An interrupted rotation can have discarded the key of the operator's token, whose successor is still pending.
+async fn load_change<'a>(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow::Result<ConfigChange<'a>> {
+    match ConfigChange::load_committed(api, wait).await {
+        Err(error) if matches!(error.downcast_ref(), Some(ApiError::Rejected { status: 401, .. })) => {
+            let Some(token) = PendingKeys::new(&api.config).load_operator_token() else { return Err(error) };
+            ConfigChange::load_with_token(api, wait, &token).await.or(Err(error))
+        }
+        result => result,
+    }
 }
 
 /// Two commands in one directory would replace each other's secret files. The lock ends with the returned file.
