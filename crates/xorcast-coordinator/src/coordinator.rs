@@ -132,7 +132,7 @@ impl Coordinator {
                 report_key: secrets.get_report_key().clone(),
             }),
             venue: Arc::default(),
-            raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone())?,
+            raft: RaftNode::open(&data_directory, ClusterIdentity::new(&config), peers.clone(), file_config.revision)?,
             proposer,
             phones: Default::default(),
             verified_tokens: Default::default(),

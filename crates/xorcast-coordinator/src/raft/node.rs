@@ -52,10 +52,12 @@ pub struct RaftNode<A: Application> {
     /// The history of the data directory at the start.
     initial_history_id: u64,
     pub restore_marker: RestoreMarkerFile,
+    /// The revision of the configuration with which the replica started.
+    pub(super) config_revision: u64,
 }
 
 impl<A: Application> RaftNode<A> {
-    pub fn open(directory: &Path, identity: ClusterIdentity, peers: Peers) -> io::Result<Self> {
+    pub fn open(directory: &Path, identity: ClusterIdentity, peers: Peers, config_revision: u64) -> io::Result<Self> {
         let pending_backup = PendingBackup::open(directory)?;
         let log_store = LogStore::open(directory, identity)?;
         Ok(Self {
@@ -72,6 +74,7 @@ impl<A: Application> RaftNode<A> {
             restart_signal: Notify::new(),
             abandoned_paths: list_abandoned_states(directory),
             restore_marker: RestoreMarkerFile::open(directory)?,
+            config_revision,
         })
     }
 

@@ -52,10 +52,23 @@ struct Poll {
     plan: Option<RecoveryPlan>,
 }
 
+/// An empty cluster would displace the real directories, for example those of volumes that are not mounted yet.
+fn check_first_start(positions: &[ReplicaPosition]) -> io::Result<()> {
+    let Some(index) = positions.iter().position(|position| position.config_revision > 0) else { return Ok(()) };
+    Err(io::Error::other(format!(
+        "no replica has state, but the configuration of replica {index} is at revision {}. Restart the replicas on \
+         their data directories, or run `xorcast restore`. To begin an empty cluster, set `revision = 0` for every replica",
+        positions[index].config_revision
+    )))
+}
+
 impl<A: Application> RaftNode<A> {
     /// Enters the cluster's history, and adopts the floors. Returns `false` if the replica must restart first.
     pub(super) async fn enter_history(&self, machine: &mut StateMachine<A>) -> io::Result<bool> {
         let Poll { positions, plan } = self.wait_for_plan().await?;
+        if let Some(RecoveryPlan::Create { source: HistorySource::Empty, .. }) = plan {
+            check_first_start(&positions)?;
+        }
         let own_position = self.get_position();
         let new_id = select_history_id(&positions);
         let history = match &plan {
@@ -117,6 +130,7 @@ impl<A: Application> RaftNode<A> {
             lineage: self.log_store.get_lineage(),
             backup: self.pending_backup.get_summary(),
             marker: self.restore_marker.get_marker(),
+            config_revision: self.config_revision,
             time: get_timestamp(),
         }
     }

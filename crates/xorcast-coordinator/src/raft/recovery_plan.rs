@@ -26,6 +26,8 @@ pub struct ReplicaPosition {
     /// The last entry of a backup that `xorcast restore` has put into the directory, and the time of that command.
     pub backup: Option<(LogId, Timestamp)>,
     pub marker: Option<RestoreMarker>,
+    /// The revision of the replica's configuration. Above 0, it shows that the cluster has had state.
+    pub config_revision: u64,
     /// The replica's clock.
     pub time: Timestamp,
 }

@@ -105,3 +105,43 @@ async fn running_phone_follows_each_change_of_replicas_per_phone() {
     )
     .await;
 }
+
+/// The second rotation discards the key of the operator's token, and ends before it installs the next token.
+#[tokio::test]
+async fn rotation_that_discards_the_operators_key_can_be_repeated() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast keys rotate
+        expect_error 'revision 2 is committed' xorcast keys rotate --discard-new-keys --timeout 0s
+        cp -r pending-keys first-attempt
+        xorcast keys rotate --discard-new-keys | grep -x 'The configuration is at revision 2.'
+        diff -r secrets first-attempt/secrets
+        xorcast clip list
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn replicas_whose_directories_are_all_absent_begin_no_empty_cluster() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        xorcast config add-cell
+        for index in 0 1 2; do stop_process ${replica_pids[index]}; done
+        for index in 1 2; do start_replica $index --data-directory empty-$index; done
+        expect_error 'no replica has state' timeout 30 xorcast coordinator --index 0 --data-directory empty-0
+        for index in 1 2; do stop_process ${replica_pids[index]}; done
+        for index in 0 1 2; do start_replica $index; done
+        xorcast clip list | grep goal
+
+        for index in 0 1 2; do stop_process ${replica_pids[index]}; done
+        for index in 0 1; do stop_process ${origin_pids[index]}; done
+        sed -i 's/^revision = .*/revision = 0/' cluster.toml
+        for index in 0 1 2; do start_replica $index --data-directory empty-$index; done
+        wait_for_status '^Clips: +0$'
+        "#,
+    )
+    .await;
+}
