@@ -72,6 +72,8 @@ const FUNCTIONS: &str = r#"
 async fn run_cluster_script(script: &str) -> String {
     let (_permit, directory) = (crate::acquire_cluster_permit().await, tempfile::tempdir().unwrap());
     run_script(directory.path(), "xorcast init --cells 3 --phones-per-cell 2 --typical-clip-bytes 20000");
+    // The outage reserve would let the origin finish requests that a command has made late on the radio.
+    run_script(directory.path(), "sed -i 's/^tolerated_cell_outages = .*/tolerated_cell_outages = 0/' cluster.toml");
     let config = assign_free_ports(directory.path());
     let format_urls = |role| {
         config.list_http_addresses(role).iter().map(|address| address.format_url("")).collect::<Vec<_>>().join(" ")
