@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let venue = VenueParameters {
         cell_count: arguments.cells,
         phones_per_cell: arguments.phones_per_cell,
-        tolerated_cell_outages: arguments.cells / 20,
+        tolerated_cell_outages: (arguments.cells / 20).max(1),
         geometry: Geometry::for_clip_size(arguments.typical_clip_bytes),
         ..VenueParameters::reference(1)
     };

@@ -10,6 +10,16 @@ fn run_line(directory: &Path, line: &str) -> Output {
 }
 
 #[test]
+fn new_venue_of_any_size_tolerates_the_outage_of_a_cell() {
+    for (cell_count, expected_count) in [(1, 1), (19, 1), (40, 2)] {
+        let directory = tempfile::tempdir().unwrap();
+        assert!(run_line(directory.path(), &format!("init --cells {cell_count}")).status.success());
+        let config = std::fs::read_to_string(directory.path().join("cluster.toml")).unwrap();
+        assert!(config.contains(&format!("tolerated_cell_outages = {expected_count}\n")), "{config}");
+    }
+}
+
+#[test]
 fn invalid_options_are_named_before_any_work() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
