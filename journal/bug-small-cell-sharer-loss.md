@@ -18,8 +18,8 @@ a cell of 100 sharers with a small origin accepted 2 clips instead of more than 
 **Cost.** Small cells with a small origin refuse more: 300115, whose origin needs 40 s for a clip, serves little more than cache hits.
 The reference venue's served share did not change even with three deviations.
 
-**Limit.** The margin is statistical. A cell that loses still more needs `tolerated_cell_outages`, and `workload stress` still reports it as `OUTSIDE`,
-with a failing exit status.
+**Limit.** The margin is statistical. A cell that loses still more needs `tolerated_cell_outages`. `workload stress` now reports any late request of an
+unchanged preset as `FAILED` again; `OUTSIDE` remains for faults that the command line has added.
 
 **Tests.** `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` and `departure_of_the_last_relay_makes_no_request_late`
 (xorcast-sim), with `tolerated_cell_outages = 0`. All five workloads were late without the fix.

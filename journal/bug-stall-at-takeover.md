@@ -2,7 +2,8 @@
 
 State: fixed
 
-The stress sweep of 0.3.0 found it (`random-mixed` 2002614): one request was late by 0.02 s.
+The stress sweep of 0.3.0 found it (`random-mixed` 2002614): one request was late by 0.02 s. An independent model tester (core) later
+showed it on real processes, with 51 of 89 requests late. That script passes with the fix, also with peering off.
 
 **Cause.** A phone was in a tolerated stall during a takeover, and resumed its request 0.7 s after it. The new planner had admitted another
 request into that airtime meanwhile, and had replaced the cell's booking with its own, smaller load.

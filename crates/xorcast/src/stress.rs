@@ -13,7 +13,7 @@ enum Outcome {
     Passed,
     /// The only violations are those that `random-excessive` provokes.
     Expected,
-    /// Every late request met a fault beyond the envelope, although the preset does not aim at that.
+    /// Every late request met a fault beyond the envelope, and the options can have asked for it.
     Outside,
     Failed,
 }
@@ -37,14 +37,15 @@ impl StressError {
     }
 }
 
-fn classify_report(report: &Report, preset: Preset) -> Outcome {
+/// `is_overridden` tells whether the command line has changed more of the preset than its seed.
+fn classify_report(report: &Report, preset: Preset, is_overridden: bool) -> Outcome {
     if !has_schedule_failed(report, true) {
         Outcome::Passed
     } else if has_schedule_failed(report, false) {
         Outcome::Failed
     } else if preset == Preset::RandomExcessive {
         Outcome::Expected
-    } else if report.get_envelope_excess().is_some() {
+    } else if is_overridden && report.get_envelope_excess().is_some() {
         Outcome::Outside
     } else {
         Outcome::Failed
@@ -56,10 +57,13 @@ pub fn run_schedules(count: u32, preset: Preset, is_brief: bool, overrides: &Arg
     let progress = indicatif::ProgressBar::new(count.into());
     let run_schedule = |seed| {
         let arguments = format!("--preset {} --seed {seed}", preset_value.get_name());
-        let mut options = GeneratorOptions::from_seeded_preset(preset, seed);
+        let preset_options = GeneratorOptions { seed, ..GeneratorOptions::from_seeded_preset(preset, seed) };
+        let mut options = preset_options.clone();
         options.update_from_arg_matches(overrides)?;
-        let report = simulate_schedule(&GeneratorOptions { seed, ..options }).with_context(|| arguments.clone())?;
-        let (outcome, summary) = (classify_report(&report, preset), report.summarize_violations());
+        options.seed = seed;
+        let report = simulate_schedule(&options).with_context(|| arguments.clone())?;
+        let (outcome, summary) =
+            (classify_report(&report, preset, options != preset_options), report.summarize_violations());
         match outcome {
             Outcome::Passed | Outcome::Expected => {}
             Outcome::Outside => progress.suspend(|| println!("OUTSIDE: {arguments}: {summary}")),
@@ -106,6 +110,14 @@ fn print_summary(count: u32, results: &[(Outcome, Figures)]) -> Result<(), Stres
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_request_of_an_unchanged_preset_fails_whatever_its_faults_are() {
+        let (faults, demo) = (vec!["total-outage@10+40".parse().unwrap()], GeneratorOptions::from_preset(Preset::Demo));
+        let report = simulate_schedule(&GeneratorOptions { cell_size: 60, burst_s: 20.0, faults, ..demo }).unwrap();
+        assert!(classify_report(&report, Preset::RandomCrowds, false) == Outcome::Failed);
+        assert!(classify_report(&report, Preset::RandomCrowds, true) == Outcome::Outside);
+    }
 
     #[test]
     fn one_failed_schedule_gives_status_1_whatever_the_others_are() {

@@ -27,8 +27,8 @@ enum Command {
     },
     /// Simulate seeded random fault schedules in a small venue, and list the ones that break a promise.
     ///
-    /// The exit status is 1 if a schedule is FAILED. It is 3 if none is, but one is OUTSIDE: each of its late requests
-    /// met a fault beyond the envelope.
+    /// The exit status is 1 if a schedule is FAILED. It is 3 if none is, but one is OUTSIDE: options have changed the
+    /// preset, and each late request met a fault beyond the envelope.
     Stress {
         /// The number of schedules. Their seeds are consecutive, from --seed or 1.
         #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
