@@ -13,7 +13,7 @@ infeasible, and new requests cannot take that capacity. On its return the planne
 suspension less `tolerated_stall_s`. The phone subtracts each postponement from the stalls that it reports, so the bound also holds over
 several suspensions and planners. `check` now excuses only the duration of the pauses.
 
-The planner forgets a silent request after 6 s, as before. Up to 30 s it still gets the bound, from the reserves for faults. After a longer
+A silent request leaves the schedule after 6 s. Up to 30 s it still gets the bound (bug-silent-requests-lose-capacity.md). After a longer
 suspension it does only if the cell needs no more than the origin's cap without further faults. Otherwise it is postponed as before:
 such requests can accumulate without limit, and would make those of running phones late.
 

@@ -27,6 +27,7 @@ mod request;
 mod round;
 mod schedule;
 mod segments;
+mod silent_requests;
 mod streaming;
 mod tuning;
 mod weights;

@@ -64,3 +64,20 @@ fn report_that_crosses_a_postponement_does_not_lengthen_the_next_one() {
     let second_deadline = cell.planner.resume_request(now, &cell.placement, spec.clone(), &second, true);
     assert_eq!(second_deadline - spec.deadline, Duration::from_secs(3));
 }
+
+#[test]
+fn silent_requests_keep_their_capacity_for_a_brief_suspension() {
+    let mut cell = start_requests(0);
+    cell.planner.set_peering(false);
+    let count_accepted = |cell: &mut MockCell, phones: std::ops::Range<u64>| {
+        phones.filter(|&phone| cell.request_clip(PhoneId(phone), ContentId(19))).count()
+    };
+    let capacity = count_accepted(&mut cell, 0..20);
+    assert!((2..20).contains(&capacity), "{capacity}");
+    // The phones send no reports, and the origin's reserve has room for a quarter of their work.
+    cell.open.clear();
+    cell.run_for(10.0, 0.0);
+    assert!(count_accepted(&mut cell, 20..40) <= capacity / 2);
+    cell.run_for(21.0, 0.0);
+    assert!(count_accepted(&mut cell, 40..60) > capacity / 2);
+}

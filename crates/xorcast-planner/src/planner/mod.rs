@@ -22,6 +22,7 @@ use crate::matcher::Matcher;
 use crate::prober::Prober;
 use crate::request::{Allowances, Request, RequestSlot, Stage};
 use crate::schedule::OriginLoad;
+use crate::silent_requests::MAX_BRIEF_SUSPENSION;
 use crate::weights::PACING_BACKLOG_SHARE;
 use crate::{Activation, PlacementView, PlannerOutput, PlannerStatistics, Refusal, RequestSpec, Tuning};
 
@@ -31,8 +32,6 @@ pub const MAX_OPEN_REQUESTS: usize = 2048;
 const POSTPONEMENTS: [f64; 7] = [0.125, 0.25, 0.5, 1.0, 2.0, 3.0, 4.0];
 /// The postponements for a suspension, as shares of its part beyond the stall reserve.
 const SUSPENSION_SHARES: [f64; 4] = [0.25, 0.5, 0.75, 1.0];
-/// Longer suspensions can accumulate more work than a cell's reserves, so their requests resume only if they fit.
-const MAX_BRIEF_SUSPENSION: Duration = Duration::from_secs(30);
 /// A phone reports its pieces at least this often, so that a lost piece can join an XOR again.
 const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -251,6 +250,7 @@ impl Planner {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
+        self.admission.silent_requests.remove_request(spec.id);
         for departed in self.departed_requests.extract_if(.., |departed| departed.id == spec.id) {
             self.cell.requests[slot].allowances = departed.allowances;
         }
@@ -276,8 +276,8 @@ impl Planner {
     }
 
     /// Postpones the request by at most the part of its suspension beyond the stall reserve, and returns whether it
-    /// fits. While the planner has the request, [`Cell::update_estimates`] reserves its capacity at that time. A
-    /// forgotten one takes the reserves for faults, like one that has moved into the cell.
+    /// fits. While the planner has the request, [`Cell::update_estimates`] reserves its capacity at that time. For a
+    /// removed one, admission leaves what it needs without faults, so it takes the reserves for those.
     fn absorb_suspension(&mut self, now: Timestamp, view: &dyn PlacementView, slot: RequestSlot) -> bool {
         let Request { deadline, stalled_ms, .. } = self.cell.requests[slot];
         let (stalled_time, parameters) = (Duration::from_millis(stalled_ms.into()), &self.cell.parameters);
