@@ -93,7 +93,7 @@ pub enum CellInput {
         response: Box<Response>,
     },
     Ownership(OwnershipView),
-    /// Another replica is a new process. If its machine lost power, phones still hold connections to the old one.
+    /// Another replica is a new process, or has returned from a partition. Phones can hold connections that it has lost.
     PeerRestarted(ReplicaIndex),
 }
 

@@ -6,6 +6,7 @@ mod assignments;
 mod detector;
 mod leader;
 mod origin_monitor;
+mod peer_returns;
 mod proposals;
 mod reports;
 
@@ -15,15 +16,17 @@ use assignments::{AssignmentService, Enrolment, answer_enrolment};
 use detector::FailureDetector;
 use leader::LeaderDuties;
 use origin_monitor::OriginMonitor;
+use peer_returns::PeerReturns;
 use proposals::ProposalQueue;
 use reports::ReportBatcher;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, ReplicaIndex, Timestamp};
 
-use crate::{Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
+use crate::{CellInput, Command, ControlConfig, Heartbeat, Output, PlannerSummary, ReplicaInput, Response, VenueState};
 
 pub struct Replica {
     config: Arc<ControlConfig>,
     detector: FailureDetector,
+    peer_returns: PeerReturns,
     proposals: ProposalQueue,
     assignments: AssignmentService,
     leader_duties: LeaderDuties,
@@ -37,6 +40,7 @@ impl Replica {
         Self {
             detector: FailureDetector::new(config.clone(), now),
             config,
+            peer_returns: PeerReturns::default(),
             proposals: ProposalQueue::new(now),
             assignments: AssignmentService::default(),
             leader_duties: LeaderDuties::default(),
@@ -100,6 +104,12 @@ impl Replica {
         }
         self.detector.reporting_origins = self.origin_monitor.handle_tick(now, self.detector.has_majority(now));
         self.detector.send_heartbeats(now, outputs);
+        for peer in (0..self.config.replica_count).map(ReplicaIndex).filter(|&peer| peer != self.config.replica) {
+            if self.detector.is_reachable(now, peer) && self.peer_returns.record_contact(now, peer) {
+                let cells = self.detector.planners.keys();
+                outputs.extend(cells.map(|&cell| Output::Cell { cell, input: CellInput::PeerRestarted(peer) }));
+            }
+        }
         self.proposals.repeat_proposals(now, outputs);
         self.assignments.handle_tick(now, &self.config, state, outputs);
         self.assignments.notify_phones(state, self.is_overloaded(now), outputs);

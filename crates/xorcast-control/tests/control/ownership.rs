@@ -382,3 +382,16 @@ fn starved_replica_keeps_its_cells_while_another_is_overloaded() {
     starve_planner(&mut cluster);
     assert_eq!((cluster.list_planners(0), cluster.count_takeovers(0)), (vec![0], 1));
 }
+
+#[test]
+fn phones_check_their_connections_twice_after_a_partition_that_can_have_closed_them() {
+    let mut cluster = Cluster::start();
+    cluster.cut_links.extend([(0, 1), (1, 0), (2, 1), (1, 2)]);
+    cluster.advance_ms(7000);
+    cluster.cut_links.clear();
+    let notice = CoordinatorMessage::CheckConnection { replica: ReplicaIndex(1) };
+    for (duration_ms, expected_count) in [(1500, 1), (20_000, 2)] {
+        cluster.advance_ms(duration_ms);
+        assert_eq!(cluster.phones[0].inbox.iter().filter(|&message| *message == notice).count(), expected_count);
+    }
+}
