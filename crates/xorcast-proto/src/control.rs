@@ -59,7 +59,8 @@ pub enum PhoneMessage {
         intact_pieces: Option<Box<IntactPieces>>,
     },
     /// To a new planner, after `Status`, for each accepted request. Also to the planner after a suspension of the phone.
-    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress, was_suspended: bool },
+    /// `time_left` is the time until the deadline on the phone's clock.
+    Resume { acceptance: Box<Signed<Acceptance>>, progress: Progress, was_suspended: bool, time_left: Duration },
     /// To the planner, periodically for each accepted request until `Close`.
     Progress(Progress),
     /// To the planner: the request is complete, cancelled, or unknown to the phone.
@@ -164,7 +165,7 @@ pub enum CoordinatorMessage {
     DatagramKey(DatagramKey),
     /// Answers `Prefetch` for each rendition, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
     Prefetch(Box<crate::PrefetchGrant>),
-    /// `replica` has restarted. The phone sends it `Status`, which ends a connection to its previous process.
+    /// `replica` has restarted, or returned from a partition. The phone sends it `Status`, which ends a lost connection.
     CheckConnection {
         replica: crate::ReplicaIndex,
     },

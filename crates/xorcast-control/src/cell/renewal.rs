@@ -1,12 +1,40 @@
-//! Replaces an acceptance that has expired, or whose key has been retired, while its phone was suspended or offline.
+//! Replaces an acceptance that has expired, or whose key has been retired, while its phone was suspended or offline,
+//! or whose deadline a correction of the servers' clocks has left in the future.
 //!
 //! A retired key can have leaked, so its signature counts only for a request that the replicated state has admitted and
 //! that its phone has not closed. The planner postpones the request if it would delay others.
 
-use xorcast_proto::{Acceptance, CoordinatorMessage, Signed};
+use std::time::Duration;
+
+use xorcast_proto::{Acceptance, CoordinatorMessage, PhoneId, Signed};
 
 use super::context::Context;
 use super::requests::ACCEPTANCE_GRACE_PERIOD;
+
+/// A deadline can exceed the phone's by the offset between two replicas' clocks, and by the jitter of the network.
+const MAX_DEADLINE_ERROR: Duration = Duration::from_millis(500);
+
+/// Returns `acceptance`, or a new one that it also sends to `phone`, if the deadline is later than the phone's
+/// `time_left`. The servers' clocks have then been set back, and the planner and the origins would serve it last.
+///
+/// A false `time_left` moves the request's allowances ahead of other requests, as a false deficit near the deadline does.
+pub(super) fn correct_deadline(
+    context: &mut Context,
+    phone: PhoneId,
+    acceptance: Signed<Acceptance>,
+    time_left: Duration,
+) -> Signed<Acceptance> {
+    let config = &context.shared.config;
+    if (acceptance.payload.deadline - context.now).saturating_sub(time_left) <= MAX_DEADLINE_ERROR
+        || acceptance.payload.request.phone != phone
+        || config.verifying_key.verify(&acceptance).is_err()
+    {
+        return acceptance;
+    }
+    let corrected = config.signing_key.sign(Acceptance { deadline: context.now + time_left, ..acceptance.payload });
+    context.send_message(phone, CoordinatorMessage::Rescheduled(Box::new(corrected.clone())));
+    corrected
+}
 
 /// Sends the phone a current acceptance for the request and version of an outdated `acceptance`, and returns it.
 /// Returns `None` if `acceptance` is still valid, or if the cluster has not issued it.

@@ -6,7 +6,7 @@ use xorcast_admission::{Booking, CellLoad, ScenarioLoad};
 use xorcast_control::{Command, Response};
 use xorcast_proto::*;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, create_progress};
 
 const STEP: Duration = Duration::from_secs(300);
 
@@ -61,4 +61,34 @@ fn abandoned_request_and_its_booking_expire_in_their_usual_time() {
     cluster.advance_ms(41_000);
     assert_eq!(cluster.state.count_requests_due_by(Timestamp(u64::MAX)), 0);
     assert_eq!(book_origin(&mut cluster, 8), Response::Admitted);
+}
+
+#[test]
+fn resumed_request_keeps_the_time_that_its_phone_has_left() {
+    const TIME_LEFT: Duration = Duration::from_secs(15);
+    for is_stepped in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.send_request(0, 1, "clip-0");
+        cluster.advance_ms(5000);
+        let acceptance = cluster.list_decisions(0).remove(0).unwrap();
+        if is_stepped {
+            step_clocks_back(&mut cluster);
+            (0..3).for_each(|replica| cluster.connect_all_phones(replica));
+            cluster.advance_ms(3000);
+        }
+        let (progress, expected) = (create_progress(&acceptance), cluster.now + TIME_LEFT);
+        let acceptance = Box::new(acceptance);
+        cluster.send_to_planner(
+            0,
+            PhoneMessage::Resume { acceptance, progress, was_suspended: false, time_left: TIME_LEFT },
+        );
+        cluster.advance_ms(50);
+        let deadlines = cluster.phones[0].inbox.iter().filter_map(|message| match message {
+            CoordinatorMessage::Rescheduled(acceptance) => Some(acceptance.payload.deadline),
+            _ => None,
+        });
+        let errors: Vec<_> = deadlines.map(|deadline| deadline.seconds_since(expected).abs()).collect();
+        assert!(errors.len() == usize::from(is_stepped) && errors.iter().all(|&error_s| error_s <= 0.05), "{errors:?}");
+        assert_eq!(cluster.count_planned_requests(0, 0), 1);
+    }
 }

@@ -296,5 +296,6 @@ pub fn create_resume(acceptance: Signed<Acceptance>) -> PhoneMessage {
         progress: create_progress(&acceptance),
         acceptance: Box::new(acceptance),
         was_suspended: false,
+        time_left: Duration::MAX,
     }
 }

@@ -35,7 +35,10 @@ fn request_that_resumes_after_a_long_suspension_is_open_until_it_closes() {
     cluster.advance_ms(45_000);
     assert_eq!(cluster.state.count_open_requests(), 0);
     let (serial, progress) = (acceptance.payload.request.serial, create_progress(&acceptance));
-    cluster.send_to_planner(0, PhoneMessage::Resume { acceptance: acceptance.into(), progress, was_suspended: true });
+    cluster.send_to_planner(
+        0,
+        PhoneMessage::Resume { acceptance: acceptance.into(), progress, was_suspended: true, time_left: Duration::MAX },
+    );
     cluster.advance_ms(200);
     assert_eq!(end_match(&mut cluster), Response::Rejected(CommandError::OpenRequests(1)));
     cluster.send_to_planner(0, PhoneMessage::Close { serial });

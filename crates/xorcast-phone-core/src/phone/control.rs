@@ -153,7 +153,7 @@ impl Phone {
                 }
             }
             CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),
-            CoordinatorMessage::Rescheduled(acceptance) => self.handle_rescheduled(now, acceptance, outputs),
+            CoordinatorMessage::Rescheduled(acceptance) => self.handle_rescheduled(now, replica, acceptance, outputs),
             CoordinatorMessage::Refused { serial, reason, retry_after } => {
                 self.handle_refused(now, replica, serial, reason, retry_after, outputs);
             }

@@ -158,8 +158,8 @@ impl Phone {
         request.progress.is_piece_set_requested = true;
         let (acceptance, was_suspended) =
             (request.acceptance.clone(), now < request.progress.suspension_reported_until);
-        let progress = self.build_progress(now, index);
-        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended }, outputs);
+        let (time_left, progress) = (request.deadline - now, self.build_progress(now, index));
+        self.link.send_to_planner(PhoneMessage::Resume { acceptance, progress, was_suspended, time_left }, outputs);
         // The download ignores these senders, and a new planner has not heard the earlier reports.
         let AcceptedRequest { serial, content, .. } = self.accepted_requests[index];
         let senders = self.get_download(content).auditor.list_excluded_senders();

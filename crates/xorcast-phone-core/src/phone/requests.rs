@@ -341,6 +341,7 @@ impl Phone {
     pub(super) fn handle_rescheduled(
         &mut self,
         now: Timestamp,
+        replica: ReplicaIndex,
         acceptance: Box<Signed<Acceptance>>,
         outputs: &mut Vec<Output>,
     ) {
@@ -356,6 +357,13 @@ impl Phone {
         } else if acceptance.payload == request.acceptance.payload {
             // The planner has signed it with a new key.
             request.acceptance = acceptance;
+        } else if self.link.get_planner() == Some(replica)
+            && request.acceptance.payload.deadline > acceptance.payload.deadline
+            && acceptance.payload.content == content
+        {
+            // The servers' clocks have been set back. The origins order open fetches by the previous deadline.
+            request.acceptance = acceptance;
+            self.cancel_fetches(now, |fetch| fetch.content == content && fetch.get_grant().is_none(), outputs);
         }
     }
 

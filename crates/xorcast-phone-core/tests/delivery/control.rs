@@ -51,6 +51,7 @@ fn takeover_sends_status_then_resume_then_request() {
             acceptance: Box::new(clip.build_accepted(1).acceptance),
             progress,
             was_suspended: false,
+            time_left: DEADLINE - Duration::from_millis(100),
         },
         PhoneMessage::Request {
             allows_low_rendition: false,
@@ -172,4 +173,21 @@ fn epoch_of_a_clock_that_was_far_ahead_yields_to_the_corrected_one() {
     assert_eq!(fixture.phone.get_epoch(), Some(NEXT_EPOCH));
     fixture.announce_epoch(CELL, EPOCH);
     assert_eq!(fixture.phone.get_epoch(), Some(NEXT_EPOCH));
+}
+
+#[test]
+fn planner_corrects_the_deadline_of_an_acceptance_but_not_that_of_the_phone() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.start_download(1, &clip);
+    let mut acceptance = Box::new(clip.build_accepted(1).acceptance);
+    acceptance.payload.deadline += DEADLINE;
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(acceptance.clone()));
+    let mut expected = acceptance.clone();
+    expected.payload.deadline = acceptance.payload.deadline - DEADLINE / 2;
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(expected.clone()));
+    // Replica 1 is not the planner.
+    fixture.send_message(1, CoordinatorMessage::Rescheduled(Box::new(clip.build_accepted(1).acceptance)));
+    fixture.apply_input(|phone, now, outputs| phone.handle_replica_connected(now, ReplicaIndex(0), outputs));
+    let is_expected = |message: &_| matches!(message, PhoneMessage::Resume { acceptance, time_left, .. } if *acceptance == expected && *time_left == 2 * DEADLINE);
+    assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
 }
