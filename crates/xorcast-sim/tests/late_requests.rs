@@ -1,5 +1,5 @@
-//! Workloads in which admission accepted more than a tolerated fault left capacity for. None reserves for a cell outage,
-//! which would hide that. Each floor only rules out keeping the promises by refusing.
+//! Workloads that have had late requests within the envelope. None reserves for a cell outage,
+//! which would hide them. Each floor only rules out keeping the promises by refusing.
 
 mod support;
 
@@ -42,4 +42,9 @@ fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_lat
     [("small-cell-60120", 0.2), ("small-cell-409087", 0.4), ("small-cell-409162", 0.35), ("small-cell-300115", 0.01)]
         .into_par_iter()
         .for_each(|(name, min_served_share)| assert_workload(name, min_served_share));
+}
+
+#[test]
+fn resume_that_a_partition_has_delayed_postpones_no_request() {
+    assert_workload("stale-resume-3000246", 0.6);
 }

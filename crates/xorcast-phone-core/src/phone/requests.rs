@@ -338,6 +338,7 @@ impl Phone {
         events.into_iter().for_each(|(serial, event)| self.emit_event(now, serial, event, outputs));
     }
 
+    /// A former planner's deadline is ignored. It answers a `Resume` that a partition has delayed, and so made overdue.
     pub(super) fn handle_rescheduled(
         &mut self,
         now: Timestamp,
@@ -345,7 +346,8 @@ impl Phone {
         acceptance: Box<Signed<Acceptance>>,
         outputs: &mut Vec<Output>,
     ) {
-        let Some(index) = self.find_accepted_request(acceptance.payload.request.serial) else { return };
+        let index = self.find_accepted_request(acceptance.payload.request.serial);
+        let Some(index) = index.filter(|_| self.link.get_planner() == Some(replica)) else { return };
         let request = &mut self.accepted_requests[index];
         let (content, delay) = (request.content, acceptance.payload.deadline - request.acceptance.payload.deadline);
         if !delay.is_zero() {
@@ -357,8 +359,7 @@ impl Phone {
         } else if acceptance.payload == request.acceptance.payload {
             // The planner has signed it with a new key.
             request.acceptance = acceptance;
-        } else if self.link.get_planner() == Some(replica)
-            && request.acceptance.payload.deadline > acceptance.payload.deadline
+        } else if request.acceptance.payload.deadline > acceptance.payload.deadline
             && acceptance.payload.content == content
         {
             // The servers' clocks have been set back. The origins order open fetches by the previous deadline.

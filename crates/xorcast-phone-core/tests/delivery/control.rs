@@ -191,3 +191,17 @@ fn planner_corrects_the_deadline_of_an_acceptance_but_not_that_of_the_phone() {
     let is_expected = |message: &_| matches!(message, PhoneMessage::Resume { acceptance, time_left, .. } if *acceptance == expected && *time_left == 2 * DEADLINE);
     assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
 }
+
+#[test]
+fn former_planner_postpones_no_request() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.start_download(1, &clip);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    let mut postponed = Box::new(clip.build_accepted(1).acceptance);
+    postponed.payload.deadline += DEADLINE;
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(postponed));
+    fixture.log.messages.clear();
+    fixture.apply_input(|phone, now, outputs| phone.handle_replica_connected(now, NEXT_EPOCH.replica, outputs));
+    let is_expected = |message: &_| matches!(message, PhoneMessage::Resume { time_left, .. } if *time_left == DEADLINE);
+    assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
+}
