@@ -2,6 +2,7 @@
 //!
 //! The venue's rate continues its recent trend until the burst ends. Only that end comes from the configuration:
 //! `forecast_burst_s` after the measured start. A burst that outlasts it is expected to last as much longer again.
+//! It also ends when the cell has no phone left that could make a request.
 
 use std::time::Duration;
 
@@ -62,6 +63,13 @@ impl ArrivalForecast {
             slope: share * slope.min(0.0),
             duration_s: (parameters.forecast_burst_s - elapsed_s).abs().min(decline_s),
         }
+    }
+
+    /// Ends the burst once every one of the cell's phones has an open request, or as many as the venue forecasts for it.
+    pub fn limit_to_idle_phones(self, parameters: &VenueParameters, phone_count: usize, open_count: usize) -> Self {
+        let max_open_count = phone_count as f64 * parameters.forecast_request_share.max(1.0);
+        let remaining_s = (max_open_count - open_count as f64).max(0.0) / self.rate.max(f64::MIN_POSITIVE);
+        Self { duration_s: self.duration_s.min(remaining_s), ..self }
     }
 
     /// Returns the expected requests within `horizon_s`.

@@ -28,6 +28,18 @@ fn burst_beyond_the_configured_end_lasts_as_much_longer_again() {
 }
 
 #[test]
+fn burst_ends_when_no_phone_is_idle() {
+    let count_requests = |forecast_request_share, phone_count, open_count| {
+        let parameters = VenueParameters { forecast_request_share, ..build_parameters() };
+        build_forecast(&[5; 30]).limit_to_idle_phones(&parameters, phone_count, open_count).count_requests(1000.0)
+    };
+    assert_within(count_requests(0.375, 1000, 100), 300.0, 1e-6);
+    assert_within(count_requests(0.375, 30, 20), 10.0, 1e-6);
+    assert_within(count_requests(2.0, 30, 20), 40.0, 1e-6);
+    assert_eq!(count_requests(1.0, 30, 31), 0.0);
+}
+
+#[test]
 fn background_requests_do_not_start_the_burst() {
     let forecast = build_forecast(&[[1; 60].as_slice(), &[50; 10]].concat());
     assert_within(forecast.rate, 50.0, 1e-9);
