@@ -6,7 +6,9 @@
 use xorcast_proto::{Scheme, SubsetFamily, VenueParameters};
 
 use crate::model::{CellLoad, CellModel, ClipDemand};
-use crate::storage::{ClipStorage, count_quota_pieces, count_spread_copies, select_coded_family};
+use crate::storage::{
+    ClipStorage, MIN_CODED_COPY_FACTOR, count_quota_pieces, count_spread_copies, select_coded_family,
+};
 use crate::{Allocation, ClipForecast};
 
 /// The allocation expects this multiple of the forecast requests, because real bursts have a peak.
@@ -19,6 +21,8 @@ const CODING_MARGIN: f64 = 0.015;
 /// If whole clips make this share of the requests cache hits, the margin applies to all misses instead of the refusals.
 /// A hit also survives a crowd that fills the bus.
 const SUFFICIENT_HIT_SHARE: f64 = 0.75;
+/// A venue is lightly loaded if the model refuses less than this share, which is the noise of a simulated share.
+const NEGLIGIBLE_REFUSED_SHARE: f64 = 0.003;
 /// The forecast sharers of a cell hold this many times `k` pieces of every clip, so that a quiet cell needs no origin.
 /// That may cost `MAX_COVERAGE_COST` of the served share, times the accepted share of the requests that it would help.
 const COVERAGE_FACTOR: f64 = 1.2;
@@ -35,6 +39,12 @@ struct Solution {
     storage: Vec<ClipStorage>,
     load: CellLoad,
     served_share: f64,
+}
+
+impl Solution {
+    fn is_serving_all(&self) -> bool {
+        self.served_share > 1.0 - NEGLIGIBLE_REFUSED_SHARE
+    }
 }
 
 /// An increase of one clip's fraction.
@@ -74,22 +84,49 @@ impl<'a> Optimizer<'a> {
 
     /// Returns the allocation that serves the most requests in the model. Without coded clips, it is that of `multicast`.
     pub(crate) fn find_best_allocation(&self) -> Allocation {
-        let uncoded = self.find_covering_solution(None);
-        let hit_share = self.estimate_hit_share(&uncoded);
-        let certain_share = if hit_share < SUFFICIENT_HIT_SHARE { uncoded.served_share } else { hit_share };
-        let min_coded_share = uncoded.served_share + CODING_MARGIN * (1.0 - certain_share);
-        let coded = self.coded_family.map(|family| self.find_covering_solution(Some(family)));
-        self.build_allocation(coded.filter(|coded| coded.served_share > min_coded_share).unwrap_or(uncoded))
+        self.build_allocation(self.find_best_solution())
     }
 
     /// Like [`Self::find_best_allocation`], but the result has coded clips if and only if `previous` has.
     pub(crate) fn find_similar_allocation(&self, previous: &Allocation) -> Allocation {
-        self.build_allocation(self.find_covering_solution(self.coded_family.filter(|_| !previous.prefers_whole_clips)))
+        let coded_family = self.coded_family.filter(|_| !previous.prefers_whole_clips);
+        let best = coded_family.map(|_| self.find_best_solution()).filter(|best| best.coded_family.is_some());
+        self.build_allocation(best.unwrap_or_else(|| self.find_covering_solution(coded_family)))
     }
 
     /// Returns the best allocation in which every clip has at least `min_copy_count` copies, as far as they fit.
     pub(crate) fn find_allocation_above(&self, min_copy_count: f64) -> Allocation {
         self.build_allocation(self.find_solution(self.coded_family, min_copy_count))
+    }
+
+    fn find_best_solution(&self) -> Solution {
+        let uncoded = self.find_covering_solution(None);
+        let Some(family) = self.coded_family else { return uncoded };
+        let hit_share = self.estimate_hit_share(&uncoded);
+        let certain_share = if hit_share < SUFFICIENT_HIT_SHARE { uncoded.served_share } else { hit_share };
+        let min_coded_share = uncoded.served_share + CODING_MARGIN * (1.0 - certain_share);
+        let coded = self.find_covering_solution(Some(family));
+        let best = if coded.served_share > min_coded_share { coded } else { uncoded };
+        if best.is_serving_all() && hit_share < SUFFICIENT_HIT_SHARE {
+            return self.find_redundant_solution(family, &best).unwrap_or(best);
+        }
+        best
+    }
+
+    /// Returns a solution without spread clips, if one fits and is about as good as `best`, which serves every request.
+    /// A piece of a spread clip has one holder, so the origin sends every such piece that an unfinished cache lacks.
+    fn find_redundant_solution(&self, family: SubsetFamily, best: &Solution) -> Option<Solution> {
+        // One level above the threshold, so that rounding leaves no clip spread.
+        let copy_count = LEVEL_RATIO * MIN_CODED_COPY_FACTOR * count_spread_copies(self.parameters);
+        let redundant = self.has_storage_for(copy_count).then(|| self.find_solution(Some(family), copy_count))?;
+        // Only a cache hit needs no capacity in a crowd or after the loss of the radio, which the model leaves out.
+        let lost_hit_share = self.estimate_hit_share(best) - self.estimate_hit_share(&redundant);
+        (redundant.is_serving_all() && lost_hit_share < MAX_COVERAGE_COST).then_some(redundant)
+    }
+
+    /// Returns whether a cell can store `copy_count` copies of every clip.
+    fn has_storage_for(&self, copy_count: f64) -> bool {
+        copy_count * self.catalog_piece_count <= self.quota_piece_count * f64::from(self.parameters.phones_per_cell)
     }
 
     fn estimate_hit_share(&self, solution: &Solution) -> f64 {
@@ -101,8 +138,7 @@ impl<'a> Optimizer<'a> {
     fn find_covering_solution(&self, coded_family: Option<SubsetFamily>) -> Solution {
         let best = self.find_solution(coded_family, 0.0);
         let copy_count = COVERAGE_FACTOR / (1.0 - self.parameters.forecast_refusal_share).max(0.1);
-        let cell_piece_count = self.quota_piece_count * f64::from(self.parameters.phones_per_cell);
-        if self.parameters.scheme == Scheme::Origin || copy_count * self.catalog_piece_count > cell_piece_count {
+        if self.parameters.scheme == Scheme::Origin || !self.has_storage_for(copy_count) {
             return best;
         }
         let covering = self.find_solution(coded_family, copy_count);
