@@ -57,7 +57,8 @@ fn playback_starts_within_two_seconds_during_a_cell_outage() {
     ["cell-outage@2", "cell-outage@12", "cell-outage@22"].into_par_iter().for_each(|fault| {
         let reports = assert_promises(generate_workload(&build_options(&[fault])).unwrap(), 0.8, fault);
         let startup_p99_s = compute_mean(&reports, |report| report.figures.startup_p99_s);
-        assert!(startup_p99_s < 2.0, "{fault}: {startup_p99_s} s");
+        let first_p99_s = reports[0].figures.startup_p99_s;
+        assert!(first_p99_s < 2.0 && startup_p99_s < 2.0, "{fault}: first {first_p99_s} s, mean {startup_p99_s} s");
     });
 }
 

@@ -17,6 +17,7 @@ const FIRST_NEW_CLIP: usize = 30;
 const CLIP_MBIT_S: f64 = CLIP_MB * 8.0 / 20.0;
 
 /// Every phone shares. Phone `index` is in cell `index / CELL_SIZE`.
+#[derive(Clone)]
 struct Venue(Workload);
 
 impl Venue {
@@ -41,8 +42,6 @@ impl Venue {
         workload.clips.extend((0..40).map(|index| Clip { id: format!("new-{index}"), ..template.clone() }));
         workload.phones.sort_by_key(|phone| phone.ticket_cell);
         workload.events.clear();
-        // The counts are those of a whole deadline.
-        workload.scenario.tolerated_stall_s = 0.0;
         Self(workload)
     }
 
@@ -74,11 +73,19 @@ impl Venue {
     }
 
     /// Asserts every promise, and that the count of accepted requests at each time is in its range.
+    /// That holds with the default stall reserve, and without one, which would hide a delay.
     #[track_caller]
     fn assert_accepted_counts<const N: usize>(self, expected: [(f64, Range<usize>); N]) {
-        let (report, counts) = self.simulate(expected.clone().map(|(time_s, _)| time_s));
-        let is_expected = counts.iter().zip(&expected).all(|(count, (_, range))| range.contains(count));
-        assert!(report.has_passed() && is_expected, "accepted {counts:?}; expected {expected:?}\n{report}");
+        for tolerated_stall_s in [self.0.scenario.tolerated_stall_s, 0.0] {
+            let mut venue = self.clone();
+            venue.0.scenario.tolerated_stall_s = tolerated_stall_s;
+            let (report, counts) = venue.simulate(expected.clone().map(|(time_s, _)| time_s));
+            let is_expected = counts.iter().zip(&expected).all(|(count, (_, range))| range.contains(count));
+            assert!(
+                report.has_passed() && is_expected,
+                "tolerated_stall_s {tolerated_stall_s}: accepted {counts:?}; expected {expected:?}\n{report}"
+            );
+        }
     }
 }
 

@@ -9,6 +9,16 @@ use xorcast_workload::*;
 
 use self::support::{SEED_COUNT, assert_promises_and_share, compute_mean};
 
+/// The stored stress workloads that serve less than 40%, because their demand is far beyond their venue's capacity.
+const OVERLOADED_STRESS_NAMES: [&str; 6] = [
+    "mover-between-ledgers",
+    "radio-stall-3",
+    "result-after-partition-702414",
+    "stuck-preemptible-grant",
+    "two-stalls-801223",
+    "two-stalls-801496",
+];
+
 /// Three cells of 150 phones, one for each replica, with more demand than the bus can carry.
 fn reduce_preset(preset: Preset) -> GeneratorOptions {
     let options = GeneratorOptions::from_preset(preset);
@@ -91,6 +101,7 @@ fn every_traffic_mix_keeps_the_promises() {
 fn faults_inside_the_envelope_make_no_request_late() {
     let mut cases: Vec<_> = FaultKind::SERVER_FAULTS.iter().map(|&kind| vec![kind]).collect();
     cases.extend(FaultKind::PEER_FAULTS.iter().map(|&kind| vec![kind, FaultKind::LeaderCrash]));
+    cases.push(vec![FaultKind::BusiestCellOutage, FaultKind::LeaderCrash]);
     cases.push(vec![FaultKind::RollingRestart]);
     cases.par_iter().for_each(|kinds| drop(assert_promises(&build_faulty_workload(kinds), Scheme::Coded, kinds)));
 }
@@ -144,7 +155,8 @@ fn demo_preset_is_mostly_served_by_xor() {
     let workload = build_workload(&GeneratorOptions::from_preset(Preset::Demo));
     let reports = assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, 0.4, Preset::Demo);
     let coded_share = compute_mean(&reports, |report| report.figures.coded_share);
-    assert!(coded_share > 0.5, "{coded_share}");
+    let first_share = reports[0].figures.coded_share;
+    assert!(first_share > 0.5 && coded_share > 0.5, "first {first_share}, mean {coded_share}");
 }
 
 #[test]
@@ -208,10 +220,16 @@ fn stored_stress_failures_pass() {
     let directories: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     assert!(!directories.is_empty());
     directories.par_iter().for_each(|directory| {
-        // They are far beyond their venue's capacity. The floor only rules out keeping the promises by refusing.
         let workload = Workload::load(directory, &[], DEFAULT_SCALE).unwrap();
-        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.25, directory);
+        let is_overloaded = OVERLOADED_STRESS_NAMES.iter().any(|name| directory.ends_with(name));
+        assert_promises_and_share(&workload, Scheme::Coded, 1, if is_overloaded { 0.25 } else { 0.4 }, directory);
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
+fn overloaded_stress_workloads_serve_two_fifths() {
+    assert_target_share(OVERLOADED_STRESS_NAMES.map(|name| load_workload(&format!("stress/{name}"))), 0.4);
 }
 
 /// Radios with a long turnaround stall in turn, and then one fails. The origin has a sixth of the buses' rate, so the
@@ -223,6 +241,26 @@ fn slow_or_stalled_radio_does_not_release_the_outage_reserve() {
     assert_promises_and_share(&workload, Scheme::Coded, 1, 0.2, directory);
 }
 
+#[test]
+#[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
+fn venue_with_a_small_outage_reserve_serves_a_quarter() {
+    assert_target_share([load_workload("false-outage-801213")], 0.25);
+}
+
+fn load_workload(name: &str) -> Workload {
+    let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
+    Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap()
+}
+
+fn assert_target_share<const N: usize>(workloads: [Workload; N], target_share: f64) {
+    let measure_share = |workload| simulate_without_files(workload, &Default::default()).unwrap().figures.served_share;
+    let shares: Vec<_> = workloads.par_iter().map(measure_share).collect();
+    assert!(
+        shares.iter().all(|&share| share > target_share),
+        "known bug: overloaded workloads miss their target shares: {shares:?}; expected more than {target_share}"
+    );
+}
+
 /// The reserve would hide a delay that has made a request of `workload` late before.
 fn remove_stall_reserve(mut workload: Workload) -> Workload {
     workload.scenario.tolerated_stall_s = 0.0;
@@ -231,34 +269,44 @@ fn remove_stall_reserve(mut workload: Workload) -> Workload {
 
 fn assert_stored_workloads(cases: &[(&str, f64)]) {
     cases.par_iter().for_each(|&(name, min_served_share)| {
-        let directory = format!("{}/tests/workloads/{name}", env!("CARGO_MANIFEST_DIR"));
-        let workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
-        assert_promises_and_share(&remove_stall_reserve(workload), Scheme::Coded, SEED_COUNT, min_served_share, name);
+        let workload = load_workload(name);
+        assert_promises_and_share(&workload, Scheme::Coded, 1, min_served_share, (name, "with the stall reserve"));
+        let reports = assert_promises_and_share(&remove_stall_reserve(workload), Scheme::Coded, SEED_COUNT, 0.0, name);
+        let served_share = compute_mean(&reports, |report| report.figures.served_share);
+        assert!(
+            served_share > min_served_share,
+            "{name}: served {served_share}; expected more than {min_served_share}"
+        );
     });
+}
+
+fn build_saturated_origin_workload(seed: u64) -> Workload {
+    build_workload(&GeneratorOptions {
+        republish_count: 8,
+        unplaced_share: 0.3,
+        max_clip_mb: 60.0,
+        malicious_share: 0.02,
+        stalled_requester_share: 0.0,
+        stalled_radio_share: 0.0,
+        ..GeneratorOptions::from_seeded_preset(Preset::Random, seed)
+    })
 }
 
 #[test]
 fn unplaced_clips_that_saturate_the_origin_make_no_request_late() {
-    // Seed 4391 serves 38%: its origin cannot carry more of the unplaced clips.
-    [(4130, 0.4), (4179, 0.4), (4296, 0.4), (4391, 0.37)].into_par_iter().for_each(|(seed, min_served_share)| {
-        let schedule = GeneratorOptions::from_seeded_preset(Preset::Random, seed);
-        let options = GeneratorOptions {
-            republish_count: 8,
-            unplaced_share: 0.3,
-            max_clip_mb: 60.0,
-            malicious_share: 0.02,
-            stalled_requester_share: 0.0,
-            stalled_radio_share: 0.0,
-            ..schedule
-        };
-        assert_promises_and_share(
-            &remove_stall_reserve(build_workload(&options)),
-            Scheme::Coded,
-            1,
-            min_served_share,
-            seed,
-        );
+    // Seed 4391 serves 38%: its origin cannot carry more of the unplaced clips. It has less time with the stall reserve.
+    let cases = [(4130, [0.4, 0.4]), (4179, [0.4, 0.4]), (4296, [0.4, 0.4]), (4391, [0.25, 0.37])];
+    cases.into_par_iter().for_each(|(seed, [share_with_reserve, share_without_reserve])| {
+        let workload = build_saturated_origin_workload(seed);
+        assert_promises_and_share(&workload, Scheme::Coded, 1, share_with_reserve, (seed, "with the stall reserve"));
+        assert_promises_and_share(&remove_stall_reserve(workload), Scheme::Coded, 1, share_without_reserve, seed);
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug: overloaded workloads miss their target shares")]
+fn stall_reserve_costs_a_saturated_origin_no_requests() {
+    assert_target_share([build_saturated_origin_workload(4391)], 0.37);
 }
 
 #[test]

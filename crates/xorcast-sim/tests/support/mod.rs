@@ -1,4 +1,5 @@
-//! Promises hold for each seed. A share depends on the seed, so its floor applies to the mean over several.
+//! Promises hold for each seed. A share depends on the seed, so its floor applies to the workload's own seed
+//! and to the mean over several.
 
 use rayon::prelude::*;
 use xorcast_proto::Scheme;
@@ -9,7 +10,7 @@ use xorcast_workload::{Report, Workload};
 pub const SEED_COUNT: u64 = 3;
 
 /// Simulates `workload` with `seed_count` seeds from its own, which vary the radio's losses and every node's random
-/// choices. Asserts every promise in each run, and that the mean served share exceeds `min_served_share`.
+/// choices. Asserts every promise in each run, and that the first and the mean served share exceed `min_served_share`.
 pub fn assert_promises_and_share(
     workload: &Workload,
     scheme: Scheme,
@@ -27,7 +28,8 @@ pub fn assert_promises_and_share(
         let has_passed = report.has_passed() && report.verdicts.iter().all(|verdict| verdict.is_checked);
         assert!(has_passed, "{case:?}, scenario seed {seed}:\n{report}");
     }
-    let served_share = compute_mean(&reports, |report| report.figures.served_share);
+    let served_share =
+        compute_mean(&reports, |report| report.figures.served_share).min(reports[0].figures.served_share);
     assert!(served_share > min_served_share, "{case:?}: served {served_share}; expected more than {min_served_share}");
     reports
 }
