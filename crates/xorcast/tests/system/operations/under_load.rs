@@ -22,8 +22,7 @@ const START_LOAD: &str = r#"
         for ((clip = $1 * 3 + $2; ; clip += 5)); do
             [[ ! -e stop ]] || return 0
             result=$(curl -s -m 60 -o $body -w '%{http_code} %{exitcode} %{time_total}' $url/clips/$((clip % 40))) || true
-            if cmp -s $body clips/$((clip % 40)).bin; then echo $result right; else echo $result wrong; fi
-            sleep 1
+            if cmp -s $body clips/$((clip % 40)).bin; then echo $result right; else echo $result wrong; sleep 1; fi
         done >> outcomes
     }
     for index in {1..12}; do for player in {0..4}; do play_clips $index $player & player_pids+=($!); done; done
