@@ -1,0 +1,32 @@
+# Restored tests
+
+An audit of 0.3.0 listed tests that had become weaker. These are the outcomes for placement, admission, the planner and the phone.
+
+| Test | Weakened by | Outcome |
+| --- | --- | --- |
+| The four tests with `build_unfinished_workload` in radio_placement.rs | f69ae85 | Restored. One failed, and [the product is fixed](bug-warm-up-of-light-venue.md) |
+| The seek and layout tests in video_playback | f69ae85 | Restored `forecast_burst_s` of 1. The value of 90 had exposed [a bug](bug-forecast-exceeds-phones.md), which is fixed |
+| `partly_filled_phones_store_the_clips_with_the_largest_fractions_first` | f69ae85 | Partly restored. The old test fails, with 0.015 against 0.04: more clips are coded, so the first half of the entries has little room for the tail. The old bounds now apply 50 entries after the coded clips, where that half used to end. In the first half itself, each clip only has to appear |
+| `stored_stress_failures_pass` | c4a5886 | Restored the floor of 0.4 for 29 of 35 workloads. The other six keep 0.25, and are [expected to fail](bug-overloaded-workload-shares.md) 0.4 |
+| `slow_or_stalled_radio_does_not_release_the_outage_reserve` | 871f159 | Keeps 0.2, and is [expected to fail](bug-overloaded-workload-shares.md) 0.25 |
+| `assert_stored_workloads`, `unplaced_clips_that_saturate_the_origin_make_no_request_late`, admission_limits.rs | 3f0f300 | Restored: each runs with the default stall reserve, and also without one. With the reserve, seed 4391 has a floor of 0.25, and is [expected to fail](bug-overloaded-workload-shares.md) 0.37 |
+| The fixture of the phone's delivery tests | 3f0f300 | Restored: it has the default stall reserve |
+| The simulator's floors, startup time during an outage, and coded share | fe5c280, 3f0f300 | Restored: they hold for the workload's own seed, and for the mean. The additional runs of `assert_stored_workloads` without the reserve keep the mean alone; there `crowd-on-lossy-bus` serves 29.8% with its own seed, against 30% |
+| `growing_need_after_a_sharer_loss_obliges…` | 3f0f300 | Replaced in schedule.rs. The obligation by origin rate is gone; the new test asserts that its successor, the pace step, obliges the bus to the exposed request alone |
+| The outage tests in feasibility.rs | 3f0f300 | Replaced. The reserve is now the sum of the busiest cells, so an idle cell needs none. `second_busy_cell_may_book_an_equal_part…` has the old setup and limits. `idle_cell_needs_no_outage_reserve…` shows that one cell at 300 leaves 500 instead of 200, and that a second cell then cannot overbook. The detection time is not restored, because the model no longer has that term |
+| `failed_cell_counts_against_the_tolerated_outages` | a702d7d | Replaced: the planner now derives `has_failed`, and outage_detection.rs tests that from a lost and a stalled radio |
+| The three tests in under_load.rs | 183a576 | Restored: players pause only after a failure |
+| `own_fetch_presents_the_acceptance_with_its_new_signature` | 4f71d3e | Restored. The renewal test checks the fetch's authorization too |
+| `queue_pauses_orders_until_it_drains` | df9f5da | Restored 750 to 800 ms |
+| `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [expected to fail](bug-slow-end-of-shedding.md) |
+| `calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols` | 6258a9f | Restored in xorcast-phone, with the real CPU clock |
+
+## Tests that can fail now and then
+
+| Test | State |
+| --- | --- |
+| `playback_continues_after_a_seek_before_the_download_ends` | The refusal is [fixed](bug-forecast-exceeds-phones.md). Its `lead_ms > 0` held in every run, once by only 126 ms |
+| datagrams.rs | The server chooses its port, and the test has a timeout |
+| layouts.rs | Two runs failed at a load average of 140 to 180 on 20 cores: ffmpeg stalled in the first 3 s of a clip, and a load clip was refused. Neither was traced. They fit a starved decoder and load shedding. Six other runs passed |
+| under_load.rs | Six runs passed at that load, the longest request in 15.5 s |
+| `faults::compact`, run_command.rs, and the floors that are nearly missed | Not examined |
