@@ -60,7 +60,9 @@ impl From<RequestError> for PhoneError {
             RequestError::Refused { reason, .. } => Self::Refused { reason, retry_after: error.get_retry_delay() },
             RequestError::Cancelled => Self::Cancelled,
             RequestError::Failed(DownloadError::Storage(_)) => Self::Storage { detail: error.to_string() },
-            RequestError::Failed(DownloadError::ClipLost) => Self::Network { detail: error.to_string() },
+            RequestError::Failed(DownloadError::ClipLost | DownloadError::AcceptanceLost) => {
+                Self::Network { detail: error.to_string() }
+            }
             RequestError::Unauthorized(_) => Self::Unauthorized { detail: error.to_string() },
             RequestError::Failed(_) => Self::Verification { detail: error.to_string() },
             RequestError::Stopped => Self::Stopped,

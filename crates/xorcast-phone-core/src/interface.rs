@@ -153,6 +153,10 @@ pub enum DownloadError {
     RepeatedHashMismatch { attempt_count: u32 },
     #[error("no origin has this version of the clip any more, and no peer sends it")]
     ClipLost,
+    #[error(
+        "the key that accepted the request has been retired, and the cluster has no record of it; request the clip again"
+    )]
+    AcceptanceLost,
 }
 
 impl From<io::Error> for DownloadError {

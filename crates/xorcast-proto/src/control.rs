@@ -171,6 +171,8 @@ pub enum CoordinatorMessage {
     },
     /// Applies until the next `Announce` or epoch.
     SetProgressPace(ProgressPace),
+    /// Answers a `Resume` whose acceptance has a retired key, if the cluster has no record of the request. It then fails.
+    RenewalRejected(Box<Signed<Acceptance>>),
 }
 
 impl PhoneMessage {

@@ -43,9 +43,12 @@ pub(super) fn renew_acceptance(context: &mut Context, acceptance: &Signed<Accept
     let is_expired = context.now > deadline + ACCEPTANCE_GRACE_PERIOD;
     let is_outdated = match config.verifying_key.verify(acceptance) {
         Ok(_) => is_expired,
+        Err(_) if !config.retired_keys.iter().any(|key| key.verify(acceptance).is_ok()) => false,
+        Err(_) if context.state.has_unfinished_request(&acceptance.payload) => true,
         Err(_) => {
-            context.state.has_unfinished_request(&acceptance.payload)
-                && config.retired_keys.iter().any(|key| key.verify(acceptance).is_ok())
+            let rejection = CoordinatorMessage::RenewalRejected(Box::new(acceptance.clone()));
+            context.send_message(acceptance.payload.request.phone, rejection);
+            return None;
         }
     };
     if !is_outdated {

@@ -20,6 +20,8 @@ fn renew_acceptance(cluster: &mut Cluster, payload: &Acceptance) -> Option<Accep
         }
         false
     });
+    let is_rejected = cluster.has_received(|message| matches!(message, CoordinatorMessage::RenewalRejected(_)));
+    assert_eq!(is_rejected, renewal.is_none(), "the phone must get a renewal or a rejection");
     renewal
 }
 

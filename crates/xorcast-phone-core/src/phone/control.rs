@@ -154,6 +154,9 @@ impl Phone {
             }
             CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),
             CoordinatorMessage::Rescheduled(acceptance) => self.handle_rescheduled(now, replica, acceptance, outputs),
+            CoordinatorMessage::RenewalRejected(acceptance) => {
+                self.handle_renewal_rejected(now, replica, &acceptance, outputs);
+            }
             CoordinatorMessage::Refused { serial, reason, retry_after } => {
                 self.handle_refused(now, replica, serial, reason, retry_after, outputs);
             }

@@ -368,6 +368,22 @@ impl Phone {
         }
     }
 
+    /// No origin and no planner serves `acceptance`. The phone can have received a renewal since its `Resume`.
+    pub(super) fn handle_renewal_rejected(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaIndex,
+        acceptance: &Signed<Acceptance>,
+        outputs: &mut Vec<Output>,
+    ) {
+        let index = self.accepted_requests.iter().position(|request| *request.acceptance == *acceptance);
+        let Some(index) = index.filter(|_| self.link.get_planner() == Some(replica)) else { return };
+        let serial = self.accepted_requests.remove(index).serial;
+        self.remove_unrequested_downloads(now, outputs);
+        self.emit_event(now, serial, RequestEvent::Failed(DownloadError::AcceptanceLost), outputs);
+        self.link.send_close(now, serial, outputs);
+    }
+
     fn verify_accepted(&self, accepted: &Accepted) -> Result<(), DownloadError> {
         let encoding_hash = &accepted.acceptance.payload.encoding_hash;
         let actual = verify_manifest(&self.config.origin_key, &accepted.manifest, encoding_hash)?.geometry;

@@ -48,3 +48,19 @@ fn request_continues_while_peers_send_pieces() {
     }
     fixture.verify_completion(1, &clip);
 }
+
+#[test]
+fn request_fails_when_its_planner_rejects_the_renewal_of_its_current_acceptance() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+    fixture.start_download(1, &clip);
+    let payload = clip.build_accepted(1).acceptance.payload;
+    let [earlier, current] = [(); 2].map(|()| Box::new(xorcast_coding::SigningKey::generate().sign(payload.clone())));
+    fixture.send_message(0, CoordinatorMessage::Rescheduled(current.clone()));
+    fixture.send_message(0, CoordinatorMessage::RenewalRejected(earlier));
+    fixture.send_message(1, CoordinatorMessage::RenewalRejected(current.clone()));
+    assert_eq!(fixture.phone.count_open_requests(), 1);
+    fixture.send_message(0, CoordinatorMessage::RenewalRejected(current));
+    let event = fixture.get_last_event(1);
+    assert!(matches!(event, Some(RequestEvent::Failed(DownloadError::AcceptanceLost))), "{event:?}");
+    assert!(fixture.has_sent_close(0, 1));
+}
