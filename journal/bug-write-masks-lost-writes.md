@@ -13,8 +13,9 @@ since are not named. A replica that enters a history also reads the running orig
 
 **Cost.** After a reboot of all replicas, an origin whose host does not answer delays their start by up to 2 s. While every origin that
 remembers the lost writes is down, the cluster serves the earlier state, because nothing distinguishes it from that after a power failure.
-A `config set` in that time can reuse a lost configuration revision; the origins then exit at their start, and name the difference. That was seen
-once, and is not fixed.
+The first change of the configuration in a later history gets the Unix time as its revision, as after a restore: the tester once saw a lost
+revision reused, with which the origins exited at their start.
 
-**Test.** `operations::restores::later_writes_do_not_hide_a_loss_from_origins_that_return` timed out without the fix. The tester's script passes
+**Test.** `operations::restores::later_writes_do_not_hide_a_loss_from_origins_that_return` timed out without the fix, and
+`change_after_an_unnoticed_rollback_reuses_no_configuration_revision` failed. The tester's script passes
 in its four variants, and without its trigger.

@@ -37,9 +37,10 @@ impl VenueState {
     }
 
     /// Servers and phones can remember revisions that a backup lacks. Those were committed before the restore, and
-    /// fewer than one a second, so none reaches the restore's Unix time.
+    /// fewer than one a second, so none reaches the restore's Unix time. The same holds for a history that can lack writes.
     pub fn get_min_config_revision(&self) -> u64 {
-        self.operations.restored_at.max(self.restoration.skipped_at).0 / 1_000_000
+        let restored_at = self.operations.restored_at.max(self.restoration.skipped_at);
+        restored_at.max(self.restoration.get_history_start_time()).0 / 1_000_000
     }
 
     pub fn count_requests_due_by(&self, deadline: Timestamp) -> usize {

@@ -68,6 +68,13 @@ pub(super) struct Restoration {
     retained_files: BTreeMap<String, BTreeSet<Hash>>,
 }
 
+impl Restoration {
+    /// Returns when the latest history began, or zero if no write had preceded it.
+    pub(super) fn get_history_start_time(&self) -> Timestamp {
+        Timestamp(self.revision_gaps.last().filter(|gap| gap.start > 1).map_or(0, |gap| gap.end))
+    }
+}
+
 impl VenueState {
     /// Call for a publication or a takedown.
     pub(super) fn record_decision(&mut self, clip_id: &str) {

@@ -322,3 +322,27 @@ async fn origin_remembers_a_takedown_and_a_revocation_when_the_command_returns()
     )
     .await;
 }
+
+#[tokio::test]
+async fn change_after_an_unnoticed_rollback_reuses_no_configuration_revision() {
+    run_restore_script(
+        r#"
+        publish_clip goal
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2; wait_for_servers
+        xorcast config set origin_mbit_s=500 | grep -x 'The configuration is at revision [0-9]*.' > lost.txt
+        kill_replicas 0 1 2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        cp hosts/app/cluster.toml .
+        xorcast config set origin_mbit_s=600 | grep -x 'The configuration is at revision [0-9]*.' > later.txt
+        if cmp lost.txt later.txt; then false; fi
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_status 'serves nobody until an operator confirms'; wait_for_servers
+        confirm_restore live; publish_clip save
+        "#,
+    )
+    .await;
+}
