@@ -94,11 +94,13 @@ impl OpenRequests {
         self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
     }
 
-    pub(super) fn handle_close(&mut self, id: RequestId) {
-        if self.active_requests.remove(&id).is_none() && self.pending_requests.remove(&id).is_none() {
+    /// A request that has ended under an earlier planner is open only in the replicated state.
+    pub(super) fn handle_close(&mut self, context: &Context, id: RequestId) {
+        if self.active_requests.remove(&id).is_some() || self.pending_requests.remove(&id).is_some() {
+            self.planner.close_request(id);
+        } else if context.state.get_request_deadline(id).is_none() || self.closed_requests.contains(&id) {
             return;
         }
-        self.planner.close_request(id);
         self.closed_requests.push(id);
     }
 

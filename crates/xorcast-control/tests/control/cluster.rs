@@ -29,7 +29,7 @@ pub struct Phone {
     pub has_placement_budget: bool,
     pub has_ignored_lease_request: bool,
     pub inbox: Vec<CoordinatorMessage>,
-    acceptances: Vec<Signed<Acceptance>>,
+    pub acceptances: Vec<Signed<Acceptance>>,
 }
 
 pub struct Cluster {
