@@ -47,28 +47,30 @@ async fn interrupted_batch_changes_no_clip_and_its_repetition_changes_all() -> R
     library.max_body_bytes = 1;
     let selection = Selection { table: Some(editor.get_path("clips.csv")), ..Selection::default() };
     let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
-    let interrupt_batch = async {
-        while count_replaced_clips(&editor, first_poster_bytes).await? == 0
-            && !editor.read_coordinator_logs()?.contains("stage part 1 of batch")
-        {}
-        anyhow::Ok(api.revoke_token(token.read_unverified_claims()?.id).await?)
-    };
-    let (result, interruption) = tokio::join!(library.commit_batch(batch, drop), interrupt_batch);
-    interruption?;
-    // On a busy machine, the revocation can follow the last part.
-    let expected_count = if result.is_ok() { CLIP_COUNT } else { 0 };
-    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, expected_count, "{result:?}");
+    // The batch sends its next part only while it is polled.
+    let mut commit = std::pin::pin!(library.commit_batch(batch, drop));
+    while !editor.read_coordinator_logs()?.contains("stage part 1 of batch") {
+        let result = tokio::time::timeout(Duration::from_millis(1), &mut commit).await;
+        ensure!(result.is_err(), "the batch has ended before its interruption: {result:?}");
+    }
+    api.revoke_token(token.read_unverified_claims()?.id).await?;
+    let message = commit.await.unwrap_err().to_string();
+    assert!(message.contains("revoked"), "{message}");
+    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, 0);
     let phone = editor.start_phone(0).await?;
     for index in 0..CLIP_COUNT {
         let clip = phone.fetch_clip(&index.to_string(), TIMEOUT).await?;
         assert_eq!(clip.read_bytes(0, 100)?, format!("{index:20}").repeat(clip.version.version as usize).as_bytes());
     }
 
+    editor.run_line("publish clips --csv clips.csv").await?;
+    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, CLIP_COUNT);
+
+    // Without an interruption, the last part gets the clips of all parts.
     let mut library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(Scope::Editor))?;
     library.max_body_bytes = 1;
     let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
     let clips = library.commit_batch(batch, drop).await?;
     assert!(clips.len() == CLIP_COUNT && clips.iter().all(|clip| clip.version == 2), "{clips:?}");
-    assert_eq!(count_replaced_clips(&editor, first_poster_bytes).await?, CLIP_COUNT);
     Ok(())
 }
