@@ -9,6 +9,8 @@ use xorcast_proto::{
     Priority, RequestSerial, Signed, Timestamp,
 };
 
+use crate::redirect::RedirectKey;
+
 /// A `Rescue` grant stays valid this long after its deadline.
 const GRANT_GRACE_PERIOD: Duration = Duration::from_secs(600);
 /// An acceptance stays valid this long after its deadline, so that a request outlasts an outage.
@@ -81,6 +83,12 @@ pub(crate) struct AuthorizedFetch {
     /// `None` stands for the clip's source piece count.
     pub piece_limit: Option<u32>,
     pub query: FetchQuery,
+}
+
+impl AuthorizedFetch {
+    pub fn get_redirect_key(&self) -> RedirectKey {
+        (self.permission.get_phone(), self.query.pieces().last().copied())
+    }
 }
 
 /// The result of [`verify_request`].

@@ -44,6 +44,7 @@ pub struct OriginConfig {
     pub origin_index: u8,
     pub origin_count: u8,
     pub replica_count: u8,
+    pub phone_round_trip: Duration,
     /// A connection gets no chunks while it has this many charged bytes that the driver has not reported to
     /// [`Origin::handle_flush`]. `None` disables flow control.
     pub connection_window_bytes: Option<u64>,
@@ -58,6 +59,7 @@ impl OriginConfig {
             origin_index,
             origin_count,
             replica_count,
+            phone_round_trip: parameters.control_rtt(),
             connection_window_bytes: None,
         }
     }
@@ -133,7 +135,7 @@ impl<S: PieceSource> Origin<S> {
             is_rejection_next: true,
             lease: CapLease::new(now, &config),
             was_lease_held: false,
-            redirector: Redirector::default(),
+            redirector: Redirector::new(config.phone_round_trip),
             lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
@@ -176,7 +178,7 @@ impl<S: PieceSource> Origin<S> {
         let key = (connection, request.id);
         self.remove_transfer(key);
         if let Action::Fetch(fetch) = &request.action {
-            self.redirector.record_fetch(now, connection, fetch.permission.get_phone(), self.lease.is_held(now));
+            self.redirector.record_fetch(now, connection, fetch.get_redirect_key(), self.lease.is_held(now));
         }
         match request.action {
             Action::Cancel => {}
@@ -209,7 +211,7 @@ impl<S: PieceSource> Origin<S> {
             permission.deadline = now;
         }
         if permission.is_download() {
-            self.redirector.record_fetch(now, connection, permission.get_phone(), self.lease.is_held(now));
+            self.redirector.record_fetch(now, connection, (permission.get_phone(), None), self.lease.is_held(now));
         }
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {
@@ -331,8 +333,8 @@ impl<S: PieceSource> Origin<S> {
         connections.retain(|&connection| !self.redirector.is_kept(now, connection));
         for connection in connections {
             for key in self.queue.list_keys(connection) {
-                if let Some(phone) = self.queue.get_entry(key).and_then(|entry| entry.get_fetching_phone()) {
-                    self.redirector.record_redirect(now, phone);
+                if let Some(redirect_key) = self.queue.get_entry(key).and_then(|entry| entry.get_redirect_key()) {
+                    self.redirector.record_redirect(now, redirect_key);
                 }
                 self.reject_fetch(key, FetchRejection::Unavailable);
             }

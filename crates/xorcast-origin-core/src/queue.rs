@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{FetchId, PhoneId, Priority, Timestamp};
+use xorcast_proto::{FetchId, Priority, Timestamp};
 
 use crate::ClipPieces;
 use crate::authorization::AuthorizedFetch;
+use crate::redirect::RedirectKey;
 use crate::transfer::Transfer;
 
 /// Further fetches of the connection are `Unavailable`.
@@ -37,13 +38,10 @@ impl<C: ClipPieces> Entry<C> {
         }
     }
 
-    /// Returns `None` for a phone's fill, which does not move the lease.
-    pub fn get_fetching_phone(&self) -> Option<PhoneId> {
+    pub fn get_redirect_key(&self) -> Option<RedirectKey> {
         match self {
-            Self::Loading(fetch) => Some(fetch.permission.get_phone()),
-            Self::Ready(transfer) => {
-                (!transfer.is_fill() || transfer.permission.is_download()).then(|| transfer.permission.get_phone())
-            }
+            Self::Loading(fetch) => Some(fetch.get_redirect_key()),
+            Self::Ready(transfer) => transfer.get_redirect_key(),
         }
     }
 }

@@ -1,18 +1,21 @@
 //! Which fetches an origin without the cap lease keeps. It rejects the others, so their phones try the next origin.
 //!
-//! A phone that returns after such a rejection has been failed by every other origin: it cannot reach them, or they lack
-//! the clip or cannot read it. Its fetches wait, and make this origin bid for the lease.
+//! A phone that returns for the rejected pieces has been failed by every other origin: it cannot reach them, or
+//! they lack the clip or cannot read it. Its fetches wait, and make this origin bid for the lease. A fetch of other
+//! pieces shows nothing, because it can have been sent before the rejection arrived.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::{PhoneId, Timestamp};
+use xorcast_proto::{PhoneId, PieceIndex, Timestamp};
 
 use crate::bid::LEASE_TURN;
 use crate::{CAP_LEASE_DURATION, ConnectionId};
 
 /// A phone pauses this long after every origin has failed it. An earlier fetch has crossed the rejection.
 const MIN_RETURN_DELAY: Duration = Duration::from_millis(40);
+/// A phone needs this many round trips for its first response from an origin to which it has no connection.
+const CONNECTION_ROUND_TRIPS: u32 = 4;
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(10);
 /// Covers the holder's turn and a handover by the replicas. An origin that is cut off then releases the phone.
 const MAX_LEASE_WAIT: Duration =
@@ -20,10 +23,15 @@ const MAX_LEASE_WAIT: Duration =
 /// A holder that has yielded to a needed origin keeps its phones this long, because a few fetches need no more.
 const YIELD_WAIT: Duration = Duration::from_millis(250);
 
+/// The phone and the last piece of a fetch, which its repetitions keep. An editor's download has no piece.
+pub(crate) type RedirectKey = (PhoneId, Option<PieceIndex>);
+
 #[derive(Default)]
 pub(crate) struct Redirector {
-    /// The first rejection of each phone that has not returned since.
-    redirected_at: FxHashMap<PhoneId, Timestamp>,
+    /// An earlier return can precede the holder's first response.
+    min_return_delay: Duration,
+    /// The first rejection of each fetch that has not returned since, and since the last acquisition.
+    redirected_at: FxHashMap<RedirectKey, Timestamp>,
     /// When the wait of each returned phone ends.
     waits: FxHashMap<ConnectionId, Timestamp>,
     yield_wait_end: Timestamp,
@@ -31,19 +39,25 @@ pub(crate) struct Redirector {
 }
 
 impl Redirector {
-    pub fn record_redirect(&mut self, now: Timestamp, phone: PhoneId) {
+    /// A distant phone's timeout for the holder ends before its connection is open, so it must return for longer.
+    pub fn new(phone_round_trip: Duration) -> Self {
+        let connection_time = CONNECTION_ROUND_TRIPS * phone_round_trip.saturating_sub(MIN_RETURN_DELAY);
+        Self { min_return_delay: (MIN_RETURN_DELAY + connection_time).min(MAX_RETURN_DELAY / 2), ..Self::default() }
+    }
+
+    pub fn record_redirect(&mut self, now: Timestamp, key: RedirectKey) {
         if now >= self.next_prune {
             self.next_prune = now + MAX_RETURN_DELAY;
             self.redirected_at.retain(|_, redirected_at| now - *redirected_at < MAX_RETURN_DELAY);
             self.waits.retain(|_, wait_end| now < *wait_end);
         }
-        self.redirected_at.entry(phone).or_insert(now);
+        self.redirected_at.entry(key).or_insert(now);
     }
 
-    pub fn record_fetch(&mut self, now: Timestamp, connection: ConnectionId, phone: PhoneId, holds_lease: bool) {
-        let delay = self.redirected_at.get(&phone).map(|&redirected_at| now - redirected_at);
-        if let Some(delay) = delay.filter(|&delay| delay >= MIN_RETURN_DELAY) {
-            self.redirected_at.remove(&phone);
+    pub fn record_fetch(&mut self, now: Timestamp, connection: ConnectionId, key: RedirectKey, holds_lease: bool) {
+        let delay = self.redirected_at.get(&key).map(|&redirected_at| now - redirected_at);
+        if let Some(delay) = delay.filter(|&delay| delay >= self.min_return_delay) {
+            self.redirected_at.remove(&key);
             if delay < MAX_RETURN_DELAY && !holds_lease {
                 self.waits.insert(connection, now + MAX_LEASE_WAIT);
             }
@@ -55,6 +69,8 @@ impl Redirector {
     }
 
     pub fn record_acquisition(&mut self) {
+        // The other origins now reject phones because of this one's lease, which is no failure.
+        self.redirected_at.clear();
         self.clear_waits();
     }
 

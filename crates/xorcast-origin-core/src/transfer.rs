@@ -6,6 +6,7 @@ use std::sync::Arc;
 use xorcast_proto::{FetchId, FetchQuery, FetchRejection, Timestamp};
 
 use crate::authorization::Permission;
+use crate::redirect::RedirectKey;
 use crate::selection::Selection;
 use crate::{ClipPieces, ConnectionId, OriginOutput};
 
@@ -76,6 +77,12 @@ impl<C: ClipPieces> Transfer<C> {
     /// request and make the grants unnecessary.
     pub fn get_tiebreaker(&self) -> u64 {
         if self.permission.is_acceptance() { self.unit_bytes * self.unsent_units.end } else { u64::MAX }
+    }
+
+    /// Returns `None` for a phone's fill, which does not move the lease.
+    pub fn get_redirect_key(&self) -> Option<RedirectKey> {
+        let last_piece = self.selection.as_ref().and_then(|selection| selection.query.pieces().last().copied());
+        (!self.is_fill() || self.permission.is_download()).then(|| (self.permission.get_phone(), last_piece))
     }
 
     pub fn is_fill(&self) -> bool {

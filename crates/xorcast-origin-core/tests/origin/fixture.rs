@@ -23,12 +23,22 @@ pub fn get_time(elapsed_ms: u64) -> Timestamp {
 
 /// Charges 1,000 bytes for each piece.
 pub fn create_origin(now: Timestamp, origin_index: u8, origin_count: u8) -> Origin<MemorySource> {
+    create_distant_origin(now, origin_index, origin_count, Duration::from_millis(40))
+}
+
+pub fn create_distant_origin(
+    now: Timestamp,
+    origin_index: u8,
+    origin_count: u8,
+    phone_round_trip: Duration,
+) -> Origin<MemorySource> {
     let config = OriginConfig {
         cap_bytes_per_second: CAP_BYTES_PER_SECOND as f64,
         charged_geometry: Geometry { symbol_bytes: 500, stripe_count: 2 },
         origin_index,
         origin_count,
         replica_count: 3,
+        phone_round_trip,
         connection_window_bytes: (origin_count == 1).then_some(100_000),
     };
     let mut source = MemorySource::default();

@@ -225,3 +225,61 @@ fn random_faults_and_bids_never_exceed_the_cap() {
         venue.assert_latency(28_000, 2500);
     }
 }
+
+/// Sends a fetch to origin 1, and returns whether that origin holds the lease 100 ms later.
+fn is_lease_moved_by_fetch(cluster: &mut Cluster, phone: u64, piece: u16) -> bool {
+    let grant = create_grant(phone, 1, Priority::Rescue, START);
+    let (request, mut outputs) = (verify_fetch(phone, sign_grant(grant), query_pieces(piece..piece + 1)), Vec::new());
+    cluster.origins[1].handle_request(cluster.now, ConnectionId(phone), request, &mut outputs);
+    cluster.deliver_outputs(FIRST_ORIGIN + 1, outputs);
+    cluster.run_until((cluster.now - START).as_millis() as u64 + 100);
+    cluster.list_holders() == [1]
+}
+
+#[test]
+fn fetch_that_crosses_a_rejection_does_not_move_the_lease() {
+    let cluster = &mut Venue::new(2, 1).cluster;
+    for piece in 1..5 {
+        assert!(!is_lease_moved_by_fetch(cluster, FIRST_PHONE, piece), "piece {piece}");
+    }
+    assert!(is_lease_moved_by_fetch(cluster, FIRST_PHONE, 4));
+}
+
+#[test]
+fn rejection_from_before_a_handover_does_not_move_the_lease() {
+    let mut venue = Venue::new(2, 1);
+    assert!(!is_lease_moved_by_fetch(&mut venue.cluster, FIRST_PHONE, 1));
+    venue.cluster.paused_nodes.insert(FIRST_ORIGIN);
+    venue.run_until(2000);
+    assert_eq!(venue.cluster.list_holders(), [1]);
+    venue.cluster.paused_nodes.clear();
+    venue.run_until(3000);
+    assert!(!is_lease_moved_by_fetch(&mut venue.cluster, FIRST_PHONE, 1));
+}
+
+fn create_distant_cluster() -> Cluster {
+    let mut venue = Venue::new(2, 1);
+    venue.cluster.origins[1] = create_distant_origin(venue.cluster.now, 1, 2, Duration::from_millis(300));
+    venue.run_until(2000);
+    venue.cluster
+}
+
+#[test]
+fn distant_phone_moves_the_lease_only_after_the_time_of_a_connection() {
+    let cluster = &mut create_distant_cluster();
+    assert_eq!((0..20).position(|_| is_lease_moved_by_fetch(cluster, FIRST_PHONE, 1)), Some(11));
+}
+
+/// At this round trip, the holder's first keepalive for a queued fetch arrives with the phone's timeout.
+#[test]
+#[should_panic(expected = "known bug: a distant phone's timeouts move the lease")]
+fn timeouts_of_a_distant_phone_do_not_move_the_lease_from_a_healthy_holder() {
+    let cluster = &mut create_distant_cluster();
+    for elapsed_ms in [2000, 2800, 3600] {
+        cluster.run_until(elapsed_ms);
+        assert!(
+            !is_lease_moved_by_fetch(cluster, FIRST_PHONE, 1),
+            "known bug: a distant phone's timeouts move the lease"
+        );
+    }
+}
