@@ -1,6 +1,6 @@
 # Restored tests
 
-An audit of 0.3.0 listed tests that had become weaker. These are the outcomes for placement, admission, the planner and the phone.
+An audit of 0.3.0 listed tests that had become weaker. These are the outcomes, which an independent model reviewer has checked by reading.
 
 | Test | Weakened by | Outcome |
 | --- | --- | --- |
@@ -20,6 +20,25 @@ An audit of 0.3.0 listed tests that had become weaker. These are the outcomes fo
 | `queue_pauses_orders_until_it_drains` | df9f5da | Restored 750 to 800 ms |
 | `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [expected to fail](bug-slow-end-of-shedding.md) |
 | `calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols` | 6258a9f | Restored in xorcast-phone, with the real CPU clock |
+| `share_is_rounded_to_neither_none_nor_all` | 717547b | Restored, with [its fix](bug-share-rounded-to-all.md) |
+| `added_index_starts…changes_no_frame` | 2de669d, af89f19 | Restored: decoded frames, both seeks, and ismv with fragments of 4 s |
+| `ffmpeg_starts_matroska_and_transport_streams…` | 3065dc3 | Not restored: ffmpeg itself reads 26% of the stream, so a fifth is impossible. The first segment must hold that, and at most a quarter more |
+| The two 404 cases of an HLS directory | 78e2a6f | Restored |
+| `workload stress` | 64acbfa, 160a7cb | Restored for the presets as they are. `OUTSIDE` remains when options override a preset |
+
+## Test changes inside product commits
+
+The reviewer found that none loosens a limit or changes a seed, but each should have been its own commit.
+
+| Commit | Change, and its reason |
+| --- | --- |
+| 4fa3666 | Two test publishers accept a single copy, as they did before the rule of two |
+| 8dd6c7e | A transport stream fixture starts with its sync byte, which is now checked |
+| 6f3324d | A test deletes every stream's URL, because each now has its own pin |
+| 042255c | The test of a partial commit is replaced by one of an atomic batch |
+| 4a72df7 | The report carries its new age |
+| 789ba08, fef9ea7, a202a10 | Their messages give the reasons |
+| 0d81b82 | `init` writes `tolerated_cell_outages = 1`, so the tutorial and four tests that call it directly run with that default. None asserts a deadline |
 
 ## Tests that can fail now and then
 

@@ -157,10 +157,12 @@ fn ffmpeg_starts_matroska_and_transport_streams_from_the_first_segment() {
         let first_bytes = manifest.get_segment_range(0).end;
         assert!(expected_bytes.contains(&first_bytes), "{name}: {first_bytes} is not in {expected_bytes:?}");
 
+        // It is a whole number of packets of 188 and of 192 bytes.
+        let prefix = &bytes[..27_072];
+        assert!(expected_type != MediaType::MpegTs || probe_bytes(prefix).is_ok(), "{name}");
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..300 {
-            // It is a whole number of packets of 188 and of 192 bytes.
-            let mut damaged = bytes[..27_072].to_vec();
+            let mut damaged = prefix.to_vec();
             (0..20).for_each(|_| damaged[random.usize(..2000)] = random.u8(..));
             if probe_bytes(&damaged).is_ok() {
                 build_manifest(&damaged);
