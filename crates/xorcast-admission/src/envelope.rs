@@ -109,13 +109,6 @@ impl Envelope {
         (self.surviving_share * phone_count as f64 / sharer_count.max(1) as f64).min(1.0)
     }
 
-    /// Returns the share of a cell's sharers that survives if it is `margin` of one sharer's standard deviations below
-    /// its mean. Sharers beyond the forecast raise that mean above `survival_probability`, which remains the limit.
-    pub fn bound_survivor_share(&self, survival_probability: f64, margin: f64) -> f64 {
-        let mean = survival_probability.max(self.surviving_share / self.sharing_share);
-        (mean - margin * (mean * (1.0 - mean)).sqrt()).clamp(0.0, survival_probability)
-    }
-
     /// Returns the value of [`crate::Conditions::moving_share`]. A sharer loss is the alternative to a sudden move, so a
     /// cell that has suffered most of it reserves only for the measured movement.
     pub fn get_moving_share(&self, phone_count: usize, sharer_count: usize) -> f64 {

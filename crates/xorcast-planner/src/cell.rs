@@ -268,7 +268,7 @@ impl Cell {
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {
-            clip.refresh_availability(now, &self.phones, sharer_count, &self.envelope);
+            clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }
         // Each receiver's weight is capped, so that one lossy or misreporting receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();

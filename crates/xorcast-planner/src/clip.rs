@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use xorcast_admission::Envelope;
 use xorcast_placement::list_pieces;
 use xorcast_proto::{ContentId, Hash, Layout, PieceIndex, Role, SubsetFamily, Timestamp, count_code_pieces};
 
@@ -348,7 +347,7 @@ impl Clip {
         now: Timestamp,
         phones: &PhoneTable,
         sharer_count: usize,
-        envelope: &Envelope,
+        survival_probability: f64,
     ) {
         self.cached_supply = self.cached_fraction * sharer_count as f64;
         let uncached_holder_count = bits::count_common(&self.uncached_holders, phones.get_sharers());
@@ -360,7 +359,6 @@ impl Clip {
         if is_current || !self.is_loaded {
             return;
         }
-        let survival_probability = envelope.get_survival_probability(phones.phone_count(), sharer_count);
         self.refreshed_at = Some((now, phones.change_count() + self.reload_count, uncached_holder_count));
         // A phone's uncached pieces are lost together, so they count only if there are many completed copies.
         let mut caching_sharers = phones.get_sharers().to_vec();
@@ -379,18 +377,14 @@ impl Clip {
             (0..).zip(histogram).map(|(holder_count, count)| function(holder_count) * f64::from(count)).sum::<f64>()
                 / available_count
         };
-        let dispersion = self.measure_cache_dispersion(&caching_sharers);
-        // Each sharer leaves independently, so a small cell can lose far more of them than the venue's mean. The
-        // variance of their count adds to that of `dispersion`, which is applied below.
-        let added_dispersion = (dispersion.powi(2) + 1.0 / sharer_count.max(1) as f64).sqrt() - dispersion;
-        let survivor_share =
-            envelope.bound_survivor_share(survival_probability, SUPPLY_DEVIATION_COUNT * added_dispersion);
-        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survivor_share).powi(holder_count));
+        self.surviving_share = get_mean(&|holder_count| 1.0 - (1.0 - survival_probability).powi(holder_count));
         // Unequal caches make the supply depend on which sharers survive.
         let sole_copy_count = get_mean(&|holder_count| {
             f64::from(holder_count) * (1.0 - survival_probability).powi((holder_count - 1).max(0))
         });
-        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt() * dispersion * sole_copy_count;
+        let deviation = (survival_probability * (1.0 - survival_probability)).sqrt()
+            * self.measure_cache_dispersion(&caching_sharers)
+            * sole_copy_count;
         self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
         let is_sharing_completed_copy = |&slot: &PhoneSlot| {
             phones.is_sharer(slot) && self.sources[slot].encoded_piece_count > self.source_piece_count
