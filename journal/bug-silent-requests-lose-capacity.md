@@ -8,7 +8,7 @@ An independent model tester (core) suspended the requesters of a full cell for 1
 **Cause.** The planner forgot a silent request after 6 s, but took it back with its bound for up to 30 s.
 
 **Fix.** For those 30 s it keeps the request's remaining work. A new request is accepted only if the bus and the whole origin could also finish that
-work without a further fault. A full reservation had been tried, and refused too much (bug-suspended-request-postponed.md).
+work without a further fault, also in the time of two takeovers. A full reservation had been tried, and refused too much (bug-suspended-request-postponed.md).
 
 **Cost.** A full cell whose requesters crash silently refuses more for 30 s. The reservation is the planner's own: other cells' admissions do not see it,
 and a takeover or a closed connection ends it. Those returns still take the reserves for faults.

@@ -1,25 +1,19 @@
-# Requests were late when a small cell lost nearly all of its sharers
+# Without an outage reserve, requests are late when a small cell loses nearly all of its sharers
 
-State: fixed
+State: open
 
 Stress sweeps had found four such seeds, which `workload stress` filed as outside the envelope: `random-combinations` 60120, 409087 and
-409162, and `random-crowds` 300115. One to five sharers were left, and waits reached 35 s. An independent model tester (deadline) added a
-cell with one or two sharers, whose last one opted out.
+409162, and `random-crowds` 300115. One to five sharers are left, and waits reach 35 s.
 
-**Causes.** Admission counted on the mean number of survivors, although each sharer leaves independently: of 14, 4.6 ± 1.8 remain. It also
-assumed that some phone survives to relay the origin's pieces, and that a cell with few sharers has already had its loss.
+**Cause.** Admission and placement count on the mean number of survivors, although each sharer leaves independently: of 14, 4.6 ± 1.8 remain.
+The origin then needs longer than the deadline for what was accepted, so only a refusal helps.
 
-**Fix.** The supply after a sharer loss is that of two standard deviations fewer survivors, which is the margin that unequal caches already had.
-Where the tolerated loss leaves less than one of the present sharers, admission books a copy for each requester.
+**Failed attempts.** Admission counted on three, and then on two, standard deviations fewer survivors. Both passed the four seeds, and the reference
+venue served as much as before. But the placement has no redundancy for that margin. With three, a cell of 100 sharers accepted 2 clips instead of more than 10.
+With two, cells of 30 phones served 26% instead of 70%, and cells of 60 served 67% instead of 93%. Not tried: the same margin in the placement.
 
-**Failed attempt.** Three standard deviations below the forecast survivors also passed these seeds. The placement has no redundancy for that:
-a cell of 100 sharers with a small origin accepted 2 clips instead of more than 10.
+**What is covered.** A deployed venue now tolerates at least one cell outage, and the four seeds pass with that reserve; 300115 then serves nothing.
+`workload stress` reports any late request of an unchanged preset as `FAILED` again.
 
-**Cost.** Small cells with a small origin refuse more: 300115, whose origin needs 40 s for a clip, serves little more than cache hits.
-The reference venue's served share did not change even with three deviations.
-
-**Limit.** The margin is statistical. A cell that loses still more needs `tolerated_cell_outages`. `workload stress` now reports any late request of an
-unchanged preset as `FAILED` again; `OUTSIDE` remains for faults that the command line has added.
-
-**Tests.** `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` and `departure_of_the_last_relay_makes_no_request_late`
-(xorcast-sim), with `tolerated_cell_outages = 0`. All five workloads were late without the fix.
+**Tests** (xorcast-sim). `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` is expected to fail.
+`outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers` passes.

@@ -105,3 +105,16 @@ refreshes the supply: 0.47 to 0.50 s in 20 cells.
 
 The two are `random-crowds` 2000721 (3 requests, by up to 1.85 s) and `random-mixed` 2002614 (1 request, by 0.02 s). Neither is traced
 or stored yet. Every earlier failure is a stored workload, which the tests run with its own seed only.
+
+### Sweeps for 0.4.0
+
+Both seeds above are traced and stored (bug-movers-of-a-crowd.md, bug-stall-at-takeover.md). Each sweep has equal parts of the six presets.
+
+| Seeds from | Code | Seeds | Late |
+| --- | --- | --- | --- |
+| 3000000 | The changes of 0be2b76, which had a margin for small cells | 3,833 | 1: `random-pauses` 3000246 (bug-former-planner-postpones.md) |
+| 3001000 | 50809e4, with that margin removed, before the attempts of bug-overflow-starves-uncached-clip.md | 1,128 | 0 |
+| `relays-at-takeover-700141`, `--set seed` 1 to 100 | 12fed56, before these fixes | 100 | 0 |
+| The 56 stored workloads, 8 further seeds each | A draft of 0be2b76 | about 440 | 2 (bug-lying-sole-holder.md, bug-second-postponement.md) |
+
+At the earlier rate of 1 in 10,000, sweeps of this size would find nothing, so they show no improvement. The released code has had no sweep.

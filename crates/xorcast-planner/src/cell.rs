@@ -254,7 +254,8 @@ impl Cell {
             let ignored =
                 reported.filter(|sender| waiting.clone().all(|other| other.reported_senders.contains(sender)));
             let senders = ignored.filter_map(|&sender| self.phones.find_slot(sender)).collect();
-            if clip.set_ignored_senders(senders) {
+            // The discarded frames would count as losses, and move the requests to the origin, if there is one.
+            if clip.set_ignored_senders(senders) && self.envelope.origin_share_rate > 0.0 {
                 clip.requesters.iter().for_each(|&slot| self.requests[slot].discard_ordered_samples());
             }
         }

@@ -117,9 +117,9 @@ impl CellSchedule {
     pub fn new(cell: &Cell, clock: &BusClock, demands: Vec<Demand>, origin_load: OriginLoad) -> Self {
         let (envelope, conditions) = (cell.envelope, clock.get_conditions(0.0));
         // The origin starts only when a fault, or playback, has used a part of the time for takeovers. An overloaded
-        // origin is left to what no sharer holds, until the bus has used the time of two takeovers. Only one with
+        // origin is left to what no sharer holds, until the bus has used the time of all three takeovers. Only one with
         // slack restores the reserve for a stall of the radio.
-        let gap_count = if origin_load == OriginLoad::Overloaded { 2.0 } else { 0.5 };
+        let gap_count = if origin_load == OriginLoad::Overloaded { 3.0 } else { 0.5 };
         let rescue_conditions = clock.get_conditions(gap_count * FAULT_GAP_S);
         let relax_demand = |demand: &Demand| match origin_load {
             OriginLoad::Slack => *demand,

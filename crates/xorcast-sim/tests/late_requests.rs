@@ -67,3 +67,16 @@ fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_lat
 fn resume_that_a_partition_has_delayed_postpones_no_request() {
     assert_workload("stale-resume-3000246", 0.6);
 }
+
+#[test]
+#[should_panic(expected = "known bug: the overflow of a saturated bus")]
+fn overflow_of_a_saturated_bus_delays_no_uncached_clip() {
+    let has_late_request = |offset| {
+        let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/stress/two-stalls-700666");
+        let mut workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
+        workload.scenario.seed += offset;
+        !simulate_without_files(&workload, &Default::default()).unwrap().has_passed()
+    };
+    let has_failed = (0..100_u64).any(has_late_request);
+    assert!(!has_failed, "known bug: the overflow of a saturated bus makes the requests of an uncached clip late");
+}
