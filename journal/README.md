@@ -6,8 +6,15 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
+- [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
+- [An origin's open files grow with the different clips in its queue](bug-origin-queued-clip-files.md)
+- [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
+- [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
+- [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
+- [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 
 ## Fixed
 
@@ -16,8 +23,10 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
 - [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bug-catalog-read-failover.md)
+- [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
+- [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
@@ -32,17 +41,22 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A report that arrived after `phase placement` counted in the next match](bug-delayed-report-in-next-match.md)
 - [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
+- [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
 - [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
 - [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
+- [A small cell refused requests for arrivals that could not come](bug-forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
+- [A former planner postponed a request by 80 s](bug-former-planner-postpones.md)
 - [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
 - [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
+- [After a partition, a standby lacked exactly the sharers' connections](bug-healed-standby-without-sharers.md)
 - [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
+- [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
 - [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
@@ -60,6 +74,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
 - [Origins served earlier editor tokens while a restore was unconfirmed](bug-origin-editor-before-confirmation.md)
 - [An editor's download was outside the cap](bug-origin-editor-download-cap.md)
+- [An origin at its file limit recorded intact clips as damaged](bug-origin-file-limit-damage.md)
 - [An origin ran out of file descriptors, and accepted requests were late](bug-origin-file-limit.md)
 - [A healthy origin stood by while requests hung](bug-origin-lease-ignores-phones.md)
 - [A request whose version no origin held never ended](bug-origin-lost-version.md)
@@ -81,6 +96,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
+- [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
 - [The manual promised a repeated write its first response](bug-repeated-write-response.md)
@@ -101,17 +117,19 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
 - [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
+- [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
 - [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
 - [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
+- [Suspended requests lost their capacity after 6 s, and took it from others on their return](bug-silent-requests-lose-capacity.md)
 - [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
 - [An origin with slow links to the other servers kept the cap lease from a healthy one](bug-slow-origin-keeps-lease.md)
 - [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
 - [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
-- [Requests were late when a small cell lost nearly all of its sharers](bug-small-cell-sharer-loss.md)
+- [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
 - [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
 - [A restarted phone took its assignment and its catalog from a stale replica](bug-stale-replica-rolls-back-phone.md)
 - [A new planner gave away the capacity of a stalled phone's request](bug-stall-at-takeover.md)
@@ -125,8 +143,10 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
+- [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
+- [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)
 - [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
 - [The response to a publication described a later state](bug-write-response-from-later-state.md)
 - [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
