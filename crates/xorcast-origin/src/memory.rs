@@ -48,6 +48,7 @@ impl CatalogMemory {
 
     /// Polls one replica forever. `api` has only that replica's address.
     pub async fn follow_replica(self: Arc<Self>, origin_index: u8, http_address: String, api: ApiClient) {
+        let mut is_acknowledging = false;
         loop {
             let (http_address, revision) = (http_address.clone(), self.get_record().revision);
             match api.query_catalog_record(&CatalogRecordQuery { origin_index, http_address, revision }).await {
@@ -58,7 +59,11 @@ impl CatalogMemory {
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%error, "cannot read the catalog record"),
             }
-            tokio::time::sleep(ORIGIN_REPORT_INTERVAL).await;
+            // The replica delays the response to a write until a query has its revision, so one follows at once.
+            is_acknowledging = !is_acknowledging && self.get_record().revision > revision;
+            if !is_acknowledging {
+                tokio::time::sleep(ORIGIN_REPORT_INTERVAL).await;
+            }
         }
     }
 

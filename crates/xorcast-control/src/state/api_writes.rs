@@ -80,6 +80,22 @@ impl VenueState {
         self.applied_writes.write_ids.contains(&write_id)
     }
 
+    /// Returns the result of applying `command` again, if the write with `write_id` has been applied.
+    pub fn find_repeated_result(
+        &self,
+        write_id: Option<WriteId>,
+        command: &Command,
+    ) -> Option<Result<Response, CommandError>> {
+        let write_id =
+            write_id.filter(|&write_id| can_undo_later_writes(command) && self.has_applied_write(write_id))?;
+        Some(self.applied_writes.repeat_response(write_id, command))
+    }
+
+    /// Returns the command that `last_part` commits: `last_command` with the clips of the batch's staged parts.
+    pub fn merge_batch(&self, last_part: BatchPart, last_command: &Command) -> Result<Command, CommandError> {
+        self.staged_parts.merge_parts(last_part, self.config.revision, last_command)
+    }
+
     /// Returns whether `command` is an API write that has already been applied.
     pub(super) fn is_repeated_write(&self, command: &Command) -> bool {
         let Command::ApiWrite { conditions, .. } = command else { return false };
@@ -93,8 +109,8 @@ impl VenueState {
         command: &Command,
     ) -> Result<Response, CommandError> {
         let write_id = conditions.write_id.filter(|_| can_undo_later_writes(command));
-        if let Some(write_id) = write_id.filter(|&write_id| self.has_applied_write(write_id)) {
-            return self.applied_writes.repeat_response(write_id, command);
+        if let Some(result) = self.find_repeated_result(write_id, command) {
+            return result;
         }
         self.check_conditions(conditions)?;
         let match_number = self.get_match_number();
@@ -133,7 +149,7 @@ impl VenueState {
         last_part: BatchPart,
         last_command: &Command,
     ) -> Result<Response, CommandError> {
-        let command = self.staged_parts.merge_parts(last_part, self.config.revision, last_command)?;
+        let command = self.merge_batch(last_part, last_command)?;
         let result = self.apply_unless_superseded(base_revision, &command);
         // The client repeats only the last part after a conflict.
         if !matches!(result, Err(CommandError::WriteConflict(_))) {

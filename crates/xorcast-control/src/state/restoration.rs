@@ -10,7 +10,8 @@
 //! | Roles, placement records | phones | phones state them again |
 //!
 //! Any new Raft history can lack writes too, for example after a rollback of all disks. So each skips write revisions,
-//! and an origin that remembers a skipped one shows the loss, however many writes have followed.
+//! and an origin that remembers a skipped one shows the loss, however many writes have followed. Each also skips
+//! allocation revisions.
 //!
 //! Planners' epochs derive from the time, and Raft's terms and indexes are the coordinator's concern.
 
@@ -138,8 +139,13 @@ impl VenueState {
 
     pub(super) fn begin_history(&mut self, history_id: u64, now: Timestamp) {
         if std::mem::replace(&mut self.restoration.history_id, history_id) != history_id {
-            let first_revision = self.get_write_revision() + 1;
+            // A restore by format version 3 skips no write revisions, but supersedes the records from before it too.
+            let first_revision = self.get_write_revision().max(self.operations.restored_at.min(now).0) + 1;
             self.skip_write_revisions(now.0);
+            // No origin shows a loss of enrolments and placement reports, so the phones must state them again.
+            if self.allocation.revision > 0 {
+                self.skip_allocation_revisions(now);
+            }
             let gaps = &mut self.restoration.revision_gaps;
             gaps.push(first_revision..self.write_revisions.latest);
             gaps.drain(..gaps.len().saturating_sub(MAX_GAP_COUNT));
@@ -200,14 +206,18 @@ impl VenueState {
         let now_unix_s = now.0 / 1_000_000;
         let elapsed_s = now_unix_s.saturating_sub(CONTENT_EPOCH_UNIX_S.max(self.restoration.skipped_at.0 / 1_000_000));
         self.skip_contents(u64::from(self.catalog.next_content.0) + SKIPPED_CONTENTS_PER_SECOND * elapsed_s);
-        // The leader commits fewer than one allocation a second.
-        self.allocation.revision = self.allocation.revision.max(now_unix_s);
+        self.skip_allocation_revisions(now);
         self.skip_write_revisions(now.0);
         let restoration = &mut self.restoration;
         restoration.decided_clips.retain(|_, revision| *revision >= lost_revisions.end);
         restoration.merged_origins.clear();
         restoration.lost_changes.clear();
         (restoration.skipped_at, restoration.lost_revisions, restoration.merged_revision) = (now, lost_revisions, 0);
+    }
+
+    /// The leader commits fewer than one allocation a second. Each phone enrols again when the revision changes.
+    fn skip_allocation_revisions(&mut self, now: Timestamp) {
+        self.allocation.revision = (self.allocation.revision + 1).max(now.0 / 1_000_000);
     }
 
     fn skip_write_revisions(&mut self, used_revision: u64) {

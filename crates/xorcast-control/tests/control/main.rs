@@ -16,6 +16,7 @@ mod prefetch;
 mod renditions;
 mod reopening;
 mod requests;
+mod restoration;
 mod stored_format;
 mod venue;
 mod withdrawn_credentials;

@@ -82,13 +82,21 @@ async fn commit_versions(
         committer.conditions.batch_part =
             Some(part.map_err(|error| HttpError::new(error.status(), error.body_text()))?.0);
     }
+    let batch_part = committer.conditions.batch_part;
     if !committer.is_repeated() {
         validate_command(&command)?;
-        require_stored_files(context, &command).await?;
+        // The commit reports a missing part.
+        let last_part = batch_part.filter(|part| part.is_last && part.part_index > 0);
+        let batch = last_part.and_then(|part| context.venue.read_state().merge_batch(part, &command).ok());
+        require_stored_files(context, batch.as_ref().unwrap_or(&command)).await?;
     }
     let Response::Clips(clips) = committer.commit_command(command).await? else {
         unreachable!("the response to an API write of Publish or UpdateClips is Clips or Rejected");
     };
+    // The response to a staged part has no clips.
+    if !clips.is_empty() {
+        wait_for_origin_memory(context, None).await;
+    }
     Ok(Json(clips))
 }
 

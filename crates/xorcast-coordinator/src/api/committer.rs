@@ -103,6 +103,12 @@ impl Committer {
     }
 
     async fn commit_write(&self, command: Command) -> Result<Response, HttpError> {
+        // A client repeats a write whose commit was slow. Another copy in the log would slow the cluster further.
+        if let Command::ApiWrite { conditions, command, .. } = &command
+            && let Some(result) = self.context.venue.read_state().find_repeated_result(conditions.write_id, command)
+        {
+            return Ok(result?);
+        }
         match wait_for_commit(self.context.proposer.commit_command(&command)).await? {
             Response::Rejected(error) => Err(error.into()),
             response => Ok(response),

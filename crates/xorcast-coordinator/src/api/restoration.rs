@@ -61,8 +61,8 @@ pub async fn require_origin_memories(context: &Context) -> Result<(), HttpError>
     })
 }
 
-/// Delays the response to a takedown or a revocation until a running origin remembers it, so that a restore from an
-/// earlier backup does not revive it unnoticed. The write has been committed, so a timeout is no error.
+/// Delays the response to a change of clips or a revocation until a running origin remembers it, so that a restore from
+/// an earlier backup does not undo it unnoticed. The write has been committed, so a timeout is no error.
 pub async fn wait_for_origin_memory(context: &Context, revoked_token_id: Option<u64>) {
     let (revision, origin_health) = {
         let state = context.venue.read_state();
@@ -72,9 +72,10 @@ pub async fn wait_for_origin_memory(context: &Context, revoked_token_id: Option<
         return;
     }
     let wait_until_remembered = async {
-        match revoked_token_id {
-            Some(token_id) => wait_for_origin_revocation(context, token_id).await,
-            None => drop(context.venue.remembered_revision.subscribe().wait_for(|&known| known >= revision).await),
+        // Only the record's revision shows a rollback, also one that has lost a revocation.
+        drop(context.venue.remembered_revision.subscribe().wait_for(|&known| known >= revision).await);
+        if let Some(token_id) = revoked_token_id {
+            wait_for_origin_revocation(context, token_id).await;
         }
     };
     _ = tokio::time::timeout(MEMORY_TIMEOUT, wait_until_remembered).await;

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::IntoResponse;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -46,7 +47,10 @@ impl InterceptingProxy {
                 response_receiver.await.ok()
             };
             match response {
-                Some(response) => (response.status(), response.bytes().await.unwrap()).into_response(),
+                Some(response) => {
+                    let retry_after = response.headers().get(RETRY_AFTER).map(|value| [(RETRY_AFTER, value.clone())]);
+                    (response.status(), retry_after, response.bytes().await.unwrap()).into_response()
+                }
                 None => StatusCode::SERVICE_UNAVAILABLE.into_response(),
             }
         };
@@ -71,6 +75,13 @@ impl HeldWrite {
     pub async fn send_to_replica(&self) -> Result<()> {
         self.request.try_clone().context("the body is a stream")?.send().await?.error_for_status()?;
         Ok(())
+    }
+
+    /// Answers like a replica at which the write is not safe yet, and returns the request's body.
+    pub fn require_wait(self) -> Result<Vec<u8>> {
+        let response = axum::http::Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).header(RETRY_AFTER, 1);
+        _ = self.response_sender.send(response.body(r#"{"error":"waiting for the proxy"}"#)?.into());
+        Ok(self.request.build()?.body().and_then(reqwest::Body::as_bytes).context("the body is a stream")?.to_vec())
     }
 
     pub async fn forward(self) -> Result<()> {

@@ -143,3 +143,28 @@ async fn delayed_configuration_does_not_override_a_command_that_keeps_the_settin
     assert_eq!(cluster.operator.api.set_config(delayed.to_toml()).await?, 1);
     Ok(())
 }
+
+/// After a restore, any phase can have to wait for an origin.
+#[tokio::test]
+async fn waiting_phase_command_ends_at_its_timeout_and_closes_only_for_the_placement() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    for (phase, expected_phases) in [("live", &[Phase::Live][..]), ("placement", &[Phase::Placement, Phase::Closed])] {
+        let (mut proxy, config_path) =
+            (InterceptingProxy::start(&cluster)?, cluster.get_directory().join("proxy.toml"));
+        proxy.config.save(&config_path)?;
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["phase", phase, "--timeout", "1s", "--config"]).arg(config_path).kill_on_drop(true);
+        // The default of `--timeout` is twice `TIMEOUT`.
+        let (mut output, mut phases) = (std::pin::pin!(tokio::time::timeout(TIMEOUT, command.output())), Vec::new());
+        let output = loop {
+            tokio::select! {
+                output = &mut output => break output??,
+                write = proxy.receive_write() => phases.push(serde_json::from_slice::<Phase>(&write?.require_wait()?)?),
+            }
+        };
+        assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("waiting for the proxy"));
+        phases.dedup();
+        assert_eq!(phases, expected_phases);
+    }
+    Ok(())
+}

@@ -5,14 +5,17 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
+use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
-use xorcast_harness::{NodeId, ProcessKind, wait_until};
+use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
 use xorcast_net::{Scope, accept_connection, delay_stream, reserve_loopback_address};
 
+use crate::intercepting_proxy::InterceptingProxy;
 use crate::{EXECUTABLE, TIMEOUT, connect_to_replica, find_leader, start_cluster};
 
 /// Their seat map takes about 1.5 MB in the log, in a snapshot and in a response.
 const SEAT_COUNT: usize = 60_000;
+const MARKER: &str = "the seat that is counted";
 
 async fn import_large_seat_map(api: &ApiClient) -> Result<()> {
     let rows: String = (0..SEAT_COUNT).map(|seat| format!("Block A Row 1 Seat {seat},0\n")).collect();
@@ -22,15 +25,34 @@ async fn import_large_seat_map(api: &ApiClient) -> Result<()> {
 
 #[tokio::test]
 async fn large_write_at_a_follower_enters_the_log_once() -> Result<()> {
-    const MARKER: &str = "the seat that is counted";
     let cluster = start_cluster(3).await?;
     let leader = find_leader(&cluster).await?;
     let rows: String = (0..400_000).map(|seat| format!("Block A Row 1 Seat {seat},0\n")).collect();
     let follower = connect_to_replica(&cluster, (leader + 1) % 3)?;
     follower.import_seats(format!("seat,cell\n{MARKER},0\n{rows}").as_bytes()).await?;
+    check_single_copy(&cluster, leader).await
+}
 
+/// A client repeats a write after a commit timeout, for example on an overloaded host.
+#[tokio::test]
+async fn repeated_request_enters_the_log_once() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let mut proxy = InterceptingProxy::start(&cluster)?;
+    let api = ApiClient::for_cluster(&proxy.config, &cluster.setup.issue_token(Scope::Operator))?;
+    let rows: String = (0..SEAT_COUNT).map(|seat| format!("Block A Row 1 Seat {seat},0\n")).collect();
+    let _client = JoinSet::from_iter([async move {
+        drop(api.import_seats(format!("seat,cell\n{MARKER},0\n{rows}").as_bytes()).await)
+    }]);
+    let write = proxy.receive_write().await?;
+    for _ in 0..4 {
+        write.send_to_replica().await?;
+    }
+    check_single_copy(&cluster, 0).await
+}
+
+async fn check_single_copy(cluster: &LocalCluster, leader: usize) -> Result<()> {
     // A linearizable read follows every copy in the log. The database can keep the page's previous version.
-    connect_to_replica(&cluster, leader)?.list_clips().await?;
+    connect_to_replica(cluster, leader)?.list_clips().await?;
     let log = std::fs::read(cluster.get_data_directory(NodeId::Coordinator(leader)).join("log.redb"))?;
     let copy_count = log.windows(MARKER.len()).filter(|window| *window == MARKER.as_bytes()).count();
     assert!(copy_count <= 2, "{copy_count} copies");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use xorcast_api::BatchPart;
 use xorcast_harness::{ClipContent, ClusterOptions, LocalCluster, NodeId, PhoneOptions, wait_until};
 use xorcast_phone::console::{ClientEvent, Event};
 use xorcast_proto::{PhoneId, RefusalReason, VenueParameters};
@@ -98,5 +99,29 @@ async fn manifest_whose_file_no_origin_has_is_not_published() -> Result<()> {
     cluster.kill_node(origins[0]).await;
     cluster.operator.upload_clip(clip).await?;
     api.publish_clips(&publications).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn batch_is_not_published_if_no_origin_has_the_file_of_a_staged_part() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let options = ClusterOptions { origin_count: 1, ..ClusterOptions::new(XORCAST, VenueParameters::reference(50)) };
+    let cluster = LocalCluster::start(options).await?;
+    let upload_clip = |clip_id: &str, byte: u8| {
+        let clip = ClipContent { clip_id: clip_id.into(), content: vec![byte; 200_000].into(), forecast_weight: 1.0 };
+        cluster.operator.upload_clip(clip)
+    };
+    let (api, first) = (&cluster.operator.api, [upload_clip("goal", 7).await?]);
+    api.publish_part(BatchPart { batch_id: 1, part_index: 0, is_last: false }, &first).await?;
+    for entry in std::fs::read_dir(cluster.get_data_directory(NodeId::Origin(0)).join("clips"))? {
+        std::fs::remove_file(entry?.path())?;
+    }
+    let (last_part, last) = (BatchPart { batch_id: 1, part_index: 1, is_last: true }, [upload_clip("save", 8).await?]);
+    let error = api.publish_part(last_part, &last).await.unwrap_err();
+    assert!(error.to_string().contains("\"goal\": no origin has the file"), "{error}");
+    assert!(api.list_clips().await?.is_empty());
+
+    upload_clip("goal", 7).await?;
+    assert_eq!(api.publish_part(last_part, &last).await?.len(), 2);
     Ok(())
 }

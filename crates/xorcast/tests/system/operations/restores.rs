@@ -346,3 +346,58 @@ async fn change_after_an_unnoticed_rollback_reuses_no_configuration_revision() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn origin_remembers_a_publication_when_the_command_returns() {
+    run_restore_script(
+        r#"
+        for index in {1..8}; do
+            publish_clip goal-$index
+            for url in ${origin_urls[@]}; do call_api $url/v1/memory; done > memories.json
+            grep goal-$index memories.json
+        done
+        "#,
+    )
+    .await;
+}
+
+/// The origins poll for revocations and for records independently, so either can arrive first.
+#[tokio::test]
+async fn origin_can_show_the_loss_of_a_revocation_when_the_command_returns() {
+    run_restore_script(
+        r#"
+        read_revision() {
+            for url in ${origin_urls[@]}; do call_api $url/v1/memory; done | grep -Po '"revision":\K[0-9]+' | sort -n | tail -1
+        }
+        for index in {1..16}; do
+            xorcast token issue editor > leaked.token
+            publish_clip goal-$index; wait_for_record "goal-$index\""
+            revision=$(read_revision)
+            sleep 0.$(( RANDOM % 2 ))$(( RANDOM % 10 ))
+            xorcast token revoke --file leaked.token
+            (( $(read_revision) > revision ))
+        done
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn running_phone_reports_again_after_a_rollback_that_loses_only_its_record() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast token issue phone --phone-id 1 > phone.token
+        wait_until "call_api ${replica_urls[0]}/v1/placement | grep 'is_allocation_current.:true'"
+        check_catalogs goal; kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        start_phone --config hosts/app/cluster.toml
+        wait_until "grep 'is_complete.:true' phone.events"
+        kill_replicas 0 1 2
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        wait_until "call_api ${replica_urls[0]}/v1/phones/1 | grep prefix_length"
+        "#,
+    )
+    .await;
+}
