@@ -14,6 +14,7 @@ use super::types::LogId;
 
 /// A directory from before this many histories is set aside, although its log may be compatible.
 const MAX_ANCESTOR_COUNT: usize = 16;
+const DEFAULT_HISTORY_ID: u64 = 0;
 
 /// The default is the history of a directory from before format version 4.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,7 @@ pub struct History {
     /// The Raft term that precedes the history's first election: the Unix time of its creation, in milliseconds.
     pub id: u64,
     /// The histories that this one continues, newest first, each with the last entry that it took over.
+    /// The default history has one element for each replica's log.
     ancestors: Vec<(u64, LogId)>,
 }
 
@@ -30,9 +32,10 @@ impl History {
         Self { id, ancestors: Vec::new() }
     }
 
-    /// Returns a history that continues this one after `last_log_id`.
-    pub fn create_successor(&self, id: u64, last_log_id: LogId) -> Self {
-        let ancestors = std::iter::once((self.id, last_log_id)).chain(self.ancestors.iter().copied());
+    /// Returns a history that continues this one after `last_log_id`. The replicas' logs end at `replica_log_ids`.
+    pub fn create_successor(&self, id: u64, last_log_id: LogId, replica_log_ids: &[LogId]) -> Self {
+        let log_ids = if self.id == DEFAULT_HISTORY_ID { replica_log_ids } else { &[last_log_id] };
+        let ancestors = log_ids.iter().map(|&log_id| (self.id, log_id)).chain(self.ancestors.iter().copied());
         Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect() }
     }
 
@@ -43,7 +46,11 @@ impl History {
 
     /// Lists this history, and the ancestors whose log it shares up to `log_id`.
     fn list_ids(&self, log_id: LogId) -> impl Iterator<Item = u64> {
-        let ancestors = self.ancestors.iter().filter(move |&&(_, last_log_id)| log_id <= last_log_id);
+        let ancestors = self.ancestors.iter().filter(move |&&(id, last_log_id)| match id {
+            // Restores before format version 4 reused log IDs, so a shorter log can be of an abandoned branch.
+            DEFAULT_HISTORY_ID => log_id == last_log_id,
+            _ => log_id <= last_log_id,
+        });
         std::iter::once(self.id).chain(ancestors.map(|&(id, _)| id))
     }
 }

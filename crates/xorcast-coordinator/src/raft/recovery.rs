@@ -75,7 +75,8 @@ impl<A: Application> RaftNode<A> {
             None => own_position.lineage.history.clone(),
             Some(RecoveryPlan::Join(history)) => history.clone(),
             Some(RecoveryPlan::Create { source: HistorySource::Log(log_id), .. }) => {
-                own_position.lineage.history.create_successor(new_id, *log_id)
+                let log_ids = Vec::from_iter(positions.iter().filter_map(|position| position.log.last_log_id));
+                own_position.lineage.history.create_successor(new_id, *log_id, &log_ids)
             }
             Some(RecoveryPlan::Create { .. }) => History::new(new_id),
         };

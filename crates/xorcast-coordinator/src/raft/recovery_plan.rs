@@ -147,6 +147,48 @@ fn find_newest(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::raft::types::Vote;
+
+    fn create_log_id(term: u64, index: u64) -> LogId {
+        LogId::new(Vote::new(term, 0).leader_id, index)
+    }
+
+    fn create_position(history: &History, last_log_id: LogId) -> ReplicaPosition {
+        ReplicaPosition {
+            log: LogPosition { vote: None, last_log_id: Some(last_log_id) },
+            lineage: Lineage { history: history.clone(), ..Lineage::default() },
+            ..ReplicaPosition::default()
+        }
+    }
+
+    #[test]
+    fn log_from_before_format_version_4_belongs_only_if_it_took_part_in_the_upgrade() {
+        let log_ids = [90, 88, 90].map(|index| create_log_id(3, index));
+        let upgraded = History::default().create_successor(5000, log_ids[0], &log_ids);
+        let last_log_id = create_log_id(5001, 200);
+        for history in [&upgraded, &upgraded.create_successor(6000, last_log_id, &[last_log_id])] {
+            let is_member =
+                |own_history, index| create_position(own_history, create_log_id(3, index)).belongs_to(history);
+            let legacy = History::default();
+            assert_eq!([60, 88, 90, 91].map(|index| is_member(&legacy, index)), [false, true, true, false]);
+            assert!(is_member(&upgraded, 89));
+        }
+    }
+
+    /// A history begins while the clocks are ahead. After their correction, an earlier backup is restored.
+    #[test]
+    #[should_panic(expected = "known bug: a directory from a time of fast clocks displaces a later restore")]
+    fn directory_from_a_time_of_fast_clocks_does_not_displace_a_later_restore() {
+        let abandoned = create_position(&History::new(9_000_000), create_log_id(9_000_001, 50));
+        let backup = Some((create_log_id(1001, 20), Timestamp(5_000_000)));
+        let restored = ReplicaPosition { backup, time: Timestamp(5_000_000), ..ReplicaPosition::default() };
+        let history = History::new(select_history_id(&[restored.clone(), restored.clone(), restored]));
+        let current = create_position(&history, create_log_id(history.id + 1, 100));
+        // After a reboot, no replica is active.
+        let plan = select_plan(&[current.clone(), current, abandoned]);
+        let is_current = matches!(plan, RecoveryPlan::Create { creator: 0, .. });
+        assert!(is_current, "known bug: a directory from a time of fast clocks displaces a later restore");
+    }
 
     fn select_id(times_ms: [u64; 3], previous_id: u64) -> u64 {
         let lineage = Lineage { history: History::new(previous_id), ..Lineage::default() };

@@ -24,8 +24,8 @@ const FUNCTIONS: &str = r#"
     }
 "#;
 
-pub(super) async fn run_history_script(script: &str) {
-    run_cluster_script(&format!("{FUNCTIONS}\nstart_hosts\n{script}")).await;
+pub(super) async fn run_history_script(script: &str) -> String {
+    run_cluster_script(&format!("{FUNCTIONS}\nstart_hosts\n{script}")).await
 }
 
 /// The abandoned history has later terms and more entries than the one that replaces it.

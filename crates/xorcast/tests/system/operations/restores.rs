@@ -19,8 +19,8 @@ const FUNCTIONS: &str = r#"
     }
 "#;
 
-pub(super) async fn run_restore_script(script: &str) {
-    run_history_script(&format!("{FUNCTIONS}{script}")).await;
+pub(super) async fn run_restore_script(script: &str) -> String {
+    run_history_script(&format!("{FUNCTIONS}{script}")).await
 }
 
 #[tokio::test]
@@ -400,4 +400,24 @@ async fn running_phone_reports_again_after_a_rollback_that_loses_only_its_record
         "#,
     )
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a rolled-back cluster serves while its origins are down")]
+async fn rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down() {
+    let output = run_restore_script(
+        r#"
+        publish_clip foul; check_catalogs foul; kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        xorcast clip take-down foul; publish_clip goal; wait_for_record goal
+        kill_replicas 0 1 2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2; read_catalog 0
+        echo "listed: $(list_field clip_id catalog-0.json)"
+        "#,
+    )
+    .await;
+    assert!(!output.contains("listed: foul"), "known bug: a rolled-back cluster serves while its origins are down");
 }
