@@ -16,5 +16,6 @@ enrols when a replica announces any other revision than its own; a lower one tak
 **Failed attempt.** Only withholding the commit, as the fix of the restore host's clock did, left the cluster without a majority.
 
 **Tests.** `operations::restores::restore_on_a_replica_with_a_fast_clock_forms_a_majority_with_the_right_time` timed out without the fix.
-`phone_follows_allocations_after_the_revision_has_moved_back` is in crates/xorcast-phone-core. The change of `phase` has no test. The tester's script
+`phone_follows_allocations_after_the_revision_has_moved_back` is in crates/xorcast-phone-core.
+`repeated_writes::waiting_phase_command_ends_at_its_timeout_and_closes_only_for_the_placement` covers `phase`. The tester's script
 passes with and without its trigger.

@@ -10,8 +10,8 @@ again or `status` did not name the clip.
 **Fix.** A takedown and a revocation return once an origin remembers them. The write has been committed by then, so the wait ends after 1 s, and is
 omitted while no origin is alive.
 
-**Cost.** Both commands return up to 0.4 s later; they take effect as early as before. A publication does not wait: one from the last 0.2 s is not
-named, and neither is any change while the origins reach no replica.
+**Cost.** Both commands return up to 0.4 s later; they take effect as early as before. [Publications](bug-restore-misses-last-publication.md) now wait too.
+A change while the origins reach no replica has no copy outside the replicas, so nothing can name it.
 
 **Test.** `operations::restores::origin_remembers_a_takedown_and_a_revocation_when_the_command_returns` failed without the fix. The tester's script passes with and
 without its trigger.
