@@ -70,14 +70,14 @@ pub async fn set_forecast(
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 
-/// The query of `uri` is a [`BatchPart`], if it names a batch.
+/// The query of `uri` must be a [`BatchPart`] if it has any of its fields.
 async fn commit_versions(
     context: &Context,
     mut committer: Committer,
     uri: &Uri,
     command: Command,
 ) -> JsonResult<Vec<Clip>> {
-    if uri.query().is_some_and(|query| query.contains("batch_id")) {
+    if uri.query().is_some_and(|query| ["batch_id", "part_index", "is_last"].iter().any(|&name| query.contains(name))) {
         let part = Query::<BatchPart>::try_from_uri(uri);
         committer.conditions.batch_part =
             Some(part.map_err(|error| HttpError::new(error.status(), error.body_text()))?.0);

@@ -168,3 +168,16 @@ async fn waiting_phase_command_ends_at_its_timeout_and_closes_only_for_the_place
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn part_without_a_batch_id_is_rejected() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Operator));
+    let url = config.coordinators[0].api_address.format_url("/v1/clips?batchid=7&part_index=0&is_last=false");
+    let request = build_https_client(config, ServerRole::Coordinator, Some(&token))?.post(url);
+    let response = request.json(&[create_stored_publication(&cluster, CLIP_COUNT)]).send().await?;
+    assert_eq!(response.status(), 400);
+    assert!(response.text().await?.contains("batch_id"));
+    assert_eq!(cluster.operator.api.list_clips().await?.len(), CLIP_COUNT);
+    Ok(())
+}
