@@ -24,6 +24,8 @@ pub const IDLE_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MAX_IDLE_DOWNLOADS: usize = 2;
 /// A version is kept this long after its last reader has left, which covers a pause during halftime.
 const PIN_TIMEOUT: Duration = Duration::from_secs(30 * 60);
+/// The streams of one version count once against the other limits.
+const MAX_STREAM_PINS_PER_VERSION: usize = MAX_OFFERS_PER_PHONE;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PinKind {
@@ -50,6 +52,15 @@ pub(super) struct Pin {
     pub clip_id: String,
     pub version: ClipVersion,
     pub data: VersionData,
+}
+
+impl Pin {
+    /// The streams of one version have one pin each, but hold one request.
+    fn shares_data_with(&self, other: &Self) -> bool {
+        self.kind.is_stream()
+            && other.kind.is_stream()
+            && (&self.clip_id, self.version) == (&other.clip_id, other.version)
+    }
 }
 
 struct Entry {
@@ -103,8 +114,12 @@ impl Pins {
     }
 
     /// Adds `pin`, unless its version has an intact pin of its kind.
-    pub fn acquire_pin(self: &Arc<Self>, pin: Pin) -> PinGuard {
+    pub fn acquire_pin(self: &Arc<Self>, mut pin: Pin) -> PinGuard {
         let mut entries = self.entries.lock();
+        let mut intact_pins = entries.iter().map(|entry| &entry.pin).filter(|other| other.data.get_error().is_none());
+        if let Some(other) = intact_pins.find(|other| other.shares_data_with(&pin)) {
+            pin.data = other.data.clone();
+        }
         let is_equivalent = |other: &&Arc<Pin>| {
             (other.kind, &other.clip_id, other.version) == (pin.kind, &pin.clip_id, pin.version)
                 && other.data.get_error().is_none()
@@ -149,12 +164,21 @@ impl Pins {
     fn evict_pins(&self) -> Option<Timestamp> {
         let (now, mut entries) = (get_timestamp(), self.entries.lock());
         let (mut idle_download_count, mut piece_counts) = (0, Vec::new());
+        let mut retained_pins = Vec::<Pin>::new();
         entries.reverse();
         entries.retain(|entry| {
             let (pin, Some(expiry)) = (&entry.pin, entry.get_expiry()) else { return true };
             let is_downloading = pin.data.is_downloading();
             if expiry <= now || pin.data.get_error().is_some() || (pin.kind == PinKind::Download && !is_downloading) {
                 return false;
+            }
+            match retained_pins.iter().filter(|other| other.shares_data_with(pin)).count() {
+                0 => {}
+                MAX_STREAM_PINS_PER_VERSION.. => return false,
+                _ => {
+                    retained_pins.push(Pin::clone(pin));
+                    return true;
+                }
             }
             if is_downloading && !pin.kind.is_stream() {
                 idle_download_count += 1;
@@ -163,7 +187,10 @@ impl Pins {
                 }
             }
             piece_counts.push(pin.version.size_bytes.div_ceil(self.piece_bytes) as u32);
-            piece_counts.len() <= MAX_OFFERS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied())
+            let is_within_limits =
+                piece_counts.len() <= MAX_OFFERS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied());
+            retained_pins.extend(is_within_limits.then(|| Pin::clone(pin)));
+            is_within_limits
         });
         entries.reverse();
         entries.iter().filter_map(Entry::get_expiry).min()

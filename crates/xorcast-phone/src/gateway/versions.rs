@@ -27,7 +27,8 @@ pub(super) async fn serve_version(
     if request.method == Method::DELETE {
         context.pins.release_pins(key, |kind| match stream_kind {
             Some(stream_kind) => kind == stream_kind,
-            None => !is_catalog_url || matches!(kind, PinKind::Version | PinKind::Download),
+            None if is_catalog_url => matches!(kind, PinKind::Version | PinKind::Download),
+            None => kind == PinKind::Retained,
         });
         return Ok(build_empty_response());
     } else if request.method == Method::POST {

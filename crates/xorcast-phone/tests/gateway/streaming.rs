@@ -176,6 +176,31 @@ async fn older_streams_of_a_page_end_and_stay_pinned_until_deleted() {
 }
 
 #[tokio::test]
+async fn streams_of_one_version_hold_one_request_and_do_not_evict_each_other() {
+    const STREAM_COUNT: usize = 40;
+    let ((gateway, source), origin) = (start_gateway(), "https://app.example");
+    gateway.allow_origin(origin).unwrap();
+    let (url, mut responses, mut urls) = (format!("{}/streams/slow", gateway.get_url()), Vec::new(), Vec::new());
+    for index in 0..STREAM_COUNT {
+        responses.push(send_request(Method::GET, &url, &[("origin", origin)]).await);
+        if index >= MAX_PAGE_STREAMS {
+            let accepted: serde_json::Value = timeout(TIMEOUT, responses.remove(0).json()).await.unwrap().unwrap();
+            urls.push(accepted["url"].as_str().unwrap().to_owned());
+        }
+    }
+    drop(responses);
+    let downloads = std::mem::take(&mut *source.downloads.lock());
+    for download in &downloads[1..] {
+        timeout(TIMEOUT, download.publisher.wait_until_dropped()).await.unwrap();
+    }
+    for url in urls.iter().rev() {
+        assert_eq!(send_request(Method::HEAD, url, &[]).await.status(), 200);
+        assert_eq!(send_request(Method::DELETE, url, &[]).await.status(), 204);
+    }
+    timeout(TIMEOUT, downloads[0].publisher.wait_until_dropped()).await.unwrap();
+}
+
+#[tokio::test]
 async fn gateway_binds_its_port_again_after_losing_its_socket() {
     let (gateway, listener) = bind_gateway();
     let socket = rustix::io::dup(listener.get_socket().unwrap()).unwrap();

@@ -115,3 +115,23 @@ async fn clip_starts_from_the_cache_once_it_is_stored_or_downloaded() -> Result<
     phone.set_fill_allowed(true);
     wait_until("the fill", TIMEOUT, || async { Ok(list_flags() == [true, true]) }).await
 }
+
+#[tokio::test]
+async fn delete_of_a_requests_url_keeps_the_pin_of_the_listed_url() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("goal", "first")?;
+    editor.run_line("publish goal").await?;
+    let phone = editor.start_phone(0).await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let get_listed_url = || phone.get_catalog().list_clips().remove(0).url;
+    let listed_url = get_listed_url();
+    fetch_bytes(&listed_url).await?;
+    let request_url = phone.fetch_clip("goal", TIMEOUT).await?.url.clone();
+    build_loopback_client().delete(request_url).send().await?.error_for_status()?;
+    editor.write_file("goal", "second")?;
+    editor.run_line("publish goal").await?;
+    wait_until("the new version", TIMEOUT, || async { Ok(get_listed_url() != listed_url) }).await?;
+    assert_eq!(fetch_bytes(&listed_url).await?, b"first");
+    Ok(())
+}
