@@ -17,9 +17,11 @@ pub(crate) async fn commit_in_parts<T: Serialize>(
         attempt_count += 1;
         let (batch_id, mut result) = (u64::from_le_bytes(xorcast_net::generate_random_bytes()), Ok(Vec::new()));
         for (part_index, part) in (0..).zip(&parts) {
-            result?;
             let is_last = part_index as usize + 1 == parts.len();
             result = send_part(BatchPart { batch_id, part_index, is_last }, part).await;
+            if result.is_err() {
+                break;
+            }
         }
         match result {
             Err(ApiError::Rejected { status: 409, message })
@@ -62,15 +64,18 @@ mod tests {
 
     #[tokio::test]
     async fn dropped_parts_are_sent_again() {
-        let sent_parts = RefCell::new(Vec::new());
-        let send_part = async |part: BatchPart, _: &[u32]| {
-            sent_parts.borrow_mut().push((part.part_index, part.is_last));
-            match sent_parts.borrow().len() {
-                2 => Err(ApiError::Rejected { status: 409, message: MISSING_PART_TEXT.to_owned() }),
-                _ => Ok(Vec::new()),
-            }
-        };
-        commit_in_parts(&[10, 11, 12, 13], 10, send_part).await.unwrap();
-        assert_eq!(*sent_parts.borrow(), [(0, false), (1, true), (0, false), (1, true)]);
+        for (items, expected_indexes) in [(&[10; 4][..], &[0, 1, 0, 1][..]), (&[10; 7], &[0, 1, 0, 1, 2])] {
+            let sent_parts = RefCell::new(Vec::new());
+            let send_part = async |part: BatchPart, _: &[u32]| {
+                sent_parts.borrow_mut().push((part.part_index, part.is_last));
+                match sent_parts.borrow().len() {
+                    2 => Err(ApiError::Rejected { status: 409, message: MISSING_PART_TEXT.to_owned() }),
+                    _ => Ok(Vec::new()),
+                }
+            };
+            commit_in_parts(items, 10, send_part).await.unwrap();
+            let expected = expected_indexes.iter().map(|&index| (index, Some(&index) == expected_indexes.last()));
+            assert_eq!(*sent_parts.borrow(), Vec::from_iter(expected));
+        }
     }
 }
