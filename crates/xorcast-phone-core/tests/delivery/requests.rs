@@ -172,6 +172,20 @@ fn slow_cache_delays_the_decision_only_until_its_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a damaged cache was accepted as a hit")]
+fn slow_and_damaged_cache_is_not_accepted_as_a_hit() {
+    let (mut fixture, _) = admit_damaged_cache_hit();
+    fixture.advance_time(timing::DECISION_TIMEOUT);
+    fixture.run_jobs();
+    let is_accepted = matches!(fixture.log.events.first(), Some((1, RequestEvent::Accepted(_))));
+    let is_repeated = |(_, message): &(_, _)| matches!(message, PhoneMessage::Request { intact_pieces: Some(_), .. });
+    assert!(
+        !is_accepted || fixture.log.messages.iter().any(is_repeated),
+        "known bug: a damaged cache was accepted as a hit"
+    );
+}
+
+#[test]
 fn suspended_phone_leaves_the_origin_alone_until_its_new_deadline() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
     fixture.start_download(1, &clip);

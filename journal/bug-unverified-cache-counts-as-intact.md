@@ -1,0 +1,14 @@
+# A cache that is not verified within 2.8 s counts as intact
+
+State: open
+
+An audit of the promises found it. If a phone's storage is both damaged and that slow, the app hears of an acceptance that counted on the damaged pieces. They
+are discarded and fetched, so the bytes are correct, but no capacity is reserved for them, and the request can be late. That was not reproduced with real
+processes.
+
+**Cause.** The decision is due after 2.8 s, and the check of the cache has not finished.
+
+**Why it stays.** A refusal would hit every intact cache that is slow to read, at each retry. A fix must admit the unverified pieces as missing early enough for
+a second decision, which changes the load on the cell. No fix was attempted.
+
+**Test.** `slow_and_damaged_cache_is_not_accepted_as_a_hit` in `xorcast-phone-core` is expected to fail.
