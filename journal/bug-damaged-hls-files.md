@@ -45,5 +45,5 @@ An independent model tester (clients) found that these still replaced a good vid
 | An MPEG-TS segment, cut between packets | Its timestamps cover over 1 s less than `EXTINF` |
 
 A recording has no end tag either, and a silent slide show has few timestamps. The last two signs are therefore a warning, and an error only if the current
-version is longer than what remains. `truncated_audio_ciphertext_or_playlist_without_a_type_does_not_replace_an_hls_video` has all five. A cut within an MP3 or
-AC-3 frame, or within a segment's last second, still passes.
+version is longer than what remains. `truncated_audio_ciphertext_or_playlist_without_a_type_does_not_replace_an_hls_video` has all five. A cut within a
+segment's last second still passes. [Other formats](bug-truncated-cmaf-and-audio-segments.md) and [still pictures](bug-hls-stills-taken-for-truncation.md) followed.

@@ -17,6 +17,8 @@ The groups in `moov` are kept. The duration starts at the first sample.
 
 The suspicion that an index shifts frames by up to 80 ms does not hold for the layouts in the tests. ffmpeg 5.1 delays a track with negative composition offsets
 when it reads fragments; the indexed file has the frame times of the source. The tester's 40 layouts were not run again.
+After a second report, five CMAF, ismv and `delay_moov` files were published: in each clip, the first video and audio frames have the source's times. The
+21 ms are the audio encoder's priming frame, which ffmpeg drops only from a file with tables.
 
 ## Cost
 

@@ -7,13 +7,11 @@ use std::time::Duration;
 use xorcast_api::{Clip, ClipDetails};
 use xorcast_proto::{Geometry, MediaType, Rendition, validate_clip_id, validate_title, validate_weight};
 
+use crate::file_filter::is_unread_video_extension;
 use crate::hls::{PlaylistFile, list_variants};
 use crate::media_file::{FileSummary, MediaFile};
 use crate::poster::load_poster;
 use crate::{Draft, DraftError};
-
-/// Video containers whose layout `xorcast-media` does not read.
-const UNREAD_VIDEO_EXTENSIONS: [&str; 7] = ["avi", "flv", "mpeg", "mpg", "mxf", "ogv", "wmv"];
 
 #[derive(Debug)]
 pub(crate) struct CheckedClip {
@@ -50,7 +48,10 @@ impl CheckedClip {
         if let Some((path, summary)) = draft.low_rendition.as_ref().zip(summary) {
             loader.duration = summary.duration;
             let stored = current.as_ref().and_then(|clip| clip.low_rendition.as_deref());
-            let (file, _) = loader.load_file(path, Rendition::Low, stored, false)?;
+            let (mut file, _) = loader.load_file(path, Rendition::Low, stored, false)?;
+            if is_unchanged || original.is_none() {
+                file.match_stored_duration(summary);
+            }
             file.check_low_rendition(summary)?;
             low_rendition = Some(file);
         }
@@ -114,9 +115,8 @@ impl Loader {
             self.warnings
                 .push(format!("{name} starts late because of its layout; `ffmpeg -i INPUT -c copy OUTPUT` fixes that"));
         }
-        let is_video =
-            |extension: &str| UNREAD_VIDEO_EXTENSIONS.iter().any(|other| other.eq_ignore_ascii_case(extension));
-        if file.playback.is_none() && path.extension().and_then(|extension| extension.to_str()).is_some_and(is_video) {
+        let extension = path.extension().and_then(|extension| extension.to_str());
+        if file.playback.is_none() && extension.is_some_and(is_unread_video_extension) {
             self.warnings.push(format!("{name} plays only when complete; pass --duration, or convert it to MP4"));
         }
         Ok((file, None))

@@ -86,6 +86,13 @@ impl Editor {
                 // The version keeps its pieces, so an origin that has lost the file needs it with the stored segments.
                 file.playback = self.api.get_playback(current.content).await?;
             }
+            let stored_low = clip.current.as_ref().and_then(|current| current.low_rendition.as_deref());
+            if let Some((file, stored)) = clip.low_rendition.as_mut().zip(stored_low)
+                && file.is_stored_as(stored)
+                && file.has_duration_of(stored)
+            {
+                file.playback = self.api.get_playback(stored.content).await?;
+            }
             let manifest = self.upload_files(&mut clip, &on_upload).await;
             manifest.map_err(EditorError::for_clip(&clip.clip_id.clone())).map(|manifest| (clip, manifest))
         });

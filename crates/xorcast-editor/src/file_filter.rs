@@ -35,7 +35,25 @@ const SKIPPED_SIGNATURES: [&[u8]; 11] = [
     b"SQLite format",
     b"XCSNAPSH",
 ];
-const SIGNATURE_BYTES: u64 = 16;
+/// Video containers whose layout `xorcast-media` does not read.
+const UNREAD_VIDEO_EXTENSIONS: [&str; 7] = ["avi", "flv", "mpeg", "mpg", "mxf", "ogv", "wmv"];
+/// Such containers under any name, as an offset and its bytes: AVI, Video CD, FLV, an MPEG program stream, an MPEG video
+/// stream, MXF, Ogg, ASF, RealMedia and NUT.
+const UNREAD_VIDEO_SIGNATURES: [(usize, &[u8]); 10] = [
+    (8, b"AVI LIST"),
+    (8, b"CDXAfmt "),
+    (0, b"FLV\x01"),
+    (0, b"\0\0\x01\xba"),
+    (0, b"\0\0\x01\xb3"),
+    (0, b"\x06\x0e\x2b\x34\x02\x05"),
+    (0, b"OggS\0"),
+    (0, b"\x30\x26\xb2\x75\x8e\x66"),
+    (0, b".RMF"),
+    (0, b"nut/multimedia"),
+];
+/// Extensions of both videos and source code.
+const AMBIGUOUS_EXTENSIONS: [&str; 3] = ["mod", "mts", "ts"];
+const PREFIX_BYTES: u64 = 512;
 
 pub(crate) struct FileFilter {
     /// The names of the video and audio files, with and without their extensions.
@@ -67,9 +85,15 @@ impl FileFilter {
         }
         let is_sidecar = !extension.is_empty() && self.media_names.contains(stem);
         match guess_kind(extension) {
-            // A language can follow the video's name.
-            Some(MediaKind::Subtitles) => is_sidecar || self.media_names.contains(split_extension(stem).0),
-            Some(_) => false,
+            // A language and flags can follow the video's name.
+            Some(MediaKind::Subtitles) => name
+                .rmatch_indices(['.', '/'])
+                .take_while(|&(_, separator)| separator == ".")
+                .any(|(index, _)| self.media_names.contains(&name[..index])),
+            Some(_) => {
+                AMBIGUOUS_EXTENSIONS.iter().any(|other| other.eq_ignore_ascii_case(extension))
+                    && read_prefix(path).is_ok_and(|prefix| is_text(&prefix))
+            }
             None => {
                 let is_named_after_media = !extension.is_empty() && guess_kind(split_extension(stem).1).is_some();
                 // The check of an unreadable file reports the error.
@@ -80,13 +104,28 @@ impl FileFilter {
 
     /// Beside video or audio, only recognized media are clips. Elsewhere, any content but archives and documents is.
     fn is_content_skipped(&self, path: &Path) -> std::io::Result<bool> {
-        let (mut file, mut prefix) = (File::open(path)?, Vec::new());
-        if !self.media_names.is_empty() {
-            return Ok(identify_media(&mut file, None)? == MediaType::Opaque);
+        let prefix = read_prefix(path)?;
+        if self.media_names.is_empty() {
+            return Ok(SKIPPED_SIGNATURES.iter().any(|signature| prefix.starts_with(signature)));
         }
-        file.take(SIGNATURE_BYTES).read_to_end(&mut prefix)?;
-        Ok(SKIPPED_SIGNATURES.iter().any(|signature| prefix.starts_with(signature)))
+        let has_signature = |&(offset, bytes): &(usize, &[u8])| prefix.get(offset..offset + bytes.len()) == Some(bytes);
+        Ok(!UNREAD_VIDEO_SIGNATURES.iter().any(has_signature)
+            && identify_media(&mut File::open(path)?, None)? == MediaType::Opaque)
     }
+}
+
+fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
+    let mut prefix = Vec::new();
+    File::open(path)?.take(PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
+}
+
+/// A text has a line break, and no control characters but white space.
+fn is_text(prefix: &[u8]) -> bool {
+    prefix.contains(&b'\n') && prefix.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
+}
+
+pub(crate) fn is_unread_video_extension(extension: &str) -> bool {
+    UNREAD_VIDEO_EXTENSIONS.iter().any(|other| other.eq_ignore_ascii_case(extension))
 }
 
 /// Returns `None` unless `extension` is that of media, or of opaque content.

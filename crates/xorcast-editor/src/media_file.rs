@@ -39,6 +39,8 @@ pub(crate) struct MediaFile {
     pub(crate) summary: FileSummary,
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
+    has_no_samples: bool,
+    start_offset: Duration,
     truncations: Vec<PossibleTruncation>,
     /// The files that the clip's bytes come from, as they were before the checks.
     sources: Vec<SourceFile>,
@@ -63,9 +65,17 @@ impl MediaFile {
             (File::open(path).map_err(|error| wrap_error(error.into()))?, source.count_bytes());
         validate_clip_size(geometry, size_bytes).map_err(|cause| DraftError::Size { path: path.to_owned(), cause })?;
         let named_type = MediaType::from_path(path);
-        let Media { media_type, playback, has_slow_start, has_unconfirmed_end, index_edits } =
-            probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
-        let is_timed = matches!(media_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Opaque);
+        let Media {
+            media_type,
+            playback,
+            has_slow_start,
+            has_unconfirmed_end,
+            has_no_samples,
+            start_offset,
+            index_edits,
+        } = probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
+        let is_timed =
+            !has_no_samples && matches!(media_type.get_kind(), MediaKind::Video | MediaKind::Audio | MediaKind::Opaque);
         let playback = playback
             .or_else(|| Some(Playback::at_constant_rate(geometry, size_bytes, default_duration.filter(|_| is_timed)?)));
         let duration = playback.as_ref().map(|playback| playback.duration);
@@ -77,6 +87,8 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type, duration },
             playback,
             has_slow_start,
+            has_no_samples,
+            start_offset,
             truncations: Vec::from_iter(duration.filter(|_| has_unconfirmed_end).map(|duration| PossibleTruncation {
                 path: path.to_owned(),
                 sign: TruncationSign::UnmarkedEnd,
@@ -98,6 +110,8 @@ impl MediaFile {
             summary: FileSummary { size_bytes, media_type, named_type: media_type, duration: Some(playback.duration) },
             playback: Some(playback),
             has_slow_start: false,
+            has_no_samples: false,
+            start_offset: Duration::ZERO,
             truncations: archive.truncations,
             clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
             sources: archive.sources,
@@ -131,6 +145,11 @@ impl MediaFile {
 
     pub(crate) fn is_stored_as(&self, clip: &Clip) -> bool {
         self.clip_hash == clip.clip_hash
+    }
+
+    pub(crate) fn has_duration_of(&self, clip: &Clip) -> bool {
+        let durations = self.summary.duration.zip(FileSummary::from(clip).duration);
+        durations.is_some_and(|(duration, stored)| duration.abs_diff(stored) < Duration::from_millis(1))
     }
 
     /// Fails if a file has changed since before its checks.
@@ -168,8 +187,7 @@ impl MediaFile {
     /// Checks that the file is the same kind of content as `current`, the version that it would replace.
     pub(crate) fn check_replacement(&self, current: FileSummary) -> Result<(), DraftError> {
         // An MP4 file that was cut after its moov box looks like an initialization segment.
-        let has_lost_samples =
-            current.duration.is_some() && self.summary.media_type == MediaType::Mp4 && self.playback.is_none();
+        let has_lost_samples = current.duration.is_some() && self.has_no_samples;
         if self.summary.has_kind_of(current) && !has_lost_samples {
             return Ok(());
         }
@@ -183,6 +201,16 @@ impl MediaFile {
         self.truncations.drain(..).map(|truncation| truncation.check_replacement(replaced)).collect()
     }
 
+    /// A duration that version 0.3 has stored includes the start offset. A low rendition of such an `original` gets a
+    /// duration that includes its own.
+    pub(crate) fn match_stored_duration(&mut self, original: FileSummary) {
+        let Some((playback, original)) = self.playback.as_mut().zip(original.duration) else { return };
+        let end_time = playback.duration.saturating_add(self.start_offset);
+        if end_time.abs_diff(original) < playback.duration.abs_diff(original) {
+            (playback.duration, self.summary.duration) = (end_time, Some(end_time));
+        }
+    }
+
     /// Checks that the file can be the low rendition of `original`.
     pub(crate) fn check_low_rendition(&self, original: FileSummary) -> Result<(), DraftError> {
         let (path, low) = (self.path.clone(), self.summary);
@@ -190,7 +218,7 @@ impl MediaFile {
         if !low.has_kind_of(original) {
             return Err(DraftError::LowRenditionType { path, original: original.media_type, low: low.media_type });
         }
-        match (original.duration, low.duration) {
+        match (original.duration, low.duration.or(self.has_no_samples.then_some(Duration::ZERO))) {
             (Some(original), Some(low)) if validate_low_duration(low, original).is_err() => {
                 Err(DraftError::LowRenditionDuration {
                     path,

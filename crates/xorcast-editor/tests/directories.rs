@@ -60,3 +60,17 @@ fn unknown_formats_beside_videos_and_archives_anywhere_are_no_clips() {
         [("fees.xlsm", b"PK\x03\x04"), ("secrets.tgz", b"\x1f\x8b\x08"), ("cluster.backup", b"XCSNAPSH")];
     assert_eq!(select_clips(&[&archives[..], &[("a.blob b", BINARY)]].concat()), ("a b".to_owned(), 3));
 }
+
+#[test]
+fn videos_of_rare_formats_are_clips_but_source_code_and_flagged_subtitles_are_not() {
+    let groups: [(_, &[u8]); 7] = [
+        ("goal.mp4 camera.mod", BINARY),
+        ("a.ogm", b"OggS\0\x02"),
+        ("b.rm", b".RMF\0"),
+        ("c.nut", b"nut/multimedia container\0"),
+        ("d.dat", b"\0\0\x01\xba"),
+        ("go.mod script.ts notes.dat", TEXT),
+        ("goal.en.forced.vtt", b"WEBVTT\n"),
+    ];
+    assert_eq!(select_clips(&groups), ("a b c camera d goal".to_owned(), 4));
+}

@@ -1,9 +1,9 @@
 //! Reads a file's media type, and the duration and read order of MP4, Matroska and MPEG-TS files
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
-mod adts;
 mod matroska;
 mod mp4;
+mod packed_audio;
 mod read_order;
 mod segment;
 mod signature;
@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
-pub use segment::{SegmentRole, check_segment, read_segment_duration};
+pub use segment::{SegmentRole, SegmentSummary, check_segment, summarize_segment};
 use signature::Signature;
 use xorcast_proto::{Geometry, MediaType, Playback};
 
@@ -34,13 +34,25 @@ pub struct Media {
     /// The file is a fragmented MP4 file without a stated duration, a complete index or a trailer. It would look the
     /// same if it had been cut between two fragments.
     pub has_unconfirmed_end: bool,
+    /// The file is an MP4 initialization section, or a fragmented file that was cut before its first fragment.
+    pub has_no_samples: bool,
+    /// The empty time before the first sample of an MP4 file, which is no part of the duration.
+    pub start_offset: Duration,
     /// For a fragmented MP4 file without an index, the edits that add one, in file order.
     pub index_edits: Option<Vec<Edit>>,
 }
 
 impl From<MediaType> for Media {
     fn from(media_type: MediaType) -> Self {
-        Self { media_type, playback: None, has_slow_start: false, has_unconfirmed_end: false, index_edits: None }
+        Self {
+            media_type,
+            playback: None,
+            has_slow_start: false,
+            has_unconfirmed_end: false,
+            has_no_samples: false,
+            start_offset: Duration::ZERO,
+            index_edits: None,
+        }
     }
 }
 
@@ -57,8 +69,8 @@ pub enum MediaError {
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
     )]
     TransportStream { size_bytes: u64 },
-    #[error("the AAC file is truncated or damaged: it has no whole frame at byte {offset}")]
-    Adts { offset: u64 },
+    #[error("the audio file is truncated or damaged: it has no whole frame at byte {offset}")]
+    PackedAudio { offset: u64 },
     #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
     UnknownSegment,
 }

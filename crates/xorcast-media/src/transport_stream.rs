@@ -9,7 +9,8 @@ use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
 use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
 use xorcast_proto::{Geometry, Playback};
 
-use crate::{MAX_DURATION, MAX_PADDING_BYTES, MediaError, ReadOrder, read_range};
+use crate::segment::Counter;
+use crate::{MAX_DURATION, MAX_PADDING_BYTES, MediaError, ReadOrder, SegmentSummary, read_range};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
 const DURATION_PROBE_BYTES: u64 = 250_000;
@@ -21,6 +22,7 @@ const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
 const M2TS_PACKET_BYTES: usize = M2TS_PREFIX_BYTES + Packet::SIZE;
+const COUNTER_MODULUS: u32 = 16;
 const PES_START_CODE: [u8; 3] = [0, 0, 1];
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -33,6 +35,9 @@ struct Timeline {
     step_ticks: u64,
     /// Each packet's offset, and its ticks since the first one.
     points: Vec<(u64, u64)>,
+    /// The continuity counters.
+    counter: Counter,
+    is_last_packet_stuffed: bool,
 }
 
 impl Timeline {
@@ -55,9 +60,24 @@ fn convert_ticks(ticks: u64) -> Duration {
     Duration::from_secs(ticks) / Timestamp::TIMEBASE as u32
 }
 
-/// Returns the duration of the longest elementary stream.
-pub(crate) fn read_duration(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<Duration> {
-    Ok(read_timelines(file, size_bytes)?.values().map(Timeline::get_duration).max().unwrap_or_default())
+/// The duration is that of the longest elementary stream.
+pub(crate) fn summarize_packets(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<SegmentSummary> {
+    let timelines = read_timelines(file, size_bytes)?;
+    Ok(SegmentSummary {
+        duration: timelines.values().map(Timeline::get_duration).max().unwrap_or_default(),
+        counters: timelines.iter().map(|(&id, timeline)| (id, timeline.counter)).collect(),
+        video_duration: (timelines.values().find(|timeline| timeline.is_video))
+            .filter(|_| timelines.values().all(|timeline| timeline.is_last_packet_stuffed))
+            .map(Timeline::get_duration),
+        has_audio: timelines.values().any(|timeline| !timeline.is_video),
+    })
+}
+
+/// Only the last packet of a frame has an adaptation field that is longer than its flags require.
+fn has_stuffing(packet: &[u8; Packet::SIZE]) -> bool {
+    let (has_field, field_bytes, flags) = (packet[3] & 0x20 != 0, packet[4], packet[5]);
+    // One flag announces a clock reference of 6 bytes.
+    has_field && (field_bytes == 0 || flags == 0 || field_bytes > if flags & 0x10 == 0 { 1 } else { 7 })
 }
 
 /// Checks that the file ends with a whole packet, apart from padding.
@@ -119,8 +139,15 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
             && let Some(timestamp) = read_decode_time(payload)
         {
             let timeline = timelines.entry(packet.pid().into()).or_default();
+            if timeline.points.is_empty() {
+                timeline.counter.first = packet.continuity_counter().count().into();
+            }
             timeline.is_video = matches!(payload[3], 0xe0..=0xef);
             timeline.add_timestamp(offset, timestamp.value());
+        }
+        if let Some(timeline) = timelines.get_mut(&packet.pid().into()).filter(|_| packet.payload().is_some()) {
+            timeline.counter.next = (u32::from(packet.continuity_counter().count()) + 1) % COUNTER_MODULUS;
+            timeline.is_last_packet_stuffed = has_stuffing(&bytes);
         }
         // A prefix can have the value of a sync byte.
         reader.seek_relative(prefix_bytes as i64)?;

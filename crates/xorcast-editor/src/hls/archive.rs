@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use xorcast_media::{MAX_DURATION, ReadOrder, SegmentRole, identify_media};
 use xorcast_proto::hls_archive::{ArchivedFile, ENTRY_NAME, encode_header};
 use xorcast_proto::{Geometry, MediaType, Playback};
 
-use super::integrity::{check_block_alignment, check_ciphertext, check_container, measure_missing_time};
+use super::integrity::{
+    MeasuredSegment, check_block_alignment, check_ciphertext, check_container, list_short_segments,
+};
 use super::media_playlist::{Encryption, MediaPlaylist, Resource};
 use super::playlist::{HlsError, Playlist, PlaylistFile, resolve_uri};
 use crate::content::{Concatenation, Part};
@@ -124,7 +126,7 @@ impl Builder<'_> {
     }
 
     fn add_segments(&mut self, base: &str, playlist: &MediaPlaylist) -> Result<(), HlsError> {
-        let (mut start_time, mut missing_time, mut short_path) = (Duration::ZERO, Duration::ZERO, None);
+        let (mut start_time, mut initialization_path, mut measured_segments) = (Duration::ZERO, None, Vec::new());
         for (index, segment) in playlist.segments.iter().enumerate() {
             let time =
                 if index < INITIAL_SEGMENT_COUNT { Duration::ZERO } else { start_time.saturating_sub(READ_AHEAD) };
@@ -133,19 +135,20 @@ impl Builder<'_> {
             }
             for map in &segment.maps {
                 self.add_resource(base, map, SegmentRole::Initialization, time)?;
+                initialization_path = self.find_plain_file(base, map)?;
             }
             if !segment.is_gap {
                 self.add_resource(base, &segment.media, SegmentRole::Media, time)?;
             }
-            if !segment.is_gap && segment.media.range.is_none() && segment.media.encryption == Encryption::None {
-                let path = self.entry_path.with_file_name(resolve_uri(base, &segment.media.uri)?);
-                if let Some(time) = measure_missing_time(&path, segment.duration)? {
-                    missing_time = missing_time.saturating_add(time);
-                    short_path.get_or_insert(path);
-                }
-            }
+            let path = if segment.is_gap { None } else { self.find_plain_file(base, &segment.media)? };
+            let measured =
+                path.map(|path| MeasuredSegment::read(path, initialization_path.as_deref(), segment.duration));
+            measured_segments.push(measured.transpose()?.flatten());
             start_time = start_time.saturating_add(segment.duration);
         }
+        let short_segments = list_short_segments(&measured_segments);
+        let missing_time = short_segments.iter().fold(Duration::ZERO, |sum, (_, time)| sum.saturating_add(*time));
+        let short_path = short_segments.into_iter().next().map(|(path, _)| path);
         let unmarked_path = (!playlist.has_end_tag).then(|| self.entry_path.with_file_name(base));
         for (path, sign) in [(short_path, TruncationSign::ShortSegment), (unmarked_path, TruncationSign::MissingEndTag)]
         {
@@ -157,6 +160,12 @@ impl Builder<'_> {
         }
         self.duration = self.duration.max(start_time);
         Ok(())
+    }
+
+    /// Returns the path of `resource` if it is a whole file without encryption.
+    fn find_plain_file(&self, base: &str, resource: &Resource) -> Result<Option<PathBuf>, HlsError> {
+        let is_plain = resource.range.is_none() && resource.encryption == Encryption::None;
+        is_plain.then(|| Ok(self.entry_path.with_file_name(resolve_uri(base, &resource.uri)?))).transpose()
     }
 
     fn add_resource(

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use aes::Aes128;
 use aes::cipher::{BlockCipherDecrypt, KeyInit};
-use xorcast_media::{SegmentRole, check_segment, read_segment_duration};
+use xorcast_media::{SegmentRole, SegmentSummary, check_segment, summarize_segment};
 use xorcast_proto::MediaType;
 
 use super::playlist::HlsError;
@@ -25,12 +25,48 @@ pub(super) fn check_container(path: &Path, role: SegmentRole) -> Result<(), HlsE
         .map_err(|cause| HlsError::Damaged { path: path.to_owned(), cause })
 }
 
-/// Returns the part of `stated_duration` that an MPEG-TS segment has no timestamps for, if rounding cannot explain it.
-pub(super) fn measure_missing_time(path: &Path, stated_duration: Duration) -> Result<Option<Duration>, HlsError> {
-    let duration = File::open(path).and_then(|mut file| read_segment_duration(&mut file, MediaType::from_path(path)));
-    let missing_time =
-        duration.map_err(HlsError::for_path(path))?.map(|duration| stated_duration.saturating_sub(duration));
-    Ok(missing_time.filter(|&time| time > MAX_DURATION_ERROR))
+/// A segment whose duration can be compared with its EXTINF tag.
+pub(super) struct MeasuredSegment {
+    path: PathBuf,
+    stated_duration: Duration,
+    summary: SegmentSummary,
+}
+
+impl MeasuredSegment {
+    /// Returns `None` for a format whose duration cannot be read.
+    pub(super) fn read(
+        path: PathBuf,
+        initialization_path: Option<&Path>,
+        stated_duration: Duration,
+    ) -> Result<Option<Self>, HlsError> {
+        let open_file = |path: &Path| File::open(path).map_err(HlsError::for_path(path));
+        let mut initialization = initialization_path.map(open_file).transpose()?;
+        let summary = summarize_segment(&mut open_file(&path)?, MediaType::from_path(&path), initialization.as_mut())
+            .map_err(HlsError::for_path(&path))?;
+        Ok(summary.map(|summary| Self { path, stated_duration, summary }))
+    }
+}
+
+/// Returns each of a playlist's `segments` that seems to lack its end, with the missing time.
+///
+/// A still picture at a segment's end also makes it shorter than stated, so the next segment's numbering decides.
+pub(super) fn list_short_segments(segments: &[Option<MeasuredSegment>]) -> Vec<(PathBuf, Duration)> {
+    let (mut short_segments, mut has_stills) = (Vec::new(), false);
+    for (index, segment) in segments.iter().enumerate() {
+        let Some(MeasuredSegment { path, stated_duration, summary }) = segment else { continue };
+        let is_short = |duration| stated_duration.saturating_sub(duration) > MAX_DURATION_ERROR;
+        let next = segments.get(index + 1).and_then(Option::as_ref).map(|next| &next.summary);
+        // Audio that continues would cover a still picture.
+        let may_end_with_still = summary.video_duration.is_some()
+            && !next.is_some_and(|next| next.has_audio)
+            && (has_stills || (next.is_some() && !summary.has_audio));
+        let is_truncated =
+            is_short(summary.duration) && next.and_then(|next| summary.detect_gap(next)).unwrap_or(!may_end_with_still);
+        has_stills |= !is_truncated && summary.video_duration.is_some_and(is_short);
+        let missing_time = stated_duration.saturating_sub(summary.duration);
+        short_segments.extend(is_truncated.then(|| (path.clone(), missing_time)));
+    }
+    short_segments
 }
 
 pub(super) fn check_block_alignment(path: &Path, range: &Range<u64>) -> Result<(), HlsError> {

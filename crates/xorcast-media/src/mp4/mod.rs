@@ -19,7 +19,7 @@ pub use error::{MAX_INDEX_BOX_BYTES, Mp4Error};
 use fragment::read_fragment;
 use mp4_atom::{Atom, Decode, FourCC, Header, Mdat, Mehd, Mfra, Moof, Moov, Mvhd, Sidx, Trex};
 use recorder::SampleRecorder;
-pub(crate) use segment::check_segment_boxes;
+pub(crate) use segment::{check_segment_boxes, summarize_fragments};
 use track::{Track, convert_ticks, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
@@ -63,8 +63,8 @@ struct Movie {
     tracks: BTreeMap<u32, Track>,
     /// Present for each track of a fragmented file.
     fragment_defaults: BTreeMap<u32, Trex>,
-    /// Zero if unknown. In a fragmented file, it can cover only the samples in `moov`.
-    stated_duration: Duration,
+    /// `None` if it is unknown, or covers only the samples in `moov`.
+    stated_duration: Option<Duration>,
     has_cover_art: bool,
 }
 
@@ -91,7 +91,9 @@ impl Movie {
         }
         // A field with all bits set means unknown.
         if timescale > 0 && ![u32::MAX.into(), u64::MAX].contains(&stated_ticks) {
-            movie.stated_duration = convert_ticks(stated_ticks, timescale);
+            let known_duration = movie.get_duration().saturating_add(movie.get_longest_delay());
+            movie.stated_duration = Some(convert_ticks(stated_ticks, timescale))
+                .filter(|stated| stated.saturating_sub(known_duration) > DURATION_TOLERANCE);
         }
         let mut user_data = moov.list_bodies(FourCC::new(b"udta"));
         movie.has_cover_art = user_data.any(|body| body.windows(4).any(|kind| kind == b"covr"));
@@ -100,26 +102,37 @@ impl Movie {
 
     /// From the first sample to the end of the last.
     fn get_duration(&self) -> Duration {
-        let end = self.tracks.values().map(|track| track.get_duration(self.is_fragmented())).max().unwrap_or_default();
+        self.get_end_time() - self.get_start_offset()
+    }
+
+    fn get_end_time(&self) -> Duration {
+        self.tracks.values().map(|track| track.get_duration(self.is_fragmented())).max().unwrap_or_default()
+    }
+
+    fn get_start_offset(&self) -> Duration {
         let tracks =
             self.tracks.values().filter(|track| matches!(&track.handler, b"vide" | b"soun") && track.decode_time > 0);
-        let start = tracks.map(|track| track.start_delay).min().filter(|&start| start < end && !self.is_fragmented());
-        end - start.unwrap_or_default()
+        let start = tracks.map(|track| track.start_delay).min();
+        start.filter(|&start| start < self.get_end_time() && !self.is_fragmented()).unwrap_or_default()
+    }
+
+    fn get_longest_delay(&self) -> Duration {
+        self.tracks.values().map(|track| track.start_delay).max().unwrap_or_default()
     }
 
     /// Returns whether the stated duration confirms that the fragments of `duration` are complete.
     fn check_stated_duration(&self, duration: Duration) -> Result<bool, Mp4Error> {
-        let delay = self.tracks.values().map(|track| track.start_delay).max().unwrap_or_default();
+        let (Some(stated_duration), delay) = (self.stated_duration, self.get_longest_delay()) else { return Ok(false) };
         // An excerpt of a stream has the whole stream's header.
         let is_excerpt = self
             .tracks
             .values()
             .any(|track| convert_ticks(track.first_decode_time, track.timescale) > DURATION_TOLERANCE);
-        if !is_excerpt && self.stated_duration.saturating_sub(delay).saturating_sub(duration) > DURATION_TOLERANCE {
-            let [stated_s, actual_s] = [self.stated_duration, duration].map(|duration| duration.as_secs_f64());
+        if !is_excerpt && stated_duration.saturating_sub(delay).saturating_sub(duration) > DURATION_TOLERANCE {
+            let [stated_s, actual_s] = [stated_duration, duration].map(|duration| duration.as_secs_f64());
             return Err(Mp4Error::MissingFragments { stated_s, actual_s });
         }
-        Ok(self.stated_duration.abs_diff(duration) <= DURATION_TOLERANCE)
+        Ok(stated_duration.abs_diff(duration) <= DURATION_TOLERANCE)
     }
 
     fn is_fragmented(&self) -> bool {
@@ -143,7 +156,7 @@ pub(crate) fn read_movie(
     // A player that opens the file reads every box but the media data. Only an index of all fragments stops it early.
     let (mut position, mut indexed_range, mut box_time) = (0, 0..0, Duration::ZERO);
     let (mut moov_offset, mut moov_body, mut has_unindexed_fragment) = (0, Vec::new(), false);
-    let (mut has_trailer, mut media_start) = (false, size_bytes);
+    let (mut has_trailer, mut has_global_index, mut media_start) = (false, false, size_bytes);
     while position < size_bytes {
         let trailer = match &movie {
             Some(movie) if !movie.is_fragmented() => Trailer::Any,
@@ -171,12 +184,14 @@ pub(crate) fn read_movie(
                 box_time = if recorder.earliest_time == Duration::MAX { box_time } else { recorder.earliest_time };
             }
             (Sidx::KIND, Some(_)) => {
-                let index_end = find_index_end(&decode_box(&read_body(file, current)?)?, end, size_bytes)?;
+                let index: Sidx = decode_box(&read_body(file, current)?)?;
+                let index_end = find_index_end(&index, end, size_bytes)?;
                 let is_complete = index_end == size_bytes
                     || read_header(file, index_end, size_bytes, Trailer::None)
                         .is_ok_and(|next| next.kind == Mfra::KIND);
                 if is_complete && indexed_range.is_empty() {
-                    indexed_range = end..index_end;
+                    // An index of one fragment can be the first of several.
+                    (indexed_range, has_global_index) = (end..index_end, index.references.len() > 1);
                 } else if index_end < size_bytes {
                     // ffmpeg looks for the size of an `mfra` box in the last bytes.
                     recorder.order.record_header(size_bytes - 4..size_bytes, Duration::ZERO);
@@ -203,11 +218,12 @@ pub(crate) fn read_movie(
     match movie.get_duration() {
         // An initialization segment has its samples in other files.
         _ if recorder.sample_bytes == 0 && !movie.is_fragmented() => Err(Mp4Error::NoSamples.into()),
-        Duration::ZERO => Ok(media_type.into()),
+        Duration::ZERO => Ok(Media { has_no_samples: movie.is_fragmented(), ..media_type.into() }),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
+            let is_end_marked = has_trailer || (has_global_index && !has_unindexed_fragment);
             let has_unconfirmed_end =
-                has_unindexed_fragment && !has_trailer && !movie.check_stated_duration(duration)?;
+                movie.is_fragmented() && !is_end_marked && !movie.check_stated_duration(duration)?;
             if movie.has_cover_art {
                 let analyzed_range = media_start..size_bytes.min(media_start + COVER_ANALYSIS_BYTES);
                 recorder.order.record_header(analyzed_range, Duration::ZERO);
@@ -222,6 +238,8 @@ pub(crate) fn read_movie(
                 index_edits: has_unindexed_fragment.then(plan_edits).flatten(),
                 media_type,
                 has_unconfirmed_end,
+                has_no_samples: false,
+                start_offset: movie.get_start_offset(),
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)
                     && !movie.tracks.values().any(|track| track.start_delay > MAX_TRACK_DELAY),

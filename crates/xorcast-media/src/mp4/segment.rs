@@ -1,12 +1,16 @@
-//! Checks the top-level boxes of a CMAF segment or initialization section.
+//! Checks the top-level boxes of a CMAF segment or initialization section, and reads a segment's duration.
 
-use std::io::{Read, Seek};
+use std::io::{Read, Seek, SeekFrom};
+use std::time::Duration;
 
-use mp4_atom::{Atom, Mdat, Moof, Moov, Sidx};
+use mp4_atom::{Atom, FourCC, Mdat, Mfhd, Moof, Moov, Sidx};
 
-use super::boxes::decode_box;
-use super::{Mp4Error, Trailer, find_index_end, read_body, read_header};
-use crate::{MediaError, SegmentRole};
+use super::boxes::{Container, decode_box};
+use super::fragment::read_fragment;
+use super::recorder::SampleRecorder;
+use super::{Movie, Mp4Error, Trailer, find_index_end, read_body, read_header};
+use crate::segment::Counter;
+use crate::{MediaError, ReadOrder, SegmentRole, SegmentSummary};
 
 pub(crate) fn check_segment_boxes(
     file: &mut (impl Read + Seek),
@@ -32,4 +36,44 @@ pub(crate) fn check_segment_boxes(
         _ if needs_media_data => Err(Mp4Error::MissingMediaData.into()),
         _ => Ok(()),
     }
+}
+
+/// Returns `None` for a segment without video and audio. `initialization` has the tracks' descriptions.
+pub(crate) fn summarize_fragments(
+    file: &mut (impl Read + Seek),
+    size_bytes: u64,
+    initialization: &mut (impl Read + Seek),
+) -> Result<Option<SegmentSummary>, MediaError> {
+    let order = ReadOrder::new(size_bytes);
+    let mut recorder = SampleRecorder { order, size_bytes, sample_bytes: 0, earliest_time: Duration::MAX };
+    let (mut movie, mut counter) = (Movie::default(), None::<Counter>);
+    visit_containers(initialization, Moov::KIND, |moov, _| {
+        movie = Movie::parse(moov, &mut recorder)?;
+        Ok(())
+    })?;
+    visit_containers(file, Moof::KIND, |moof, start| {
+        let number = moof.require_box::<Mfhd>()?.sequence_number;
+        counter =
+            Some(Counter { first: counter.map_or(number, |counter| counter.first), next: number.wrapping_add(1) });
+        read_fragment(moof, start, &mut movie.tracks, &movie.fragment_defaults, &mut recorder)
+    })?;
+    let counter = counter.filter(|_| movie.has_handler(b"vide") || movie.has_handler(b"soun"));
+    Ok(counter.map(|counter| SegmentSummary { counters: [(0, counter)].into(), ..movie.get_duration().into() }))
+}
+
+/// Calls `visit_container` with each top-level box of `kind`, and its offset.
+fn visit_containers(
+    file: &mut (impl Read + Seek),
+    kind: FourCC,
+    mut visit_container: impl FnMut(&Container, u64) -> Result<(), Mp4Error>,
+) -> Result<(), MediaError> {
+    let (mut position, size_bytes) = (0, file.seek(SeekFrom::End(0))?);
+    while position < size_bytes {
+        let current = read_header(file, position, size_bytes, Trailer::Zeros)?;
+        if current.kind == kind {
+            visit_container(&Container::parse(kind, &read_body(file, current)?)?, position)?;
+        }
+        position = current.end;
+    }
+    Ok(())
 }

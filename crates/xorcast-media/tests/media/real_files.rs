@@ -299,7 +299,7 @@ fn parts_of_an_hls_stream_have_a_type_but_no_playback() {
     for (name, media_type) in
         [("a.m3u8", MediaType::HlsPlaylist), ("init.mp4", MediaType::Mp4), ("a0.m4s", MediaType::Mp4Segment)]
     {
-        assert_eq!(probe_file(name), Media::from(media_type), "{name}");
+        assert_eq!(probe_file(name), Media { has_no_samples: name == "init.mp4", ..media_type.into() }, "{name}");
     }
     assert_eq!(probe_file("c.m4a").media_type, MediaType::Mp4Audio);
 }

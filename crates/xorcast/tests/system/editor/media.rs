@@ -184,6 +184,61 @@ async fn every_command_reads_ids_with_extensions_and_weights_of_taken_down_clips
 }
 
 #[tokio::test]
+async fn id_with_a_suffix_that_is_no_extension_names_no_other_clip() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("goal.flv", "opaque")?;
+    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal.2,0")?;
+    for line in
+        ["publish goal.flv --weight 40", "publish goal.flv --id goal.2", "take-down goal.2", "forecast weights.csv"]
+    {
+        editor.run_line(line).await?;
+    }
+    editor
+        .assert_failures(&[("update goal.3 --title Other", "goal.3"), ("update goal.it --title Other", "goal.it")])
+        .await;
+    editor.run_line("update goal.flv --title Goal").await?;
+    assert_eq!(editor.list_clips().await?, json!({"goal": [1, 6, 40.0]}));
+    Ok(())
+}
+
+#[tokio::test]
+async fn low_rendition_matches_a_stored_duration_that_includes_the_start_offset() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let setup = &editor.cluster.setup;
+    let token = setup.issue_token(xorcast_net::Scope::Editor);
+    let publisher = xorcast_origin_client::Publisher::new(&setup.config, &token)?;
+    let upload_video = async |name: &str, options: &str| {
+        editor.create_video(name, 4, &format!("-output_ts_offset 5 {options}"))?;
+        let (path, geometry) = (editor.get_path(name), setup.config.venue.geometry);
+        let playback =
+            xorcast_proto::Playback::at_constant_rate(geometry, path.metadata()?.len(), Duration::from_secs(9));
+        anyhow::Ok(publisher.upload_clip(&xorcast_origin_client::ClipContent::File(path), Some(&playback)).await?)
+    };
+    let (manifest, media_type) = (upload_video("low.mp4", "-s 32x18").await?, MediaType::Mp4);
+    let details = xorcast_api::ClipDetails {
+        media_type: Some(media_type),
+        low_rendition: Some(xorcast_api::LowRendition { manifest, media_type }),
+        ..Default::default()
+    };
+    let (clip_id, manifest) = ("goal".to_owned(), upload_video("goal.mp4", "").await?);
+    let publication =
+        xorcast_api::Publication { clip_id, manifest, forecast_weight: None, details, expected_version: None };
+    editor.cluster.operator.api.publish_clips(&[publication]).await?;
+    let get_contents = async || {
+        let clip = editor.list_entries().await?.remove(0);
+        anyhow::Ok((clip.content, clip.low_rendition.unwrap().content))
+    };
+    let expected = get_contents().await?;
+    editor.run_line("publish goal.mp4 --low-rendition low.mp4").await?;
+    assert_eq!(get_contents().await?, expected);
+    editor.create_video("other.mp4", 4, "-output_ts_offset 5 -s 64x36")?;
+    editor.run_line("update goal --low-rendition other.mp4").await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn directory_yields_its_videos_and_no_junk() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;

@@ -163,3 +163,105 @@ async fn truncated_audio_ciphertext_or_playlist_without_a_type_does_not_replace_
     assert_eq!(editor.list_clips().await?, expected);
     Ok(())
 }
+
+/// Returns the bytes up to the end of the first top-level box of `kind`.
+fn cut_after_box<'a>(bytes: &'a [u8], kind: &str) -> &'a [u8] {
+    let mut start = 0;
+    loop {
+        let end = start + u32::from_be_bytes(*bytes[start..].first_chunk().unwrap()) as usize;
+        if bytes[start + 4..].starts_with(kind.as_bytes()) {
+            return &bytes[..end];
+        }
+        start = end;
+    }
+}
+
+#[tokio::test]
+async fn mp4_file_that_is_cut_at_its_first_fragment_does_not_replace_a_longer_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for (name, options, kind) in [
+        ("a.mp4", "frag_keyframe", "mdat"),
+        ("b.mp4", "frag_keyframe+dash", "mdat"),
+        ("c.mp4", "frag_every_frame+empty_moov", "mdat"),
+        ("d.mov", "frag_keyframe+empty_moov", "moov"),
+        ("e.m4a", "frag_keyframe+empty_moov -vn", "moov"),
+    ] {
+        export_video(&editor, "null", &format!("-movflags {options} {name}"))?;
+        editor.run_line(&format!("publish {name}")).await?;
+        fs::write(editor.get_path(name), cut_after_box(&fs::read(editor.get_path(name))?, kind))?;
+        let cause = if kind == "moov" { "without samples" } else { "may be truncated" };
+        editor.assert_failures(&[(&format!("publish {name} --duration 4"), cause)]).await;
+        // A complete file of one fragment is no such case.
+        export_video(&editor, "null", &format!("-movflags {options} -t 0.9 {name}"))?;
+        editor.run_line(&format!("publish {name}")).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn complete_hls_video_with_still_pictures_replaces_any_version() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for (name, options) in [
+        ("ts", "-hls_time 2 -hls_playlist_type vod ts/index.m3u8"),
+        ("cmaf", "-hls_time 2 -hls_playlist_type vod -hls_segment_type fmp4 cmaf/index.m3u8"),
+        ("separate", "-f segment -segment_time 2 -segment_list separate/index.m3u8 separate/index%d.ts"),
+    ] {
+        fs::create_dir(editor.get_path(name))?;
+        for (source, duration_s) in [("testsrc", 12), ("testsrc2", 12), ("testsrc", 8)] {
+            let stills =
+                r"-vf select=lt(mod(t\,4)\,1) -vsync vfr -c:v libx264 -force_key_frames expr:gte(t,n_forced*4)";
+            editor.run_ffmpeg(&format!("-y -f lavfi -i {source}=d={duration_s}:s=160x90 {stills} {options}"))?;
+            editor.run_line(&format!("publish {name}")).await?;
+        }
+    }
+    // The sound of this slide show ends before its last picture.
+    fs::create_dir(editor.get_path("slides"))?;
+    for source in ["testsrc", "testsrc2"] {
+        let output = "-g 1 -c:v libx264 -f segment -segment_time 3 -segment_list slides/index.m3u8 slides/%d.ts";
+        editor.run_ffmpeg(&format!("-y -f lavfi -i {source}=d=14:s=160x90 -f lavfi -i sine=d=14 -r 0.25 {output}"))?;
+        editor.run_line("publish slides").await?;
+    }
+    let bytes = fs::read(editor.get_path("ts/index0.ts"))?;
+    fs::write(editor.get_path("ts/index0.ts"), &bytes[..5 * 188])?;
+    editor.assert_failures(&[("publish ts", "index0.ts may be truncated")]).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn truncated_cmaf_chunks_or_packed_audio_do_not_replace_an_hls_video() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let assert_refusal = async |name: &str, damage_bytes: &dyn Fn(&[u8]) -> Vec<u8>| {
+        let (path, line) = (editor.get_path(name), format!("publish {}", name.split('/').next().unwrap()));
+        editor.run_line(&line).await?;
+        let bytes = fs::read(&path)?;
+        fs::write(&path, damage_bytes(&bytes))?;
+        editor.assert_failures(&[(&line, "truncated")]).await;
+        anyhow::Ok(fs::write(&path, bytes)?)
+    };
+    fs::create_dir(editor.get_path("cmaf"))?;
+    let options = "-f dash -seg_duration 2 -frag_type duration -frag_duration 0.5 -hls_playlist 1 cmaf/x.mpd";
+    export_video(&editor, "null", options)?;
+    for name in ["stream0-00001", "stream0-00002", "stream1-00001"] {
+        assert_refusal(&format!("cmaf/chunk-{name}.m4s"), &|bytes| cut_after_box(bytes, "mdat").to_vec()).await?;
+    }
+    for (name, extension, options) in [
+        ("mp3", "mp3", ""),
+        ("mpeg2", "mp3", "-ar 22050 -q:a 4"),
+        ("ac3", "ac3", ""),
+        ("eac3", "eac3", "-ar 48000"),
+        ("aac", "aac", ""),
+        ("ape", "aac", "-metadata title=Goal -segment_format_options write_apetag=1"),
+    ] {
+        fs::create_dir(editor.get_path(name))?;
+        let output = format!("-f segment -segment_time 3 -segment_list {name}/index.m3u8 {name}/%d.{extension}");
+        editor.run_ffmpeg(&format!("-f lavfi -i sine=d=6 -c:a {extension} {options} {output}"))?;
+        let name = format!("{name}/1.{extension}");
+        assert_refusal(&name, &|bytes| bytes[..bytes.len() - 300].to_vec()).await?;
+        assert_refusal(&name, &|bytes| vec![0; bytes.len()]).await?;
+    }
+    let count_frame_bytes = |bytes: &[u8]| u32::from_be_bytes([0, bytes[3] & 3, bytes[4], bytes[5]]) as usize >> 5;
+    assert_refusal("aac/1.aac", &|bytes| bytes[..count_frame_bytes(bytes)].to_vec()).await
+}
