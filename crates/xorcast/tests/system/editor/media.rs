@@ -203,6 +203,22 @@ async fn id_with_a_suffix_that_is_no_extension_names_no_other_clip() -> Result<(
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug: a taken-down clip's weight went to another clip")]
+async fn taken_down_id_that_ends_with_an_extension_names_no_other_clip() {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await.unwrap();
+    editor.write_file("goal.bin", "opaque").unwrap();
+    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal.bin,0").unwrap();
+    for line in
+        ["publish goal.bin --weight 40", "publish goal.bin --id goal.bin", "take-down goal.bin", "forecast weights.csv"]
+    {
+        editor.run_line(line).await.unwrap();
+    }
+    let weight = editor.list_entries().await.unwrap()[0].forecast_weight;
+    assert!(weight == 40.0, "known bug: a taken-down clip's weight went to another clip");
+}
+
+#[tokio::test]
 async fn low_rendition_matches_a_stored_duration_that_includes_the_start_offset() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;
