@@ -13,7 +13,13 @@ pub fn run_in_namespaces() -> bool {
     let mut command = Command::new("unshare");
     command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
     // `ip netns` keeps its names in /run.
-    command.args(["--net", "--mount", "sh", "-ec", r#"mount -t tmpfs tmpfs /run; exec "$0" --exact --nocapture "$1""#]);
+    command.args([
+        "--net",
+        "--mount",
+        "sh",
+        "-ec",
+        r#"mount -t tmpfs tmpfs /run; ip link set lo up; exec "$0" --exact --nocapture "$1""#,
+    ]);
     command.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().expect("a test names its thread"));
     let output = command.env(ISOLATION_VARIABLE, "1").output().expect("util-linux is installed");
     let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
