@@ -27,6 +27,8 @@ fn connect_clients(listener: &TcpListener) -> Vec<OwnedFd> {
 
 #[tokio::test]
 async fn least_useful_connection_is_evicted_and_the_reserve_stays_free() {
+    let is_open = |descriptor: &u64| std::fs::symlink_metadata(format!("/proc/self/fd/{descriptor}")).is_ok();
+    let inherited_count = (FILE_LIMIT - FILE_LIMIT / 4..FILE_LIMIT).filter(is_open).count();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let _clients = connect_clients(&listener);
     setrlimit(Resource::Nofile, Rlimit { current: Some(FILE_LIMIT), ..getrlimit(Resource::Nofile) }).unwrap();
@@ -51,5 +53,5 @@ async fn least_useful_connection_is_evicted_and_the_reserve_stays_free() {
     while timeout(SETTLING_TIME, accept_as(Active, Preemptible)).await.is_ok() {}
     assert_eq!(list_evictions(), [Preemptible]);
     let files: Vec<_> = std::iter::from_fn(|| std::fs::File::open("/dev/null").ok()).collect();
-    assert_eq!(files.len() as u64, FILE_LIMIT / 4);
+    assert_eq!((files.len() + inherited_count) as u64, FILE_LIMIT / 4);
 }
