@@ -20,7 +20,10 @@ So a steady shortage refuses, and makes nothing late. A sudden one on all replic
 protected one whose machine withheld the CPU, and that one took its cells back from healthy peers after each late heartbeat.
 
 **Fix.** Threads that lag behind their own work use a core. If they lag for most of 0.75 s while the process uses less than half of one, and no peer is
-overloaded, the replica gives up its cells for 60 s, or until the others are no majority without it.
+overloaded, the replica gives up its cells for 60 s, or until any other replica fails.
+
+The first version returned only when the others were no majority. An independent model tester (core) showed that with five replicas and `replicas_per_phone = 2`,
+the successor's crash then left a cell to a replica without its phones. `starved_replica_is_available_as_soon_as_any_other_fails` covers that.
 
 **Cost.** Two takeovers for each of its cells. An idle process is scheduled promptly even on a starved machine, so the replica has to try again to learn
 whether the shortage has ended.

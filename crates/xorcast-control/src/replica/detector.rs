@@ -7,7 +7,7 @@
 //! A failure silences one peer for good. If several peers are late at once, or a silent one returns quickly, the cause
 //! is congestion, which takeovers would worsen, so a longer timeout applies. For the same reason, phones' reports do not
 //! replace a planner whose replica says that it is overloaded. A planner that hangs stops saying so.
-//! A replica that its machine starves of CPU gives up its cells instead, as long as the others can do without it.
+//! A replica that its machine starves of CPU gives up its cells instead, as long as all others are eligible.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -193,7 +193,9 @@ impl FailureDetector {
         let has_lost_leader =
             !self.reaches_leader(now) && self.list_reachable_peers(now).any(|peer| peer.reaches_leader);
         self.leader_lost_since = has_lost_leader.then(|| self.leader_lost_since.unwrap_or(now));
-        if 2 * self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).count() <= replica_count.into() {
+        // A cell's phones may connect to only two replicas, so a starved one returns when any other fails.
+        let eligible_peer_count = self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).count();
+        if eligible_peer_count < usize::from(replica_count - 1).max(2) {
             self.starved_until = self.starved_until.min(now);
         }
         let is_available = self.is_available
@@ -224,4 +226,56 @@ impl FailureDetector {
 
 fn is_eligible(peer: &Heartbeat) -> bool {
     peer.eligible_replicas.contains(&peer.sender)
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_coding::SigningKey;
+    use xorcast_proto::VenueParameters;
+
+    use super::*;
+
+    fn create_detector(index: u8, replica_count: u8) -> FailureDetector {
+        let key = SigningKey::from_secret_bytes([7; 32]);
+        let config = ControlConfig {
+            parameters: VenueParameters::reference(50),
+            replica: ReplicaIndex(index),
+            replica_count,
+            verifying_key: key.verifying_key(),
+            retired_keys: Vec::new(),
+            signing_key: key.clone(),
+            report_key: key,
+        };
+        FailureDetector::new(Arc::new(config), Timestamp(0))
+    }
+
+    /// Runs for 2 s from `start_s`. Heartbeats to replicas beyond `detectors` are lost.
+    fn exchange_heartbeats(detectors: &mut [FailureDetector], start_s: u64) {
+        for tick in 0..40 {
+            let now = Timestamp(0) + Duration::from_millis(1000 * start_s + 50 * tick);
+            let mut outputs = Vec::new();
+            detectors.iter_mut().for_each(|detector| detector.send_heartbeats(now, &mut outputs));
+            for output in outputs {
+                if let Output::Heartbeat { replica, heartbeat } = output
+                    && let Some(detector) = detectors.get_mut(usize::from(replica.0))
+                {
+                    detector.handle_heartbeat(now, heartbeat, &mut Vec::new());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn starved_replica_is_available_as_soon_as_any_other_fails() {
+        for replica_count in [1, 3, 5] {
+            let mut detectors: Vec<_> = (0..replica_count).map(|index| create_detector(index, replica_count)).collect();
+            exchange_heartbeats(&mut detectors, 10);
+            detectors[0].starved_until = Timestamp(0) + STARVATION_MEMORY;
+            exchange_heartbeats(&mut detectors, 12);
+            assert_eq!(detectors[0].views[0].is_available, replica_count == 1);
+            detectors.truncate(usize::from(replica_count - 1).max(1));
+            exchange_heartbeats(&mut detectors, 14);
+            assert!(detectors[0].views[0].is_available, "{replica_count} replicas");
+        }
+    }
 }
