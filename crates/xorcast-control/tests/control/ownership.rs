@@ -395,3 +395,34 @@ fn phones_check_their_connections_twice_after_a_partition_that_can_have_closed_t
         assert_eq!(cluster.phones[0].inbox.iter().filter(|&message| *message == notice).count(), expected_count);
     }
 }
+
+/// Replica 1 closes the connections of cell 0's phones, which do not notice, during a partition of 20 s.
+fn check_notice_of_closed_connections(is_cut_from_peers: bool) {
+    let mut cluster = Cluster::start();
+    if is_cut_from_peers {
+        cluster.cut_links.extend([(0, 1), (1, 0), (2, 1), (1, 2)]);
+    }
+    cluster.advance_ms(12_000);
+    for phone in 0..PHONES_PER_CELL {
+        let session = cluster.nodes[1].sessions.remove(&phone).unwrap();
+        cluster.close_session(session, 1);
+    }
+    cluster.advance_ms(8000);
+    cluster.cut_links.clear();
+    cluster.advance_ms(10_000);
+    assert!(
+        cluster.phones[0].inbox.contains(&CoordinatorMessage::CheckConnection { replica: ReplicaIndex(1) }),
+        "known bug: phones get no notice of the connections that a standby has closed"
+    );
+}
+
+#[test]
+fn phones_check_their_connections_to_a_standby_that_was_cut_from_phones_and_peers() {
+    check_notice_of_closed_connections(true);
+}
+
+#[test]
+#[should_panic(expected = "known bug: phones get no notice of the connections that a standby has closed")]
+fn phones_check_their_connections_to_a_standby_that_was_cut_from_phones_only() {
+    check_notice_of_closed_connections(false);
+}

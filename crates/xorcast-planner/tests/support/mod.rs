@@ -18,7 +18,7 @@ pub struct Placement {
     pub forecast: Vec<f64>,
     /// Indexed by clip, then by phone.
     pub holdings: Vec<Vec<Holding>>,
-    ledger: OriginLedger,
+    pub ledger: OriginLedger,
     arrivals: ArrivalHistory,
 }
 
@@ -124,6 +124,8 @@ pub struct MockCell {
     pub planner: Planner,
     pub phones: Vec<MockPhone>,
     pub open: Vec<Download>,
+    /// These receive nothing and send no reports.
+    pub suspended: Vec<Download>,
     pub finished: Vec<Download>,
     pub offers_completed_clips: bool,
     pub request_count: u64,
@@ -207,6 +209,7 @@ impl MockCell {
             placement,
             phones: vec![phone; phone_count],
             open: Vec::new(),
+            suspended: Vec::new(),
             finished: Vec::new(),
             offers_completed_clips: true,
             request_count: 0,
@@ -299,6 +302,27 @@ impl MockCell {
         let progress = Progress { pieces: Some(download.pieces.clone()), ..download.progress.clone() };
         self.planner.resume_request(self.now, &self.placement, download.spec.clone(), &progress, false);
         self.open.push(download);
+    }
+
+    /// Moves `suspended` to `open`. Each phone reports a stall of `suspension`.
+    pub fn resume_suspended_downloads(&mut self, suspension: Duration) {
+        for mut download in std::mem::take(&mut self.suspended) {
+            let (pieces, stalled_ms) = (Some(download.pieces.clone()), suspension.as_millis() as u32);
+            let progress = Progress { pieces, stalled_ms, ..download.progress.clone() };
+            download.spec.deadline =
+                self.planner.resume_request(self.now, &self.placement, download.spec.clone(), &progress, true);
+            self.open.push(download);
+        }
+    }
+
+    /// Replaces the planner with a new one for `cell`, to which all phones report.
+    pub fn replace_planner(&mut self, cell: CellId) {
+        let epoch = Epoch { counter: 2, replica: ReplicaIndex(1) };
+        self.planner = Planner::with_tuning(&self.parameters, Tuning::default(), cell, epoch, self.now);
+        for index in 0..self.phones.len() {
+            self.phones[index].status.cell = cell;
+            self.send_status(index);
+        }
     }
 
     /// Runs for `duration_s` with Poisson arrivals at `demand` times the forecast rate, and with consent churn.
@@ -531,8 +555,9 @@ impl MockCell {
     fn check_transmission(&mut self, sender: PhoneId, transmission: &Transmission) {
         for term in &transmission.terms {
             assert!(self.get_held(sender, term.content).contains(term.piece), "phone {sender} does not hold {term:?}");
-            let has_receiver =
-                (0..self.open.len()).any(|index| self.find_decodable_term(index, transmission) == Some(*term));
+            let has_receiver = (0..self.open.len())
+                .any(|index| self.find_decodable_term(index, transmission) == Some(*term))
+                || self.suspended.iter().any(|download| download.spec.content == term.content);
             assert!(has_receiver, "no requester can decode {term:?} from {transmission:?}");
         }
     }
