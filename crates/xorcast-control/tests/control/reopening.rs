@@ -67,3 +67,37 @@ fn reopened_requests_do_not_keep_a_closed_match_from_ending() {
         assert_eq!(cluster.state.count_open_requests(), expected, "after {minutes} minutes");
     }
 }
+
+/// A request ends during the partition of its planner, replica 0, whose log catches up 500 ms before its heartbeats.
+fn check_closed_request_after_a_catch_up(is_partitioned: bool) {
+    let mut cluster = Cluster::start();
+    cluster.send_request(0, 1, "clip-20");
+    cluster.advance_ms(100);
+    assert_eq!(cluster.state.count_open_requests(), 1);
+    if is_partitioned {
+        cluster.nodes[0].lagging_state = Some(cluster.state.clone());
+        cluster.nodes[0].sessions.clear();
+        cluster.cut_links.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);
+    }
+    cluster.advance_ms(1000);
+    cluster.phones[0].acceptances.clear();
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(2000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
+    cluster.nodes[0].lagging_state = None;
+    cluster.advance_ms(500);
+    cluster.cut_links.clear();
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.state.count_open_requests(), 0, "known bug: a former planner reopens closed requests");
+}
+
+#[test]
+fn closed_request_stays_closed() {
+    check_closed_request_after_a_catch_up(false);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a former planner reopens closed requests")]
+fn closed_request_stays_closed_after_a_partition_of_its_planner() {
+    check_closed_request_after_a_catch_up(true);
+}
