@@ -1,0 +1,49 @@
+# What the fixes of 0.4.0 cost
+
+Release builds of 0.3.0 (ffd9e2e) and of 90d7106 ran the same workloads; both commits generate identical files for them. Fixes after 90d7106
+were not measured. Every run of the comparison is listed, and each passed all checks.
+
+Served and coded shares did not change measurably. In the real cell, the slowest starts were slower.
+
+## One real cell
+
+```sh
+xorcast workload generate --preset reference --cells 1 --seed 9001 --output cell
+xorcast run cell --output results
+```
+
+The commits ran alternately, without a warm-up, on an otherwise idle 32-core AMD EPYC virtual machine. There are 375 requests, so one is 0.27 points,
+and p99 is the fourth or fifth slowest start. CPU time and duration include the placement.
+
+| Run | Commit | Served | Coded share | Startup p50 | p99 | Maximum | Started within 1 s | CPU time | Duration |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 87.2% | 73.9% | 0.13 s | 0.37 s | 2.56 s | 86.9% | 571 s | 176 s |
+| 2 | 90d7106 | 87.2% | 74.1% | 0.13 s | 0.47 s | 2.44 s | 86.9% | 479 s | 151 s |
+| 3 | 0.3.0 | 86.7% | 73.9% | 0.13 s | 0.35 s | 0.81 s | 86.7% | 424 s | 174 s |
+| 4 | 90d7106 | 86.9% | 73.3% | 0.13 s | 0.36 s | 4.32 s | 86.7% | 473 s | 152 s |
+| 5 | 0.3.0 | 87.5% | 73.3% | 0.14 s | 0.45 s | 0.88 s | 87.5% | 407 s | 173 s |
+| 6 | 90d7106 | 86.7% | 73.9% | 0.14 s | 0.74 s | 3.57 s | 85.9% | 463 s | 159 s |
+| Median | 0.3.0 | 87.2% | 73.9% | 0.13 s | 0.37 s | 0.88 s | 86.9% | 424 s | 174 s |
+| Median | 90d7106 | 86.9% | 73.9% | 0.13 s | 0.47 s | 3.57 s | 86.7% | 473 s | 152 s |
+
+The medians of p99 and of the maximum are above the range of 0.3.0. Starts of more than 1 s numbered 1, 0 and 0 before, and 1, 1 and 3 after.
+Three runs cannot tell that from chance, and the starts were not traced. The median CPU time is 12% higher, within the range of 0.3.0.
+
+## The simulated venue
+
+`xorcast workload generate --seed S` with the row's options, then `xorcast simulate --scheme coded`. Simulations are deterministic, so each ran once.
+Where a cell has one figure, both commits' `requests.csv` are identical.
+
+| Options | Seed | Served | Coded share | Startup p99 |
+| --- | --- | --- | --- | --- |
+| None | 8801 | 86.91% | 75.95% | 0.40 s |
+| | 8802 | 87.37% | 76.61% | 0.39 s |
+| | 8803 | 87.91% | 76.95% | 0.39 s |
+| `--preset unforecast` | 8801 | 76.22% | 54.13% | 0.59 s |
+| | 8802 | 81.59% | 55.42% | 0.59 s |
+| | 8803 | 80.70% | 58.99% | 0.56 s |
+| `--stalled-requester-share 1`: 0.3.0; 90d7106 | 8801 | 85.11; 85.17% | 74.68; 74.80% | 1.56; 1.55 s |
+| | 8802 | 85.72; 85.71% | 75.35; 75.36% | 1.54; 1.48 s |
+
+These workloads have no crash, partition or outage, so they do not show what the fixes cost during a fault. Each `bug-*.md` has its own fix's cost.
+
