@@ -47,3 +47,20 @@ Where a cell has one figure, both commits' `requests.csv` are identical.
 
 These workloads have no crash, partition or outage, so they do not show what the fixes cost during a fault. Each `bug-*.md` has its own fix's cost.
 
+## Stress sweep
+
+`xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
+`random-excessive`. Eight chunks ended without a result while the disk was full, and were repeated. Of 12,000 seeds, 11,997 passed, and three have late requests.
+None broke another promise.
+
+| Preset and seed | Late requests | Envelope | 0.3.0 | Record |
+| --- | --- | --- | --- | --- |
+| `random-unplaced` 4000313 | 1, by 0.24 s | Inside | Passes; late with other scenario seeds | [bug-playback-fetch-delays-rescue.md](bug-playback-fetch-delays-rescue.md) |
+| `random-crowds` 4001503 | 1, by 2.9 s | Inside | Passes; late with another scenario seed | [bug-mover-waits-for-saturated-origin.md](bug-mover-waits-for-saturated-origin.md) |
+| `random-combinations` 4000302 | 3, by up to 12.3 s | Outside | Equally late | [bug-small-cell-sharer-loss.md](bug-small-cell-sharer-loss.md) |
+
+0.3.0 had 2 seeds of 20,160 late inside the envelope, so the sweep shows no improvement of that rate. It used other seeds; of these, it ran only the three above.
+
+`xorcast workload stress --preset random-combinations --seed 4000302 --count 1` has one cell of 20 phones, 50 Mbit/s of origin and no outage reserve.
+Opt-outs between 2.7 and 3.6 s leave 3 sharers, where `tolerated_sharer_loss` counts on 4. The three late requests were accepted before 1.7 s.
+With `simulate --set tolerated_cell_outages=1` nothing is late, because nothing is served.

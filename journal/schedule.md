@@ -117,4 +117,4 @@ Both seeds above are traced and stored (bug-movers-of-a-crowd.md, bug-stall-at-t
 | `relays-at-takeover-700141`, `--set seed` 1 to 100 | 12fed56, before these fixes | 100 | 0 |
 | The 56 stored workloads, 8 further seeds each | A draft of 0be2b76 | about 440 | 2 (bug-lying-sole-holder.md, bug-second-postponement.md) |
 
-At the earlier rate of 1 in 10,000, sweeps of this size would find nothing, so they show no improvement. The released code has had no sweep.
+At the earlier rate of 1 in 10,000, sweeps of this size would find nothing, so they show no improvement. [cost-of-fixes.md](cost-of-fixes.md#stress-sweep) has a sweep of 12,000 seeds with 90d7106.
