@@ -6,20 +6,34 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
+- [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
+- [A directory from a time of fast clocks can displace a later restore](bug-future-history-displaces-restore.md)
 - [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
+- [A requester of a new clip that changed its cell waited for a saturated origin](bug-mover-waits-for-saturated-origin.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [An origin's open files grow with the different clips in its queue](bug-origin-queued-clip-files.md)
+- [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
 - [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
+- [A request's last piece waited in a playback fetch at a saturated origin](bug-playback-fetch-delays-rescue.md)
+- [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
+- [After a rollback of all replicas, the old state is served while the origins are down](bug-rollback-without-origins.md)
+- [A second restore does not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
+- [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
+- [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
+- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 
 ## Fixed
 
 - [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
 - [A backup could stop every replica, and an interrupted restore left a half-written directory](bug-backup-stops-replicas.md)
+- [The last part of a batch committed earlier parts whose files no origin had](bug-batch-commits-lost-file.md)
+- [A batch was repeated only if its last part failed](bug-batch-retry-of-middle-part.md)
 - [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
 - [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bug-catalog-read-failover.md)
@@ -39,8 +53,10 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [An interrupted `config set` overrode the command that undid it](bug-delayed-config-overrides-undo.md)
 - [A delayed enrolment restored an old quota, and the phone evicted pieces](bug-delayed-enrolment.md)
 - [A report that arrived after `phase placement` counted in the next match](bug-delayed-report-in-next-match.md)
+- [`DELETE` of a request's URL released the pin of the listed URL](bug-delete-releases-listed-pin.md)
 - [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
+- [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
 - [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
@@ -52,20 +68,25 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
 - [After a partition, a standby lacked exactly the sharers' connections](bug-healed-standby-without-sharers.md)
 - [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
+- [An HLS video with still pictures could not replace a version](bug-hls-stills-taken-for-truncation.md)
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
 - [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
+- [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
 - [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
 - [`clip segment` left low renditions unsegmented](bug-low-rendition-not-segmented.md)
+- [After an upgrade, an unchanged low rendition with a start offset was refused](bug-low-rendition-start-offset.md)
 - [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
 - [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
+- [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
 - [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
 - [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
 - [Movers of a crowd were late in cells that had not fetched their clip](bug-movers-of-a-crowd.md)
+- [An MP4 file that was cut at its first fragment replaced a complete one](bug-mp4-cut-at-first-fragment.md)
 - [An MP4 file that was cut between fragments replaced a complete one](bug-mp4-cut-between-fragments.md)
 - [Multicast frames left a phone after its opt-out](bug-multicast-after-opt-out.md)
 - [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
@@ -100,25 +121,31 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
 - [The manual promised a repeated write its first response](bug-repeated-write-response.md)
+- [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
 - [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
 - [A restore revived takedowns unnoticed, and origins then deleted the later clips](bug-restore-drops-later-clips.md)
+- [A restore did not name a publication that was confirmed just before the loss](bug-restore-misses-last-publication.md)
 - [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
 - [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
 - [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
 - [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
 - [A retired key still got acceptances renewed](bug-retired-key-renews.md)
+- [Each retry of a slow write added another copy of it to the log](bug-retry-copies-write.md)
 - [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
 - [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
 - [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
 - [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
+- [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
+- [A rollback revived a token that an origin listed as revoked](bug-rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
+- [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
@@ -141,7 +168,9 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
+- [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
+- [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
 - [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)

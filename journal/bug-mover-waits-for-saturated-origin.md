@@ -26,4 +26,4 @@ no capacity left for it. That resembles [bug-movers-of-a-crowd.md](bug-movers-of
 **0.3.0** passes this seed with 0.5 s to spare, but has the same late request with another seed of the same workload. With `simulate --set seed=N` for 1 to 12,
 it is late with 11 (by 0.08 s), and 90d7106 with 6 and 8 (by 2.1 and 1.8 s). The sample is too small to tell whether the fixes made it worse.
 
-No fix has been attempted.
+No fix has been attempted. `mover_that_leaves_a_crowd_completes_in_time` in xorcast-sim is expected to fail.

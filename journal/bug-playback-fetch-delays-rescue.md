@@ -27,4 +27,4 @@ the last piece at a higher priority. The request is then still open 1.3 s before
 **0.3.0** passes this seed, but has the same late request with other seeds of the same workload. With `simulate --set seed=N` for 1 to 12,
 it is late with 4 and 8, and 90d7106 with 2. Those runs were not traced.
 
-No fix has been attempted.
+No fix has been attempted. `queued_playback_fetch_delays_no_rescue` in xorcast-sim is expected to fail.

@@ -1,4 +1,4 @@
-//! Workloads that have had late requests within the envelope. None reserves for a cell outage,
+//! Workloads that have had late requests within the envelope. Those that are fixed reserve for no cell outage,
 //! which would hide them. Each floor only rules out keeping the promises by refusing.
 
 mod support;
@@ -6,7 +6,7 @@ mod support;
 use rayon::prelude::*;
 use xorcast_proto::Scheme;
 use xorcast_sim::simulate_without_files;
-use xorcast_workload::{DEFAULT_SCALE, Workload};
+use xorcast_workload::{DEFAULT_SCALE, Promise, Workload};
 
 use self::support::{SEED_COUNT, assert_promises_and_share};
 
@@ -79,4 +79,24 @@ fn overflow_of_a_saturated_bus_delays_no_uncached_clip() {
     };
     let has_failed = (0..100_u64).any(has_late_request);
     assert!(!has_failed, "known bug: the overflow of a saturated bus makes the requests of an uncached clip late");
+}
+
+/// Returns whether the workload has a late request with its own seed. It must keep every other promise.
+fn has_late_request(name: &str) -> bool {
+    let report = simulate_without_files(&load_workload(name, &[]), &Default::default()).unwrap();
+    let mut failed_verdicts = report.verdicts.iter().filter(|verdict| !verdict.violations.is_empty());
+    assert!(failed_verdicts.all(|verdict| verdict.promise == Promise::Deadline), "{report}");
+    !report.has_passed()
+}
+
+#[test]
+#[should_panic(expected = "known bug: a playback fetch")]
+fn queued_playback_fetch_delays_no_rescue() {
+    assert!(!has_late_request("playback-fetch-4000313"), "known bug: a playback fetch holds a request's last piece");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a mover")]
+fn mover_that_leaves_a_crowd_completes_in_time() {
+    assert!(!has_late_request("waiting-mover-4001503"), "known bug: a mover waits for a saturated origin");
 }
