@@ -11,6 +11,6 @@ after 60 s. The earlier guard counts phones and not sharers, and two replicas pe
 **Fix.** When a replica returns after 6 s or more, the planners send `CheckConnection`, as after a restart. They repeat it 6 s later, because
 TCP's backoff can close a connection after the heal.
 
-**Cost.** Two messages per phone after such an outage. A partition between a replica and the phones alone is invisible to its peers, and causes no check.
+**Cost.** Two messages per phone after such an outage. A partition between a replica and the phones alone needed [another fix](bug-standby-cut-from-phones.md).
 
 **Test.** `phones_check_their_connections_twice_after_a_partition_that_can_have_closed_them` (xorcast-control). The tester's script passes in both variants.

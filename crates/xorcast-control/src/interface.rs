@@ -8,6 +8,7 @@ use xorcast_proto::{
     CellId, CoordinatorMessage, Epoch, PhoneId, PhoneMessage, ReplicaIndex, Timestamp, VenueParameters,
 };
 
+use crate::replica::LostConnectionBatch;
 use crate::{AllocationJob, Command, Response};
 
 /// One replica's constants.
@@ -134,6 +135,11 @@ pub enum ReplicaInput {
         phone: PhoneId,
         session: SessionId,
     },
+    /// Precedes `Disconnected` if the phone has not closed the connection itself, and may not know of its end.
+    ConnectionLost {
+        phone: PhoneId,
+        session: SessionId,
+    },
     Message {
         phone: PhoneId,
         message: PhoneMessage,
@@ -172,4 +178,5 @@ pub struct Heartbeat {
     /// The origins whose reports the sender receives.
     pub(crate) reporting_origins: Vec<u8>,
     pub(crate) planners: BTreeMap<CellId, PlannerSummary>,
+    pub(crate) lost_connections: Option<LostConnectionBatch>,
 }

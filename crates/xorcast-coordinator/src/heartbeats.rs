@@ -81,7 +81,7 @@ impl HeartbeatReceiver {
     /// Returns a receipt if one is due.
     fn handle_heartbeat(&self, source: ReplicaIndex, heartbeat: Option<Heartbeat>) -> Option<Receipt> {
         // The queue is full only while this replica is not ready.
-        drop(heartbeat.map(|heartbeat| self.heartbeats.try_send(heartbeat)));
+        heartbeat.into_iter().for_each(|heartbeat| drop(self.heartbeats.try_send(heartbeat)));
         let (now, mut receipt_times) = (get_timestamp(), self.receipt_times.lock());
         self.context.links[usize::from(source.0)].activity.lock().received_at = now;
         (now - receipt_times.get(&source).copied().unwrap_or_default() >= RECEIPT_INTERVAL).then(|| {

@@ -13,10 +13,10 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use xorcast_control::{Output, Session, SessionId};
+use xorcast_control::{Output, ReplicaInput, Session, SessionId};
 use xorcast_net::{
-    AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, accept_client,
-    get_timestamp,
+    AcceptPolicy, Acceptor, Claims, DatagramPath, MessageReader, MessageSender, MessageWriter, ReceiveError,
+    accept_client, get_timestamp,
 };
 use xorcast_proto::{CoordinatorMessage, PhoneId, PhoneMessage};
 
@@ -116,7 +116,12 @@ async fn serve_connection(
     send_config(&context, &context.get_latest_config(), claims, &sender);
     context.deliver_session_outputs(&mut outputs).await;
     sender.send(&catalog.build_summary_message());
-    if let Err(error) = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await {
+    let result = forward_messages(&context, &catalog, &session, (reader, &sender), &path).await;
+    // `Ok` means that the sender has closed, which a timeout in a write also causes.
+    if result.as_ref().err().is_none_or(|error| matches!(error.downcast_ref(), Some(ReceiveError::Io(_)))) {
+        outputs.push(Output::Replica(ReplicaInput::ConnectionLost { phone, session: session_id }));
+    }
+    if let Err(error) = result {
         tracing::debug!(%phone, %error, "closing a phone's connection");
     }
     sender.close();

@@ -165,7 +165,7 @@ pub enum CoordinatorMessage {
     DatagramKey(DatagramKey),
     /// Answers `Prefetch` for each rendition, unless the clip is unknown, the match is closed or the phone has exceeded its rate.
     Prefetch(Box<crate::PrefetchGrant>),
-    /// `replica` has restarted, or returned from a partition. The phone sends it `Status`, which ends a lost connection.
+    /// `replica` may have lost the phone's connection. The phone sends it `Status`, which ends a lost connection.
     CheckConnection {
         replica: crate::ReplicaIndex,
     },

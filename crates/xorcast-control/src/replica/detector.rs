@@ -16,6 +16,7 @@ use std::time::Duration;
 use xorcast_proto::timing::{REPLICA_HEARTBEAT_INTERVAL, REPLICA_TIMEOUT};
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
 
+use super::lost_connections::LostConnections;
 use crate::{CellInput, ControlConfig, Heartbeat, Output, OwnershipView, PlannerSummary, list_successors};
 
 /// A replica that has just become eligible claims no cell until the others have had this long to report theirs.
@@ -43,6 +44,7 @@ pub(super) struct FailureDetector {
     /// The cells that this replica plans.
     pub(super) planners: BTreeMap<CellId, PlannerSummary>,
     pub(super) reporting_origins: Vec<u8>,
+    pub(super) lost_connections: LostConnections,
     pub(super) next_heartbeat_at: Timestamp,
     /// The newest heartbeat of each peer.
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
@@ -65,6 +67,7 @@ impl FailureDetector {
             is_leader: false,
             planners: BTreeMap::new(),
             reporting_origins: Vec::new(),
+            lost_connections: LostConnections::default(),
             next_heartbeat_at: now,
             heartbeats: BTreeMap::new(),
             eligible_since: None,
@@ -130,6 +133,8 @@ impl FailureDetector {
         let sender = self.config.replica;
         let eligible_peers = self.list_reachable_peers(now).filter(|peer| is_eligible(peer)).map(|peer| peer.sender);
         let eligible_replicas: Vec<_> = eligible_peers.chain(self.eligible_since.map(|_| sender)).collect();
+        let acknowledged = self.list_reachable_peers(now).filter_map(|peer| peer.acknowledged).min();
+        let lost_connections = self.lost_connections.update_batch(now, acknowledged);
         for replica in (0..self.config.replica_count).map(ReplicaIndex).filter(|&replica| replica != sender) {
             let heartbeat = Heartbeat {
                 sender,
@@ -142,6 +147,7 @@ impl FailureDetector {
                 reaches_leader: self.reaches_leader(now),
                 reporting_origins: self.reporting_origins.clone(),
                 planners: self.planners.clone(),
+                lost_connections: lost_connections.clone(),
             };
             outputs.push(Output::Heartbeat { replica, heartbeat });
         }

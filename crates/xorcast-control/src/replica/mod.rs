@@ -5,6 +5,7 @@
 mod assignments;
 mod detector;
 mod leader;
+mod lost_connections;
 mod origin_monitor;
 mod peer_returns;
 mod proposals;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use assignments::{AssignmentService, Enrolment, answer_enrolment};
 use detector::FailureDetector;
 use leader::LeaderDuties;
+pub(crate) use lost_connections::LostConnectionBatch;
 use origin_monitor::OriginMonitor;
 use peer_returns::PeerReturns;
 use proposals::ProposalQueue;
@@ -81,7 +83,15 @@ impl Replica {
 
     pub fn handle_input(&mut self, now: Timestamp, state: &VenueState, input: ReplicaInput, outputs: &mut Vec<Output>) {
         match input {
-            ReplicaInput::Connected { phone, session } => self.assignments.add_session(state, phone, session, outputs),
+            ReplicaInput::Connected { phone, session } => {
+                self.detector.lost_connections.unreported_phones.remove(&phone);
+                self.assignments.add_session(state, phone, session, outputs);
+            }
+            ReplicaInput::ConnectionLost { phone, session } => {
+                if self.assignments.sessions.get(&phone) == Some(&session) {
+                    self.detector.lost_connections.unreported_phones.insert(phone);
+                }
+            }
             ReplicaInput::Disconnected { phone, session } => self.assignments.remove_session(phone, session),
             ReplicaInput::Message { phone, message } => self.handle_message(now, state, phone, message, outputs),
             ReplicaInput::Committed { serial, response } => self.handle_commit(now, state, serial, *response, outputs),
@@ -95,6 +105,12 @@ impl Replica {
     }
 
     pub fn handle_heartbeat(&mut self, now: Timestamp, heartbeat: Heartbeat, outputs: &mut Vec<Output>) {
+        if let Some(batch) = &heartbeat.lost_connections {
+            let message = CoordinatorMessage::CheckConnection { replica: heartbeat.sender };
+            let phones = self.detector.lost_connections.receive_batch(heartbeat.sender, batch).iter();
+            let phones = phones.filter(|phone| self.assignments.sessions.contains_key(phone));
+            outputs.extend(phones.map(|&phone| Output::Phone { phone, message: message.clone() }));
+        }
         self.detector.handle_heartbeat(now, heartbeat, outputs);
     }
 

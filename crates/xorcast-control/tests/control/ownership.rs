@@ -396,33 +396,26 @@ fn phones_check_their_connections_twice_after_a_partition_that_can_have_closed_t
     }
 }
 
-/// Replica 1 closes the connections of cell 0's phones, which do not notice, during a partition of 20 s.
-fn check_notice_of_closed_connections(is_cut_from_peers: bool) {
+#[test]
+fn phones_check_once_the_connections_that_a_replica_has_lost_although_heartbeats_are_lost_too() {
     let mut cluster = Cluster::start();
-    if is_cut_from_peers {
-        cluster.cut_links.extend([(0, 1), (1, 0), (2, 1), (1, 2)]);
+    // More than one batch. The last phone keeps its connection, and the first has a newer one.
+    let lost_count = cluster.phones.len() - 1;
+    let session = cluster.now.0 - 1_000_000;
+    cluster.connect_phone(0, 1);
+    cluster.advance_ms(100);
+    for phone in 0..lost_count {
+        let input = xorcast_control::ReplicaInput::ConnectionLost { phone: PhoneId(phone as u64), session };
+        cluster.nodes[1].replica.handle_input(cluster.now, &cluster.state, input, &mut Vec::new());
     }
-    cluster.advance_ms(12_000);
-    for phone in 0..PHONES_PER_CELL {
-        let session = cluster.nodes[1].sessions.remove(&phone).unwrap();
-        cluster.close_session(session, 1);
-    }
-    cluster.advance_ms(8000);
+    cluster.cut_links.insert((1, 0));
+    cluster.advance_ms(120);
     cluster.cut_links.clear();
-    cluster.advance_ms(10_000);
-    assert!(
-        cluster.phones[0].inbox.contains(&CoordinatorMessage::CheckConnection { replica: ReplicaIndex(1) }),
-        "known bug: phones get no notice of the connections that a standby has closed"
-    );
-}
-
-#[test]
-fn phones_check_their_connections_to_a_standby_that_was_cut_from_phones_and_peers() {
-    check_notice_of_closed_connections(true);
-}
-
-#[test]
-#[should_panic(expected = "known bug: phones get no notice of the connections that a standby has closed")]
-fn phones_check_their_connections_to_a_standby_that_was_cut_from_phones_only() {
-    check_notice_of_closed_connections(false);
+    cluster.advance_ms(1000);
+    let notice = CoordinatorMessage::CheckConnection { replica: ReplicaIndex(1) };
+    for (index, phone) in cluster.phones.iter().enumerate() {
+        // One from each of the two peers.
+        let expected_count = if (1..lost_count).contains(&index) { 2 } else { 0 };
+        assert_eq!(phone.inbox.iter().filter(|&message| *message == notice).count(), expected_count, "phone {index}");
+    }
 }
