@@ -31,7 +31,7 @@ pub struct Cluster {
     /// Refusals in flight, each with its arrival time. They take as long as the request did.
     refusals: Vec<(Timestamp, Voter, LeaseRequest)>,
     pub max_delay_ms: u64,
-    /// Added to each message from or to a node.
+    /// Added to each message from or to a node. Between two such nodes, the larger delay applies.
     pub node_delays_ms: BTreeMap<usize, u64>,
     rng: fastrand::Rng,
     fetch_count: u64,
@@ -75,7 +75,8 @@ impl Cluster {
 
     fn send_message(&mut self, sender: usize, receiver: usize, message: Message) {
         if !self.cut_links.contains(&(sender, receiver)) {
-            let node_delay_ms: u64 = [sender, receiver].iter().filter_map(|node| self.node_delays_ms.get(node)).sum();
+            let node_delays_ms = [sender, receiver].map(|node| self.node_delays_ms.get(&node).copied().unwrap_or(0));
+            let node_delay_ms = node_delays_ms[0].max(node_delays_ms[1]);
             let arrival = self.now + Duration::from_millis(node_delay_ms + self.rng.u64(0..=self.max_delay_ms));
             self.messages.entry(receiver).or_default().push((arrival, message));
         }
