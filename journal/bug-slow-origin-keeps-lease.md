@@ -15,7 +15,7 @@ origins, and has its precedence back when they answer within 0.1 s. If no vote c
 **Failed attempts.** Evidence that expired after 5 s kept a healed origin out for longer than the random fault schedules allow. A slow origin that
 still bid for returning phones held them for 2.8 s, without ever getting the lease.
 
-**Cost.** In the tester's script at round trips of 0.19 to 0.8 s, the move cost 0.7 to 1.8 s of egress, and no request was late. If every origin is that far from its voters, the lease still has gaps.
+**Cost.** In the tester's script at round trips of 0.19 to 0.8 s, the move cost 0.7 to 1.8 s of egress, and no request was late. If every origin was that far from its voters, [they traded the lease](bug-slow-origins-trade-lease.md).
 `status` does not name a slow link. The bid has a new JSON field.
 
 **Tests.** `lease_leaves_an_origin_with_slow_links_to_its_voters_and_stays_away` in crates/xorcast-origin-core fails without the fix, and

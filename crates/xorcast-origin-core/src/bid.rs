@@ -5,7 +5,7 @@
 //! take turns of [`LEASE_TURN`], and a holder keeps the lease while no other origin has a fetch waiting.
 //!
 //! A *slow* origin (see [`crate::voter_latency`]) would idle the cap between its votes. It comes last, unless it is needed
-//! and no other origin has anything to send.
+//! and no other origin has anything to send. Among slow origins, a holder with something to send completes its turn.
 
 use std::time::Duration;
 
@@ -14,10 +14,13 @@ use xorcast_proto::Priority;
 
 /// A handover idles the cap for about 50 ms, so a phone that provokes handovers can take at most a tenth of it.
 pub(crate) const LEASE_TURN: Duration = Duration::from_secs(1);
+/// The turn while every origin is slow. During a slow handover both origins reject phones, which then return to the
+/// former holder and wait there. The turn outlasts two such waits, so that they do not cause the next handover.
+pub(crate) const SLOW_LEASE_TURN: Duration = LEASE_TURN.saturating_mul(5);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Turn {
-    /// The origin has acquired the lease within [`LEASE_TURN`], or holds it and has nothing to send.
+    /// The origin holds the lease and its turn has not ended, or it has nothing to send.
     Current,
     #[default]
     Awaited,
@@ -36,8 +39,15 @@ pub struct LeaseBid {
 }
 
 impl LeaseBid {
-    /// Returns `None` if neither origin is needed, and both or neither are slow.
+    fn is_using_turn(self) -> bool {
+        self.turn == Turn::Current && self.priority.is_some()
+    }
+
+    /// Returns `None` if the bids leave the precedence to the origins' indexes.
     pub(crate) fn has_precedence(self, origin_index: u8, other: Self, other_index: u8) -> Option<bool> {
+        if self.is_slow && other.is_slow && self.is_using_turn() != other.is_using_turn() {
+            return Some(self.is_using_turn());
+        }
         let get_rank = |Self { is_needed, priority, turn, is_slow }, index: u8| {
             (is_slow && !is_needed, priority.is_none(), is_slow, priority, turn, index)
         };

@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{Priority, ReplicaIndex, Timestamp};
 
-use crate::bid::{LEASE_TURN, LeaseBid, Turn};
+use crate::bid::{LEASE_TURN, LeaseBid, SLOW_LEASE_TURN, Turn};
 use crate::voter_latency::VoterLatencies;
 use crate::{OriginConfig, OriginOutput};
 
@@ -104,10 +104,14 @@ pub(crate) struct CapLease {
     candidate_from: Timestamp,
     next_renewal: Timestamp,
     acquired_at: Timestamp,
+    /// The arrival of the last vote that gave or extended the lease.
+    renewed_at: Timestamp,
     /// [`LeaseBid::is_needed`] of the request that has acquired the lease.
     is_needed: bool,
     /// The last request for which a fetch was waiting.
     fetch_waited_at: Timestamp,
+    /// [`LeaseBid::is_slow`] of each other origin's latest request.
+    is_peer_slow: BTreeMap<u8, bool>,
     pub latencies: VoterLatencies,
 }
 
@@ -125,8 +129,10 @@ impl CapLease {
             candidate_from: if config.origin_index == 0 { now } else { now + CAP_LEASE_DURATION },
             next_renewal: now,
             acquired_at: now,
+            renewed_at: Timestamp(0),
             is_needed: false,
             fetch_waited_at: Timestamp(0),
+            is_peer_slow: BTreeMap::new(),
             latencies: VoterLatencies::new(config),
         }
     }
@@ -140,6 +146,11 @@ impl CapLease {
         !self.is_held(now) && now >= self.expires_at + LATE_RENEWAL_WAIT && now >= self.own_vote_expiry + TAKEOVER_WAIT
     }
 
+    pub fn is_every_origin_slow(&self) -> bool {
+        let slow_peer_count = self.is_peer_slow.values().filter(|&&is_slow| is_slow).count();
+        slow_peer_count + 1 == self.origin_votes.len() && self.latencies.is_slow()
+    }
+
     pub fn next_timeout(&self) -> Option<Timestamp> {
         // A slow origin keeps asking the other origins, whose answers show when its links have recovered.
         let candidate_from = if self.latencies.is_slow() { Timestamp(0) } else { self.candidate_from };
@@ -149,11 +160,13 @@ impl CapLease {
 
     fn create_request(&self, now: Timestamp, priority: Option<Priority>) -> LeaseRequest {
         let is_slow = self.latencies.is_slow();
-        // A slow holder is needed for one turn only, because its own phones never reach the other origins.
-        let is_holder_needed = self.is_needed && (!is_slow || now < self.fetch_waited_at + LEASE_TURN);
+        // A slow holder is needed for one turn only, because its own phones never reach a faster origin.
+        let has_faster_peer = is_slow && !self.is_every_origin_slow();
+        let is_holder_needed = self.is_needed && (!has_faster_peer || now < self.fetch_waited_at + LEASE_TURN);
+        let turn_end = self.acquired_at + if self.is_every_origin_slow() { SLOW_LEASE_TURN } else { LEASE_TURN };
         let (is_needed, turn) = match self.is_held(now) {
             false => (priority.is_some(), Turn::Awaited),
-            true if priority.is_none() || now < self.acquired_at + LEASE_TURN => (is_holder_needed, Turn::Current),
+            true if priority.is_none() || now < turn_end => (is_holder_needed, Turn::Current),
             true => (is_holder_needed, Turn::Expired),
         };
         let bid = LeaseBid { is_needed, priority, turn, is_slow };
@@ -180,10 +193,12 @@ impl CapLease {
     }
 
     pub fn handle_request(&mut self, now: Timestamp, request: LeaseRequest, priority: Option<Priority>) -> bool {
+        if usize::from(request.origin_index) >= self.origin_votes.len() || request.origin_index == self.origin_index {
+            return false;
+        }
+        self.is_peer_slow.insert(request.origin_index, request.bid.is_slow);
         let own_request = self.create_request(now, priority);
-        let is_granted = request.has_precedence(&own_request).unwrap_or(request.origin_index < self.origin_index)
-            && usize::from(request.origin_index) < self.origin_votes.len()
-            && request.origin_index != self.origin_index;
+        let is_granted = request.has_precedence(&own_request).unwrap_or(request.origin_index < self.origin_index);
         if is_granted {
             self.origin_votes.fill(Timestamp(0));
             self.origin_votes[usize::from(self.origin_index)] = Timestamp(u64::MAX);
@@ -202,7 +217,11 @@ impl CapLease {
             return;
         }
         if !self.is_held(now) {
-            (self.acquired_at, self.is_needed) = (now, request.bid.is_needed);
+            self.is_needed = request.bid.is_needed;
+            // Between slow origins, crossing requests can return a yielded lease unused. That starts no new turn.
+            if !self.is_every_origin_slow() || now >= self.renewed_at + LEASE_TURN {
+                self.acquired_at = now;
+            }
         }
         let vote = match voter {
             Voter::Origin(index) => &mut self.origin_votes[usize::from(index)],
@@ -213,5 +232,8 @@ impl CapLease {
         let has_majority = |&expiry: &&Timestamp| 2 * votes.iter().filter(|&vote| vote >= expiry).count() > votes.len();
         let expiry = votes.iter().filter(has_majority).max().max(self.origin_votes.iter().min());
         self.expires_at = *expiry.expect("an origin votes for itself");
+        if self.is_held(now) {
+            self.renewed_at = now;
+        }
     }
 }

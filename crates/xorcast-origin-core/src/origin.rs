@@ -178,7 +178,7 @@ impl<S: PieceSource> Origin<S> {
         let key = (connection, request.id);
         self.remove_transfer(key);
         if let Action::Fetch(fetch) = &request.action {
-            self.redirector.record_fetch(now, connection, fetch.get_redirect_key(), self.lease.is_held(now));
+            self.redirector.record_fetch(now, connection, fetch.get_redirect_key(), &self.lease);
         }
         match request.action {
             Action::Cancel => {}
@@ -211,7 +211,7 @@ impl<S: PieceSource> Origin<S> {
             permission.deadline = now;
         }
         if permission.is_download() {
-            self.redirector.record_fetch(now, connection, (permission.get_phone(), None), self.lease.is_held(now));
+            self.redirector.record_fetch(now, connection, (permission.get_phone(), None), &self.lease);
         }
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {

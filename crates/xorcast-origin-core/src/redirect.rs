@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use xorcast_proto::{PhoneId, PieceIndex, Timestamp};
 
 use crate::bid::LEASE_TURN;
+use crate::lease::{CapLease, VOTE_LIFETIME};
 use crate::{CAP_LEASE_DURATION, ConnectionId};
 
 /// A phone pauses this long after every origin has failed it. An earlier fetch has crossed the rejection.
@@ -17,6 +18,9 @@ const MIN_RETURN_DELAY: Duration = Duration::from_millis(40);
 /// A phone needs this many round trips for its first response from an origin to which it has no connection.
 const CONNECTION_ROUND_TRIPS: u32 = 4;
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(10);
+/// Between slow origins, the old votes expire and a new one arrives within this time. Meanwhile every origin rejects
+/// phones, so an earlier return does not show that the next holder has failed the phone.
+const MAX_SLOW_HANDOVER_TIME: Duration = CAP_LEASE_DURATION.saturating_add(VOTE_LIFETIME);
 /// Covers the holder's turn and a handover by the replicas. An origin that is cut off then releases the phone.
 const MAX_LEASE_WAIT: Duration =
     LEASE_TURN.saturating_add(CAP_LEASE_DURATION).saturating_add(Duration::from_millis(200));
@@ -54,11 +58,12 @@ impl Redirector {
         self.redirected_at.entry(key).or_insert(now);
     }
 
-    pub fn record_fetch(&mut self, now: Timestamp, connection: ConnectionId, key: RedirectKey, holds_lease: bool) {
+    pub fn record_fetch(&mut self, now: Timestamp, connection: ConnectionId, key: RedirectKey, lease: &CapLease) {
+        let handover_time = if lease.is_every_origin_slow() { MAX_SLOW_HANDOVER_TIME } else { Duration::ZERO };
         let delay = self.redirected_at.get(&key).map(|&redirected_at| now - redirected_at);
-        if let Some(delay) = delay.filter(|&delay| delay >= self.min_return_delay) {
+        if let Some(delay) = delay.filter(|&delay| delay >= self.min_return_delay.max(handover_time)) {
             self.redirected_at.remove(&key);
-            if delay < MAX_RETURN_DELAY && !holds_lease {
+            if delay < MAX_RETURN_DELAY && !lease.is_held(now) {
                 self.waits.insert(connection, now + MAX_LEASE_WAIT);
             }
         }

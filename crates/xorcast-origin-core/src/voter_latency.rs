@@ -8,9 +8,9 @@ use xorcast_proto::Timestamp;
 use crate::lease::VOTE_LIFETIME;
 use crate::{OriginConfig, Voter};
 
-/// A driver has one request in flight per voter, so a vote must last for its own round trip and the next.
+/// Above this, a vote has less than one round trip left when it arrives, so a retransmission can interrupt the lease.
 const MAX_LATENCY: Duration = VOTE_LIFETIME.checked_div(2).expect("the divisor is not zero");
-/// One pause of a process makes one answer late.
+/// One retransmission makes one answer late. After a pause, the answer to the newest request resets the count.
 const MIN_LATE_ANSWER_COUNT: u32 = 2;
 /// A late voter has recovered with an answer within this time. The margin prevents handovers back and forth.
 const MAX_RECOVERED_LATENCY: Duration = MAX_LATENCY.checked_div(2).expect("the divisor is not zero");

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sleep_until};
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
-    ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput, VerifiedFill, VerifiedRequest, Voter,
+    CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput,
+    VerifiedFill, VerifiedRequest, Voter,
 };
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
@@ -20,6 +22,9 @@ use crate::metrics::Metrics;
 /// Origins and coordinator replicas answer lease requests at this path.
 pub const LEASE_PATH: &str = "/v1/origin-lease";
 const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Per voter. It sustains the renewal interval at every round trip that is shorter than a vote.
+const MAX_PENDING_LEASE_REQUESTS: usize =
+    (CAP_LEASE_DURATION.as_millis() / CAP_LEASE_RENEWAL_INTERVAL.as_millis()) as usize;
 /// A phone that does not read takes this much of the cap, plus its socket buffers, before others are served instead.
 const CONNECTION_WINDOW_BYTES: u64 = 1 << 20;
 /// A connection with this many unwritten messages is closed.
@@ -139,7 +144,7 @@ impl Pacer {
         }
     }
 
-    /// Returns a task that sends the newest lease request to `voter`, one request at a time.
+    /// Returns a task that sends the newest lease request to `voter`, without waiting for the previous answer.
     pub fn add_voter(
         &mut self,
         voter: Voter,
@@ -150,16 +155,24 @@ impl Pacer {
         self.voters.insert(voter, sender);
         let (url, pacer) = (address.format_url(LEASE_PATH), self.handle.clone());
         async move {
+            let mut pending_requests = JoinSet::new();
             while requests.changed().await.is_ok() {
+                // A finished task stays in the set until it is joined.
+                if pending_requests.len() >= MAX_PENDING_LEASE_REQUESTS {
+                    pending_requests.join_next().await;
+                }
                 let Some(request) = *requests.borrow_and_update() else { continue };
                 let http_request = http_client.post(&url).json(&request).timeout(LEASE_REQUEST_TIMEOUT);
-                if let Ok(response) = send_request(http_request).await
-                    && let Ok(true) = response.json().await
-                {
-                    pacer.send_command(Command::LeaseVote(voter, request)).await;
-                } else {
-                    pacer.send_command(Command::LeaseFailure(voter, request)).await;
-                }
+                let pacer = pacer.clone();
+                pending_requests.spawn(async move {
+                    if let Ok(response) = send_request(http_request).await
+                        && let Ok(true) = response.json().await
+                    {
+                        pacer.send_command(Command::LeaseVote(voter, request)).await;
+                    } else {
+                        pacer.send_command(Command::LeaseFailure(voter, request)).await;
+                    }
+                });
             }
         }
     }

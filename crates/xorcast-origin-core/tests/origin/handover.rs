@@ -154,6 +154,89 @@ fn lease_leaves_an_origin_with_slow_links_to_its_voters_and_stays_away() {
 }
 
 #[test]
+fn lease_settles_if_both_origins_have_slow_links() {
+    for (round_trip_ms, pause_ms) in [(220, 0), (220, 100), (220, 700), (300, 0), (300, 300)] {
+        for is_holder_paused in [false, true] {
+            println!("round trip of {round_trip_ms} ms, pause of {pause_ms} ms, holder paused: {is_holder_paused}");
+            let mut venue = Venue::new(2, 1);
+            venue.cluster.has_backlog = true;
+            (0..20).for_each(|index| venue.add_phone(0b11, 0, Duration::from_millis(pause_ms + 13 * index)));
+            venue.cluster.node_delays_ms.extend([FIRST_ORIGIN, FIRST_ORIGIN + 1].map(|node| (node, round_trip_ms / 2)));
+            venue.run_until(4000);
+            venue.cluster.paused_nodes.extend(is_holder_paused.then_some(FIRST_ORIGIN));
+            venue.run_until(5000);
+            venue.cluster.paused_nodes.clear();
+            venue.run_until(10_000);
+            let holders = venue.cluster.list_holders();
+            assert_eq!(holders.len(), 1);
+            for elapsed_ms in (10_000..20_000).step_by(10) {
+                venue.run_until(elapsed_ms);
+                assert_eq!(venue.cluster.list_holders(), holders, "after {elapsed_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn handover_between_slow_origins_does_not_provoke_another() {
+    for round_trip_ms in [220, 260, 300] {
+        let mut venue = Venue::new(2, 1);
+        venue.cluster.has_backlog = true;
+        venue.cluster.node_delays_ms.extend([FIRST_ORIGIN, FIRST_ORIGIN + 1].map(|node| (node, round_trip_ms / 2)));
+        // Origin 1 has one turn first, because it learns later that it is slow.
+        venue.run_until(10_000);
+        (0..20).for_each(|index| venue.add_phone(0b11, 0, Duration::from_millis(7 * index)));
+        venue.add_phone(0b10, 1, Duration::from_secs(60));
+        let mut holders = Vec::new();
+        for elapsed_ms in (10_000..25_000).step_by(10) {
+            venue.run_until(elapsed_ms);
+            holders.extend(venue.cluster.list_holders());
+        }
+        holders.dedup();
+        assert_eq!(holders, [0, 1], "round trip of {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn busy_slow_origins_take_long_turns_for_phones_that_reach_only_one() {
+    let mut venue = Venue::new(2, 1);
+    venue.cluster.has_backlog = true;
+    venue.cluster.node_delays_ms.extend([(FIRST_ORIGIN, 110), (FIRST_ORIGIN + 1, 110)]);
+    venue.add_phone(0b01, 0, Duration::from_millis(300));
+    venue.add_phone(0b10, 0, Duration::from_millis(300));
+    let mut holders = Vec::new();
+    for elapsed_ms in (5000..35_000).step_by(10) {
+        venue.run_until(elapsed_ms);
+        holders.extend(venue.cluster.list_holders());
+    }
+    holders.dedup();
+    assert!(holders.len() <= 7, "{} turns in 30 s", holders.len());
+    venue.assert_latency(35_000, 7500);
+}
+
+#[test]
+fn lease_stays_at_the_only_slow_origin_that_phones_reach() {
+    let mut venue = Venue::new(2, 1);
+    venue.add_phone(0b10, 0, Duration::from_millis(300));
+    venue.cluster.node_delays_ms.extend([(FIRST_ORIGIN, 110), (FIRST_ORIGIN + 1, 110)]);
+    venue.assert_latency(8000, 2500);
+    venue.reset_latencies();
+    venue.assert_latency(30_000, 100);
+}
+
+#[test]
+fn one_pause_of_all_voters_does_not_make_the_holder_slow() {
+    let cluster = &mut Venue::new(2, 1).cluster;
+    cluster.paused_nodes.extend([0, 1, 2, FIRST_ORIGIN + 1]);
+    cluster.run_until(1340);
+    cluster.paused_nodes.clear();
+    for elapsed_ms in (1400..3000).step_by(2) {
+        cluster.run_until(elapsed_ms);
+        assert_eq!(cluster.list_holders(), [0], "after {elapsed_ms} ms");
+    }
+}
+
+#[test]
 fn slow_origin_gets_the_lease_if_no_other_can_serve() {
     for is_other_paused in [false, true] {
         let mut venue = Venue::new(2, 1);

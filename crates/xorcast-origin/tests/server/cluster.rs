@@ -28,6 +28,10 @@ pub struct MockState {
     pub catalog: Vec<OriginClip>,
     /// Such a replica answers a read of the catalog like one without a majority: with status 503, after 5 s.
     pub is_partitioned: [bool; 3],
+    /// Delays each answer to a lease request.
+    pub vote_delay: Duration,
+    /// The delayed lease requests of each replica.
+    pub pending_vote_counts: [usize; 3],
     /// The missing contents of each origin's latest report.
     pub reports: BTreeMap<u8, BTreeSet<ContentId>>,
 }
@@ -94,7 +98,17 @@ fn build_replica_router(index: usize, state: &Arc<Mutex<MockState>>) -> Router {
         }
         Ok(Json(catalog_state.lock().unwrap().catalog.clone()))
     };
-    let vote = async move |Json(request)| Json(voter.lock().unwrap().handle_request(get_timestamp(), request));
+    let vote_state = state.clone();
+    let vote = async move |Json(request)| {
+        let is_granted = voter.lock().unwrap().handle_request(get_timestamp(), request);
+        let vote_delay = vote_state.lock().unwrap().vote_delay;
+        if !vote_delay.is_zero() {
+            vote_state.lock().unwrap().pending_vote_counts[index] += 1;
+            tokio::time::sleep(vote_delay).await;
+            vote_state.lock().unwrap().pending_vote_counts[index] -= 1;
+        }
+        Json(is_granted)
+    };
     let report_state = state.clone();
     let record_report = async move |Json(report): Json<OriginReport>| {
         let mut state = report_state.lock().unwrap();
@@ -123,6 +137,8 @@ impl Cluster {
             policies,
             catalog: Vec::new(),
             is_partitioned: [false; 3],
+            vote_delay: Duration::ZERO,
+            pending_vote_counts: [0; 3],
             reports: BTreeMap::new(),
         }));
         for (index, replica) in setup.config.coordinators.iter().enumerate() {

@@ -42,3 +42,11 @@ async fn origins_that_cannot_copy_from_each_other_serve_their_own_clips() {
         assert_some_origin_serves(&cluster, clip).await;
     }
 }
+
+#[tokio::test]
+async fn lease_renewal_does_not_wait_for_the_previous_vote() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.stop_origin(1).await;
+    cluster.state.lock().unwrap().vote_delay = Duration::from_millis(700);
+    wait_until(async || cluster.state.lock().unwrap().pending_vote_counts.iter().any(|&count| count >= 4)).await;
+}
