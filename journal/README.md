@@ -22,7 +22,6 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
@@ -155,6 +154,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
 - [An origin with slow links to the other servers kept the cap lease from a healthy one](bug-slow-origin-keeps-lease.md)
 - [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
+- [Two origins with slow links traded the cap lease](bug-slow-origins-trade-lease.md)
 - [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
 - [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
 - [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
@@ -163,6 +163,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A cache hit was late after a tolerated stall](bug-stalled-cache-hit.md)
 - [A stalled origin disk hung `clip publish`](bug-stalled-origin-disk.md)
 - [A replica with a stalled disk kept its cells and refused their requests](bug-stalled-replica-disk.md)
+- [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
 - [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)

@@ -49,3 +49,9 @@ The reviewer found that none loosens a limit or changes a seed, but each should 
 | layouts.rs | Two runs failed at a load average of 140 to 180 on 20 cores: ffmpeg stalled in the first 3 s of a clip, and a load clip was refused. Neither was traced. They fit a starved decoder and load shedding. Six other runs passed |
 | under_load.rs | Six runs passed at that load, the longest request in 15.5 s |
 | `faults::compact`, run_command.rs, and the floors that are nearly missed | Not examined |
+
+## The full fault tests
+
+Six of `faults::full` at once exceed a file limit of 20,000 in the test's process, because each partition test proxies every phone's connections. Five tests then
+could not start their phones. Four beside them recorded requests as unfinished that had been accepted during that shortage, when the harness opens its connection
+to the gateway; their error messages were not kept. Run them in separate processes. Each needs 10 GB of disk.
