@@ -22,7 +22,7 @@ With the long turn, crossing requests gave a yielded lease back for a new turn, 
 An origin opens up to eight connections to a slow or paused voter. Above a round trip of 0.395 s from every origin, none gets the lease, as in 0.3.0.
 
 **Tests.** The script passed 4 of 4 runs, with a longest wait of 16.7 s. On an overloaded machine, the script for a lease that flaps between healthy origins
-had late requests in 1 of 2 runs without the fix, in 1 of 5 with its drafts, and in none of 2 with it.
+had late requests in 2 of 6 runs without the fix, in 1 of 5 with its drafts, and in 2 of 7 with it. The cause of those was not examined.
 These fail without the fix: `lease_renewal_does_not_wait_for_the_previous_vote` (xorcast-origin),
 `lease_stays_at_the_only_slow_origin_that_phones_reach`, `handover_between_slow_origins_does_not_provoke_another` and
 `busy_slow_origins_take_long_turns_for_phones_that_reach_only_one` (xorcast-origin-core).
