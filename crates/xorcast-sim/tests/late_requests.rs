@@ -43,23 +43,20 @@ fn departure_of_the_last_relay_makes_no_request_late() {
     assert_workload("last-relay-leaves-1556", 0.6);
 }
 
-/// Returns whether every promise holds in a workload in which a small cell loses far more than its share of the sharers.
-fn has_small_cell_passed(seed: u64, outage_count: u32) -> bool {
-    let workload = load_workload(&format!("small-cell-{seed}"), &[format!("tolerated_cell_outages={outage_count}")]);
-    let report = simulate_without_files(&workload, &Default::default()).unwrap();
-    // The origin of this seed needs 40 s for a clip, so its outage reserve has room for none.
-    report.has_passed() && (report.figures.served_count > 0 || seed == 300115)
-}
-
+/// The origin of seed 300115 needs 40 s for a clip, so with the reserve it accepts no request that could be checked.
 #[test]
 fn outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers() {
-    SMALL_CELL_SEEDS.into_par_iter().for_each(|seed| assert!(has_small_cell_passed(seed, 1), "seed {seed}"));
+    [(60120, 0.2), (409087, 0.35), (409162, 0.35)].into_par_iter().for_each(|(seed, min_served_share)| {
+        let workload = load_workload(&format!("small-cell-{seed}"), &["tolerated_cell_outages=1".to_owned()]);
+        assert_promises_and_share(&workload, Scheme::Coded, SEED_COUNT, min_served_share, seed);
+    });
 }
 
 #[test]
 #[should_panic(expected = "known bug: a small cell")]
 fn small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late() {
-    let late_seeds: Vec<_> = SMALL_CELL_SEEDS.into_par_iter().filter(|&seed| !has_small_cell_passed(seed, 0)).collect();
+    let is_late = |seed: &u64| has_late_request(&load_workload(&format!("small-cell-{seed}"), &[]));
+    let late_seeds: Vec<_> = SMALL_CELL_SEEDS.into_par_iter().filter(is_late).collect();
     assert!(late_seeds.is_empty(), "known bug: a small cell has late requests with the seeds {late_seeds:?}");
 }
 
@@ -71,19 +68,19 @@ fn resume_that_a_partition_has_delayed_postpones_no_request() {
 #[test]
 #[should_panic(expected = "known bug: the overflow of a saturated bus")]
 fn overflow_of_a_saturated_bus_delays_no_uncached_clip() {
-    let has_late_request = |offset| {
+    let is_late = |offset| {
         let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/stress/two-stalls-700666");
         let mut workload = Workload::load(directory.as_ref(), &[], DEFAULT_SCALE).unwrap();
         workload.scenario.seed += offset;
-        !simulate_without_files(&workload, &Default::default()).unwrap().has_passed()
+        has_late_request(&workload)
     };
-    let has_failed = (0..100_u64).any(has_late_request);
+    let has_failed = (0..100_u64).any(is_late);
     assert!(!has_failed, "known bug: the overflow of a saturated bus makes the requests of an uncached clip late");
 }
 
 /// Returns whether the workload has a late request with its own seed. It must keep every other promise.
-fn has_late_request(name: &str) -> bool {
-    let report = simulate_without_files(&load_workload(name, &[]), &Default::default()).unwrap();
+fn has_late_request(workload: &Workload) -> bool {
+    let report = simulate_without_files(workload, &Default::default()).unwrap();
     let mut failed_verdicts = report.verdicts.iter().filter(|verdict| !verdict.violations.is_empty());
     assert!(failed_verdicts.all(|verdict| verdict.promise == Promise::Deadline), "{report}");
     !report.has_passed()
@@ -92,11 +89,17 @@ fn has_late_request(name: &str) -> bool {
 #[test]
 #[should_panic(expected = "known bug: a playback fetch")]
 fn queued_playback_fetch_delays_no_rescue() {
-    assert!(!has_late_request("playback-fetch-4000313"), "known bug: a playback fetch holds a request's last piece");
+    assert!(
+        !has_late_request(&load_workload("playback-fetch-4000313", &[])),
+        "known bug: a playback fetch holds a request's last piece"
+    );
 }
 
 #[test]
 #[should_panic(expected = "known bug: a mover")]
 fn mover_that_leaves_a_crowd_completes_in_time() {
-    assert!(!has_late_request("waiting-mover-4001503"), "known bug: a mover waits for a saturated origin");
+    assert!(
+        !has_late_request(&load_workload("waiting-mover-4001503", &[])),
+        "known bug: a mover waits for a saturated origin"
+    );
 }
