@@ -14,7 +14,8 @@ after four times the excess. The first attempt recognized a return by its grant,
 **What remains.** At 300 ms, the holder's first keepalive arrives together with the phone's 450 ms timeout, so phones keep trying the other origin.
 One run of the tester's script had 25 changes and no late request. Two runs of the first attempt with the same delay had 0 and 3 late
 requests, and one without the delay had 33. An immediate
-first keepalive, or a timeout that follows `control_rtt_ms`, has not been tried.
+first keepalive, or a timeout that follows `control_rtt_ms`, has not been tried. On an overloaded machine, about a third of the
+runs at 150 ms also had up to 3 late requests; their cause was not examined.
 
 **Cost.** With a `control_rtt_ms` of 150, phones that cannot reach the holder wait up to 0.5 s longer for the other origin; with 300, up to 1.1 s.
 

@@ -21,6 +21,8 @@ With the long turn, crossing requests gave a yielded lease back for a new turn, 
 **Cost.** While every origin is slow and the holder is busy, a phone that reaches only another origin waits about 5 s for each turn.
 An origin opens up to eight connections to a slow or paused voter. Above a round trip of 0.395 s from every origin, none gets the lease, as in 0.3.0.
 
+At the start, origin 1 takes one turn without any phone, which no test covers. The handover test therefore waits 10 s instead of its draft's 5 s.
+
 **Tests.** The script passed 4 of 4 runs, with a longest wait of 16.7 s. On an overloaded machine, the script for a lease that flaps between healthy origins
 had late requests in 2 of 6 runs without the fix, in 1 of 5 with its drafts, and in 2 of 7 with it. The cause of those was not examined.
 These fail without the fix: `lease_renewal_does_not_wait_for_the_previous_vote` (xorcast-origin),

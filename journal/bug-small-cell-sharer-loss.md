@@ -16,4 +16,4 @@ With two, cells of 30 phones served 26% instead of 70%, and cells of 60 served 6
 `workload stress` reports any late request of an unchanged preset as `FAILED` again.
 
 **Tests** (xorcast-sim). `small_cell_that_loses_more_than_its_share_of_the_sharers_makes_no_request_late` is expected to fail.
-`outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers` passes.
+`outage_reserve_covers_a_small_cell_that_loses_most_of_its_sharers` passes for the three that serve requests.

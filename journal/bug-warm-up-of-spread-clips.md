@@ -10,8 +10,9 @@ priority, and stays under the cap.
 
 **Attempt: two holders per piece,** by halving a spread clip's code. It needed 3 to 5 copies in each variant, and kept the whole clips.
 With 5.1 copies per clip, `small-cell-409087` accepted a large request more, which was late after the loss of 49 of 54 sharers. With as many
-copies as the model chose, nothing was late, but it served 39% instead of 57%, below its test's floor. Neither was kept.
+copies as the model chose, nothing was late, but it served 39% instead of 57%, below the floor of that time. Neither was kept.
+Both were measured with a margin for small cells that has since been [removed](bug-small-cell-sharer-loss.md).
 
-**Left to try.** Two holders per piece, together with a wider margin for small cells; or a sharer that decodes the clip and encodes the missing pieces.
+**Left to try.** Two holders per piece, together with such a margin; or a sharer that decodes the clip and encodes the missing pieces.
 
 **Test.** `unfinished_caches_cost_few_copies_beside_two_whole_clips` in xorcast-sim is expected to fail.

@@ -21,6 +21,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Phones | The multicast radio after a network change. Swift's `fetchClip` and `openStream` cannot be cancelled. One suspended phone process exited once, perhaps through the tester's harness |
 | Origins | All editors share one phone ID, so two downloads may move the cap lease. An upload reserves its `Content-Length` at once. An origin kept a moved replica's address once |
 | API | A client that trickles a body holds its memory. Staged posters above 40 MB may give the wrong error. `POST /v1/clips` accepts a file with one copy; only the commands require two |
+| Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the retry of a failed compaction |
 | Readiness | Its figures have not been compared with real delivery |
 
 ## Not reproduced

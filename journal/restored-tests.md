@@ -38,6 +38,9 @@ The reviewer found that none loosens a limit or changes a seed, but each should 
 | 042255c | The test of a partial commit is replaced by one of an atomic batch |
 | 4a72df7 | The report carries its new age |
 | 789ba08, fef9ea7, a202a10 | Their messages give the reasons |
+| 5706814 | The new test of small cells became an expected failure when its fix was undone. Its replacement with an outage reserve had one seed and no floors; it has three seeds and floors again |
+| 2da295b | One byte of the unreleased format's fixture follows a changed revision |
+| 64d9f02, 22c355d, 056dd6b | An expected failure becomes an exact test; a test gains a case; a test expects a new field |
 | 0d81b82 | `init` writes `tolerated_cell_outages = 1`, so the tutorial and four tests that call it directly run with that default. None asserts a deadline |
 
 ## Tests that can fail now and then
