@@ -468,3 +468,35 @@ fn damage_in_a_version_that_awaits_its_eviction_is_ignored() {
     model.damage_piece(ContentId(0), 3);
     assert_eq!(model.placement.get_progress().stored_bytes, stored_bytes);
 }
+
+#[test]
+fn answer_that_a_larger_quota_has_outdated_evicts_nothing() {
+    for is_answer_received_first in [false, true] {
+        let mut model = Model::new(&[(1, 20)], 1.0);
+        model.complete_fill();
+        model.assigned = build_lengths(&[(1, 5)]);
+        model.placement.set_quota(model.now, count_cache_bytes(PIECE_BYTES, &[build_entry(ContentId(1), 5)]));
+        model.poll_phone();
+        model.deliver_request(0);
+        if is_answer_received_first {
+            model.deliver_response(0);
+        }
+        model.assigned = build_lengths(&[(1, 20)]);
+        model.placement.set_quota(model.now, AMPLE_QUOTA_BYTES);
+        model.complete_fill();
+        assert_eq!((&model.stored, model.downloaded_count), (&model.assigned, 20));
+    }
+}
+
+#[test]
+fn fill_that_a_match_has_stopped_continues_after_it_without_a_new_allocation() {
+    let mut model = Model::new(&[(1, 1000)], 1.0);
+    (model.stored, model.is_live) = (build_lengths(&[(1, 995)]), true);
+    model.restart_phone();
+    model.complete_fill();
+    assert_eq!(model.downloaded_count, 0);
+    model.is_live = false;
+    model.placement.set_match_live(false);
+    model.complete_fill();
+    assert_eq!(model.stored, model.assigned);
+}

@@ -9,7 +9,7 @@ use xorcast_proto::{
     Assignment, CellId, CoordinatorMessage, EnrolmentOptions, FillGrant, ListingRevision, PhoneId, Role, Timestamp,
 };
 
-use crate::{ControlConfig, Output, Phase, SessionId, VenueState};
+use crate::{ControlConfig, Output, SessionId, VenueState};
 
 /// Each notified phone asks for its assignment. A pass over many phones takes this many heartbeats: 4 s.
 const PASS_TICK_COUNT: usize = 80;
@@ -94,7 +94,7 @@ impl AssignmentService {
         phone: PhoneId,
         Enrolment { quota_bytes, options, .. }: Enrolment,
     ) -> Option<Output> {
-        if state.get_phase() != Phase::Live {
+        if !state.is_match_in_progress() {
             return Some(build_answer(now, config, state, phone, options, state.get_assignment(phone)?));
         }
         let revisions = Some((state.get_allocation_revision(), state.get_listing_revision()));
@@ -154,7 +154,7 @@ fn build_answer(
     mut assignment: Assignment,
 ) -> Output {
     assignment.enrolment_serial = options.serial;
-    if state.get_phase() == Phase::Live {
+    if state.is_match_in_progress() {
         // The factor covers hashes, headers and downloads that are interrupted and repeated.
         let byte_count =
             2 * state.count_missing_pieces(phone, &assignment.entries) * config.parameters.geometry.piece_bytes();

@@ -9,7 +9,7 @@ use xorcast_proto::{
 
 use super::VenueState;
 use super::catalog::VersionEntry;
-use crate::{ClipVersion, Phase};
+use crate::ClipVersion;
 
 /// A response ends with the bucket that reaches this size, so that it does not delay the phone's orders.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
@@ -54,7 +54,7 @@ impl VenueState {
         let summary = ListingSummary {
             revision: self.get_listing_revision(),
             digest: listing.compute_digest(),
-            is_live: self.phase == Phase::Live,
+            is_live: self.is_match_in_progress(),
         };
         CatalogSnapshot {
             summary,

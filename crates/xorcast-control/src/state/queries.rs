@@ -16,6 +16,11 @@ impl VenueState {
         self.phase
     }
 
+    /// A closed match still delivers its accepted requests from the caches, and the origins keep their cap.
+    pub(crate) fn is_match_in_progress(&self) -> bool {
+        self.phase != Phase::Placement
+    }
+
     /// During a live match, this and all later versions were published after its start.
     pub fn get_first_live_content(&self) -> ContentId {
         self.first_live_content
@@ -104,7 +109,7 @@ impl VenueState {
             kept_lengths: Vec::new(),
             retired_contents: self.list_retired_contents(),
             fill_grant: None,
-            first_live_content: (self.phase == Phase::Live).then_some(self.first_live_content),
+            first_live_content: self.is_match_in_progress().then_some(self.first_live_content),
             enrolment_serial: 0,
         })
     }
@@ -174,7 +179,7 @@ impl VenueState {
             let assignment = self.get_allocation().build_assignment(role, quota_bytes);
             let assigned_count = count_pieces(&assignment);
             let (prematch_entries, other_entries): (Vec<_>, Vec<_>) = (assignment.into_iter())
-                .partition(|entry| self.phase == Phase::Live && entry.layout.content < self.first_live_content);
+                .partition(|entry| self.is_match_in_progress() && entry.layout.content < self.first_live_content);
             let prematch_count = count_pieces(&prematch_entries);
             for &(_, phone) in group {
                 let [prematch_missing_count, other_missing_count] =

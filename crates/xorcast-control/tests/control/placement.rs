@@ -241,3 +241,21 @@ fn short_assignment_has_the_same_lengths_and_each_phones_own_sequence() {
         assert_eq!((short.entries, short.kept_lengths, short.report_sequence), (vec![], lengths, full.report_sequence));
     }
 }
+
+/// Outside a match, a phone evicts its surplus and reserves storage for new posters. Accepted requests need those pieces.
+#[test]
+fn phones_are_told_of_the_end_of_a_match_only_in_the_placement_phase() {
+    let mut cluster = Cluster::start();
+    for (phase, expected) in [(Phase::Live, true), (Phase::Closed, true), (Phase::Placement, false)] {
+        cluster.state.apply(&Command::SetPhase(phase));
+        let (ticket_cell, quota_bytes, options) = (CellId(0), 40_000_000, Default::default());
+        cluster.send_message(0, 1, PhoneMessage::RefreshAssignment { ticket_cell, quota_bytes, options });
+        cluster.advance_ms(200);
+        let has_fill_grant = cluster.phones[0].inbox.drain(..).rev().find_map(|message| match message {
+            CoordinatorMessage::Assignment(assignment) => Some(assignment.fill_grant.is_some()),
+            _ => None,
+        });
+        let is_live = cluster.state.build_catalog_snapshot().summary.is_live;
+        assert_eq!((is_live, has_fill_grant), (expected, Some(expected)), "{phase:?}");
+    }
+}

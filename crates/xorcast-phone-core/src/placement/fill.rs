@@ -61,6 +61,8 @@ pub(super) struct FillPlan {
     pub announced_revision: u64,
     /// The phone must download pieces of versions for which the assignment has only a length.
     pub lacks_entries: bool,
+    /// The phone lacks assigned pieces that it downloads only outside a match.
+    pub omits_pieces: bool,
 }
 
 impl FillPlan {
@@ -98,8 +100,10 @@ impl FillPlan {
         lengths.retain(|&content, _| !plan.is_live_content(content));
         let limited_count = lengths.values().copied().map(u64::from).sum();
         let count_stored = |(&content, &length)| u64::from(inventory.get_prefix_length(content).min(length));
-        let is_finished = is_live_fill_finished(lengths.iter().map(count_stored).sum(), limited_count);
+        let stored_count = lengths.iter().map(count_stored).sum();
+        let is_finished = is_live_fill_finished(stored_count, limited_count);
         let is_stopped = is_live && (is_finished || config.fill_fraction < 1.0);
+        plan.omits_pieces = is_stopped && stored_count < limited_count;
         plan.lacks_entries = !is_stopped && !kept_lengths.is_empty();
         let mut fraction_budget =
             if is_stopped { 0 } else { (limited_count as f64 * config.fill_fraction).round() as u64 };

@@ -127,7 +127,7 @@ pub struct Placement {
     download_backoff: Duration,
     /// After a failed download, the phone enrols again first: its assignment or its fill grant may be obsolete.
     is_plan_suspended: bool,
-    /// The inventory has retracted pieces that the plan does not download.
+    /// The phone has retracted or lacks pieces that the plan does not download.
     is_repair_due: bool,
     is_match_live: bool,
 }
@@ -209,7 +209,7 @@ impl Placement {
     }
 
     pub fn set_quota(&mut self, now: Timestamp, quota_bytes: u64) {
-        self.config.quota_bytes = quota_bytes;
+        (self.config.quota_bytes, self.next_assignment) = (quota_bytes, None);
         self.request_assignment(now);
     }
 
@@ -219,7 +219,7 @@ impl Placement {
         self.enrol_at = Some(now);
     }
 
-    /// Outside a live match, the phone enrols again to repair retracted pieces. It assumes a live match at first.
+    /// Outside a live match, the phone enrols again for retracted or omitted pieces. It assumes a live match at first.
     pub fn set_match_live(&mut self, is_live: bool) {
         self.is_match_live = is_live;
     }
@@ -366,7 +366,9 @@ impl Placement {
             Some(options) if options.serial != assignment.enrolment_serial => {}
             Some(options) if options.needs_commit || assignment.revision >= self.revision => {
                 self.exchange.take_request();
-                self.next_assignment = Some(assignment);
+                // A change of the quota since the request has scheduled another enrolment.
+                let is_quota_current = self.enrolled_quota.is_some_and(|(bytes, _)| bytes == self.config.quota_bytes);
+                self.next_assignment = is_quota_current.then_some(assignment);
             }
             // A lower revision comes from a lagging replica, or from all replicas after they have lost writes.
             Some(_) => self.enrolment_serial += u64::from(self.exchange.escalate_enrolment(self.enrolment_serial + 1)),
@@ -404,8 +406,8 @@ impl Placement {
         self.is_plan_suspended = false;
         (self.radio.is_origin_ordered, self.radio.has_demand_changed) = (false, true);
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
-        self.is_repair_due =
-            self.plan.is_live() && self.inventory.count_pieces() < self.inventory.count_stored_pieces();
+        let has_retracted_pieces = self.inventory.count_pieces() < self.inventory.count_stored_pieces();
+        self.is_repair_due = self.plan.omits_pieces || (self.plan.is_live() && has_retracted_pieces);
         if self.plan.lacks_entries {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }
