@@ -9,7 +9,6 @@ An independent model tester (media) gave the taken-down clip `goal.2` a weight, 
 
 **Fix.** Opaque content matches only `.bin` and the extensions of the video containers whose layout is not read, such as `.flv`.
 
-**Cost.** Other opaque files are named by their IDs alone, as in 0.3.0. The name `goal.mp4` still means a stored MP4 clip `goal` if a taken-down clip had that
-whole name as its ID.
+**Cost.** Other opaque files are named by their IDs alone, as in 0.3.0. A taken-down ID with a real extension was [a separate bug](bug-taken-down-id-with-extension.md).
 
 **Test.** `editor::media::id_with_a_suffix_that_is_no_extension_names_no_other_clip`.

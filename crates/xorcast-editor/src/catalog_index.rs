@@ -1,7 +1,9 @@
 //! Finds the stored clip that an editor's name means.
 
+use std::collections::HashSet;
+
 use xorcast_api::Clip;
-use xorcast_csv::IdIndex;
+use xorcast_csv::{IdIndex, normalize_id};
 use xorcast_proto::MediaType;
 
 use crate::file_filter::is_unread_video_extension;
@@ -9,24 +11,39 @@ use crate::file_filter::is_unread_video_extension;
 pub(crate) struct CatalogIndex<'a> {
     catalog: &'a [Clip],
     indexes: IdIndex,
+    known_ids: HashSet<&'a str>,
+    normalized_known_ids: HashSet<String>,
 }
 
 impl<'a> CatalogIndex<'a> {
-    pub(crate) fn new(catalog: &'a [Clip]) -> Self {
-        Self { catalog, indexes: catalog.iter().map(|clip| &clip.clip_id).collect() }
+    /// `known_ids` includes the IDs of the taken-down clips, which never mean another clip.
+    pub(crate) fn new(catalog: &'a [Clip], known_ids: &'a [String]) -> Self {
+        Self {
+            catalog,
+            indexes: catalog.iter().map(|clip| &clip.clip_id).collect(),
+            known_ids: known_ids.iter().map(String::as_str).collect(),
+            normalized_known_ids: known_ids.iter().map(|clip_id| normalize_id(clip_id)).collect(),
+        }
     }
 
     /// `name` is a clip's ID, or else its ID with an extension of its file's type.
     pub(crate) fn find_index(&self, name: &str) -> Option<usize> {
-        self.indexes.find_index(name).or_else(|| {
-            let (clip_id, extension) = name.rsplit_once('.')?;
-            self.indexes.find_index(clip_id).filter(|&index| is_extension_of(extension, &self.catalog[index]))
+        self.find_index_of_id(name).or_else(|| {
+            let is_known = self.normalized_known_ids.contains(&normalize_id(name));
+            let (clip_id, extension) = name.rsplit_once('.').filter(|_| !is_known)?;
+            self.find_index_of_id(clip_id).filter(|&index| is_extension_of(extension, &self.catalog[index]))
         })
     }
 
-    /// Returns the ID of the clip that `name` means, as the catalog spells it.
+    fn find_index_of_id(&self, clip_id: &str) -> Option<usize> {
+        let index = self.indexes.find_index(clip_id)?;
+        (self.catalog[index].clip_id == clip_id || !self.known_ids.contains(clip_id)).then_some(index)
+    }
+
+    /// Returns the ID of the stored or taken-down clip that `name` means, as the catalog spells it.
     pub(crate) fn find_id(&self, name: &str) -> Option<String> {
-        self.find_index(name).map(|index| self.catalog[index].clip_id.clone())
+        let stored_id = self.find_index(name).map(|index| self.catalog[index].clip_id.as_str());
+        stored_id.or(self.known_ids.get(name).copied()).map(str::to_owned)
     }
 }
 

@@ -120,7 +120,8 @@ impl Editor {
     /// Sets the weights of stored or taken-down clips. The ID of a stored one can have an extension.
     pub async fn set_weights(&self, weights: &[Forecast]) -> Result<(), EditorError> {
         let (catalog, mut weights) = (self.api.list_clips().await?, weights.to_vec());
-        let indexes = CatalogIndex::new(&catalog);
+        let known_ids = self.api.list_known_clip_ids().await?;
+        let indexes = CatalogIndex::new(&catalog, &known_ids);
         for Forecast { clip_id, .. } in &mut weights {
             *clip_id = indexes.find_id(clip_id).unwrap_or(clip_id.clone());
         }

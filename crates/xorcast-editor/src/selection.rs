@@ -98,8 +98,12 @@ fn get_sole_weight(draft: &Draft) -> Option<Forecast> {
     (*draft == weight_only).then_some(Forecast { clip_id, forecast_weight })
 }
 
-/// Returns a draft for each clip of `catalog` that `selection` changes.
-pub fn select_stored_clips(catalog: &[Clip], selection: &Selection) -> Result<Vec<Draft>, EditorError> {
+/// Returns a draft for each clip of `catalog` that `selection` changes. `known_ids` includes the taken-down clips.
+pub fn select_stored_clips(
+    catalog: &[Clip],
+    known_ids: &[String],
+    selection: &Selection,
+) -> Result<Vec<Draft>, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
     let mut sources: Vec<_> = selection.read_sources()?.into_iter().map(|(_, drafts)| drafts).collect();
     if let Some(option) = selection.find_single_clip_option() {
@@ -109,7 +113,7 @@ pub fn select_stored_clips(catalog: &[Clip], selection: &Selection) -> Result<Ve
     }
     let mut drafts: Vec<_> =
         catalog.iter().map(|clip| Draft { clip_id: clip.clip_id.clone(), ..Draft::default() }).collect();
-    let (indexes, mut unknown_ids) = (CatalogIndex::new(catalog), Vec::new());
+    let (indexes, mut unknown_ids) = (CatalogIndex::new(catalog, known_ids), Vec::new());
     for mut values in sources {
         // A row with only a weight changes nothing here, and can name a clip that has been taken down.
         values.retain(|draft| get_sole_weight(draft).is_none() || indexes.find_index(&draft.clip_id).is_some());

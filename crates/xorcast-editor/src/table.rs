@@ -16,7 +16,7 @@ pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
 pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
-    let drafts = read_table(path, &["clip_id"], &[], |row| {
+    let drafts = read_table(path, &["clip_id"], &[], &[], |row| {
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
         let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
@@ -41,13 +41,15 @@ pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
 }
 
 /// Reads the columns `clip_id` and `forecast_weight`. The result has the IDs as `catalog` spells them.
-pub fn read_forecast(path: &Path, catalog: &[Clip]) -> Result<Vec<Forecast>, EditorError> {
+/// `known_ids` includes the taken-down clips.
+pub fn read_forecast(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Forecast>, EditorError> {
     let parse_row = |row: &Row| Ok(Draft { forecast_weight: Some(parse_weight(row)?), ..Draft::default() });
     let build_forecast = |Draft { clip_id, forecast_weight, .. }| Forecast {
         clip_id,
         forecast_weight: forecast_weight.unwrap_or_default(),
     };
-    Ok(read_table(path, &["clip_id", "forecast_weight"], catalog, parse_row)?.into_iter().map(build_forecast).collect())
+    let drafts = read_table(path, &["clip_id", "forecast_weight"], catalog, known_ids, parse_row)?;
+    Ok(drafts.into_iter().map(build_forecast).collect())
 }
 
 /// Adds the ID, as `catalog` spells it if it has the clip, to each result of `parse_row`. A row may repeat an earlier one.
@@ -55,11 +57,12 @@ fn read_table(
     path: &Path,
     required_columns: &[&str],
     catalog: &[Clip],
+    known_ids: &[String],
     mut parse_row: impl FnMut(&Row) -> Result<Draft, CsvError>,
 ) -> Result<Vec<Draft>, EditorError> {
     let mut drafts = BTreeMap::new();
-    let clip_ids = catalog.iter().map(|clip| clip.clip_id.as_str());
-    let indexes = CatalogIndex::new(catalog);
+    let clip_ids = catalog.iter().map(|clip| &clip.clip_id).chain(known_ids).map(String::as_str);
+    let indexes = CatalogIndex::new(catalog, known_ids);
     let reader = CsvReader::open(path, required_columns)?.reject_totals("clip_id", "forecast_weight");
     reader.with_known_labels(clip_ids).map_rows(|row| {
         let clip_id = match indexes.find_id(unescape_text(row.get_untrimmed_text("clip_id"))) {
@@ -105,10 +108,21 @@ mod tests {
             clip_ids.iter().zip(weights).map(|(id, weight)| format!("{},{weight}\n", xorcast_csv::escape_text(id)));
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("clip_id,forecast_weight\n{}", rows.collect::<String>())).unwrap();
-        let forecast = read_forecast(file.path(), &catalog).unwrap();
+        let forecast = read_forecast(file.path(), &catalog, &[]).unwrap();
         assert!(
             forecast.iter().map(|clip| (&*clip.clip_id, clip.forecast_weight)).eq(clip_ids.into_iter().zip(weights))
         );
+    }
+
+    #[test]
+    fn spelling_of_a_taken_down_id_names_no_stored_clip() {
+        let catalog = ["goal", "\u{e9}"].map(|clip_id| Clip { clip_id: clip_id.to_owned(), ..Clip::default() });
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (name, stored_id) in [("goal.bin", "goal"), ("goal ", "goal"), ("e\u{301}", "\u{e9}")] {
+            std::fs::write(&file, format!("clip_id,forecast_weight\n{name},1\n")).unwrap();
+            let read_id = |known_ids: &[_]| read_forecast(file.path(), &catalog, known_ids).unwrap().remove(0).clip_id;
+            assert_eq!([read_id(&[]), read_id(&[name.to_owned()])], [stored_id, name]);
+        }
     }
 
     #[test]

@@ -47,7 +47,7 @@ fn rows_that_spell_one_clip_differently_must_agree() {
         write_table("\u{e9}.mp4");
         assert_eq!(select_new_clips(std::slice::from_ref(&file), &selection).is_ok(), is_valid, "{title}");
         write_table("e\u{301}");
-        assert_eq!(select_stored_clips(&catalog, &selection).is_ok(), is_valid, "{title}");
+        assert_eq!(select_stored_clips(&catalog, &[], &selection).is_ok(), is_valid, "{title}");
     }
 }
 

@@ -82,6 +82,11 @@ impl ApiClient {
         self.get_json("/v1/clips").await
     }
 
+    /// Lists the IDs of the stored and the taken-down clips.
+    pub async fn list_known_clip_ids(&self) -> Result<Vec<String>, ApiError> {
+        self.get_json("/v1/clip-ids").await
+    }
+
     /// Returns the segments of a stored file, or `None` if it has none or `content` is unknown.
     pub async fn get_playback(&self, content: ContentId) -> Result<Option<Playback>, ApiError> {
         self.get_json(&format!("/v1/playbacks/{}", content.0)).await

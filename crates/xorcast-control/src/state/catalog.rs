@@ -62,6 +62,13 @@ pub(super) struct Catalog {
     pub(super) weight_sum: f64,
 }
 
+impl super::VenueState {
+    /// Lists the IDs of the stored and the taken-down clips.
+    pub fn list_known_clip_ids(&self) -> Vec<String> {
+        self.catalog.clips.keys().cloned().collect()
+    }
+}
+
 impl Catalog {
     /// Returns the original of the clip's current version.
     pub(super) fn get_current(&self, clip_id: &str) -> Option<&VersionEntry> {

@@ -22,6 +22,10 @@ pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
     query_state(context, |_, state| state.list_clips()).await
 }
 
+pub async fn list_known_clip_ids(State(context): ContextState) -> JsonResult<Vec<String>> {
+    query_state(context, |_, state| state.list_known_clip_ids()).await
+}
+
 pub async fn get_playback(
     State(context): ContextState,
     Path(content): Path<ContentId>,

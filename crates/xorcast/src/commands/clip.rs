@@ -150,7 +150,8 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
             publish_files(editor, &[file], Some(clip_id.clone()), None, options, [clip_id].into()).await?
         }
         Action::Update { clip_id, details } => {
-            let drafts = select_stored_clips(&editor.api.list_clips().await?, &details.build_selection(clip_id))?;
+            let (catalog, known_ids) = (editor.api.list_clips().await?, editor.api.list_known_clip_ids().await?);
+            let drafts = select_stored_clips(&catalog, &known_ids, &details.build_selection(clip_id))?;
             ensure!(!drafts.is_empty(), "the options give no selected clip a title, a poster or a low rendition");
             if drafts.iter().any(|draft| draft.forecast_weight.is_some() || draft.duration.is_some()) {
                 eprintln!(
@@ -166,7 +167,9 @@ async fn run_action(api: &ApiArguments, editor: &Editor, action: Action) -> anyh
         }
         Action::Forecast { file, id, weight } => {
             let forecast = match file {
-                Some(path) => read_forecast(&path, &editor.api.list_clips().await?)?,
+                Some(path) => {
+                    read_forecast(&path, &editor.api.list_clips().await?, &editor.api.list_known_clip_ids().await?)?
+                }
                 None => Vec::from_iter(
                     id.zip(weight).map(|(clip_id, forecast_weight)| Forecast { clip_id, forecast_weight }),
                 ),

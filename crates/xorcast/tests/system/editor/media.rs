@@ -203,7 +203,6 @@ async fn id_with_a_suffix_that_is_no_extension_names_no_other_clip() -> Result<(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a taken-down clip's weight went to another clip")]
 async fn taken_down_id_that_ends_with_an_extension_names_no_other_clip() {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await.unwrap();
