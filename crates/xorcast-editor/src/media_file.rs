@@ -89,10 +89,10 @@ impl MediaFile {
             has_slow_start,
             has_no_samples,
             start_offset,
-            truncations: Vec::from_iter(duration.filter(|_| has_unconfirmed_end).map(|duration| PossibleTruncation {
+            truncations: Vec::from_iter(has_unconfirmed_end.then(|| PossibleTruncation {
                 path: path.to_owned(),
                 sign: TruncationSign::UnmarkedEnd,
-                duration,
+                duration: duration.unwrap_or_default(),
             })),
             content: None,
             index_edits,

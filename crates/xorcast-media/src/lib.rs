@@ -32,7 +32,8 @@ pub struct Media {
     /// The file's layout makes some player wait for a large part of it. Remuxing it would help.
     pub has_slow_start: bool,
     /// The file is a fragmented MP4 file without a stated duration, a complete index or a trailer. It would look the
-    /// same if it had been cut between two fragments.
+    /// same if it had been cut between two fragments. Or it is a Matroska file without a segment size that ends within
+    /// an element, or before its stated duration.
     pub has_unconfirmed_end: bool,
     /// The file is an MP4 initialization section, or a fragmented file that was cut before its first fragment.
     pub has_no_samples: bool,
@@ -84,19 +85,14 @@ pub fn probe_media(
 ) -> Result<Media, MediaError> {
     let (signature, size_bytes) = read_signature(file, named_type)?;
     match signature {
-        Signature::Other(media_type) => {
-            let playback = match media_type {
-                MediaType::Matroska | MediaType::WebM => {
-                    matroska::read_playback(file, size_bytes, media_type, geometry)?
-                }
-                MediaType::MpegTs => {
-                    transport_stream::check_last_packet(file, size_bytes)?;
-                    transport_stream::read_playback(file, size_bytes, geometry)?
-                }
-                _ => None,
-            };
-            Ok(Media { playback, ..media_type.into() })
+        Signature::Other(media_type @ (MediaType::Matroska | MediaType::WebM)) => {
+            matroska::read_media(file, size_bytes, media_type, geometry)
         }
+        Signature::Other(media_type @ MediaType::MpegTs) => {
+            transport_stream::check_last_packet(file, size_bytes)?;
+            Ok(Media { playback: transport_stream::read_playback(file, size_bytes, geometry)?, ..media_type.into() })
+        }
+        Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }
 }

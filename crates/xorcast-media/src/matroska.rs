@@ -10,14 +10,16 @@ use mkv_element::prelude::{
     self as element, Block, BlockGroup, Cluster, Element, Header, Info, Segment, SimpleBlock, Timestamp,
     TimestampScale, VInt64, Void,
 };
-use xorcast_proto::{Geometry, MediaType, Playback};
+use xorcast_proto::{Geometry, MediaType};
 
-use crate::{MAX_DURATION, MediaError, ReadOrder};
+use crate::{MAX_DURATION, Media, MediaError, ReadOrder};
 
 /// The 8-byte encoding of an unknown size, which the parser reports as a number.
 const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
 /// Chromium analyzes about 48 frames of H.264 before it plays, which last this long at 24 per second. WebM needs none.
 const ANALYSIS_DURATION: Duration = Duration::from_secs(2);
+/// A stated duration includes the last frame's display time.
+const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
 /// A number has at most this many bytes.
 const MAX_NUMBER_BYTES: u64 = 8;
 
@@ -48,13 +50,13 @@ struct Walker<R> {
     last_time: Duration,
 }
 
-/// Returns `None` for a file of one frame.
-pub(crate) fn read_playback(
+/// A file of one frame has no playback.
+pub(crate) fn read_media(
     file: &mut (impl Read + Seek),
     size_bytes: u64,
     media_type: MediaType,
     geometry: Geometry,
-) -> Result<Option<Playback>, MediaError> {
+) -> Result<Media, MediaError> {
     file.rewind()?;
     let mut walker = Walker {
         reader: BufReader::new(file),
@@ -80,9 +82,14 @@ pub(crate) fn read_playback(
     }
     let first_ticks = walker.first_block_ticks.ok_or(MatroskaError::NoFrames)?;
     let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
-    let duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default().max(walker.last_time);
+    let stated_duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default();
+    let is_short = stated_duration.saturating_sub(walker.last_time) > DURATION_TOLERANCE;
+    let has_unconfirmed_end = walker.is_live_recording && (position < walker.end || is_short);
+    let duration =
+        if has_unconfirmed_end && is_short { walker.last_time } else { stated_duration.max(walker.last_time) };
     let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
-    Ok(is_valid.then(|| walker.order.build_playback(geometry, duration).0))
+    let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
+    Ok(Media { playback, has_unconfirmed_end, ..media_type.into() })
 }
 
 impl<R: Read + Seek> Walker<R> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use xorcast_proto::MediaType;
 
 use crate::signature::Signature;
-use crate::{MediaError, mp4, packed_audio, read_range, read_signature, transport_stream};
+use crate::{MediaError, Mp4Error, mp4, packed_audio, read_range, read_signature, transport_stream};
 
 /// What a playlist uses a file for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,10 +101,10 @@ pub fn summarize_segment<F: Read + Seek>(
     file: &mut F,
     named_type: MediaType,
     initialization: Option<&mut F>,
-) -> std::io::Result<Option<SegmentSummary>> {
+) -> Result<Option<SegmentSummary>, MediaError> {
     let result = match (read_signature(file, Some(named_type))?, initialization) {
         ((Signature::Other(MediaType::MpegTs), size_bytes), _) => {
-            return transport_stream::summarize_packets(file, size_bytes).map(Some);
+            Ok(Some(transport_stream::summarize_packets(file, size_bytes)?))
         }
         ((Signature::Boxes(_), size_bytes), Some(initialization)) => {
             mp4::summarize_fragments(file, size_bytes, initialization)
@@ -115,8 +115,8 @@ pub fn summarize_segment<F: Read + Seek>(
         _ => Ok(None),
     };
     match result {
-        Err(MediaError::Read(error)) => Err(error),
-        // `check_segment` decides what is damage.
+        Err(error @ (MediaError::Read(_) | MediaError::Mp4(Mp4Error::ZeroedSamples { .. }))) => Err(error),
+        // `check_segment` decides what else is damage.
         result => Ok(result.ok().flatten()),
     }
 }

@@ -42,7 +42,7 @@ impl MeasuredSegment {
         let open_file = |path: &Path| File::open(path).map_err(HlsError::for_path(path));
         let mut initialization = initialization_path.map(open_file).transpose()?;
         let summary = summarize_segment(&mut open_file(&path)?, MediaType::from_path(&path), initialization.as_mut())
-            .map_err(HlsError::for_path(&path))?;
+            .map_err(|cause| HlsError::Damaged { path: path.clone(), cause })?;
         Ok(summary.map(|summary| Self { path, stated_duration, summary }))
     }
 }

@@ -10,7 +10,7 @@ use mp4_atom::{Elst, ElstEntry, Encode, FourCC, Mvhd, Tkhd};
 
 use super::boxes::Container;
 use super::sample_table::encode_tables;
-use super::track::Track;
+use super::track::{Track, read_format};
 
 /// In tables, each frame of uncompressed audio is a sample of one tick, which leaves no room for a fragment's gaps.
 const PCM_FORMATS: [&[u8]; 13] = [
@@ -124,7 +124,7 @@ fn rebuild_media_box(kind: &[u8; 4], body: &[u8], track: &Track) -> Option<Vec<u
         b"mdhd" => set_duration(kind, body, track.decode_time),
         b"stbl" => {
             let stbl = parse_container()?;
-            let format = stbl.list_bodies(FourCC::new(b"stsd")).next()?.get(12..16)?;
+            let format = read_format(&stbl)?;
             let is_pcm = track.handler == *b"soun" && PCM_FORMATS.contains(&format);
             // The fragments hold the initialization vectors of an encrypted track.
             if format.starts_with(b"enc") || is_pcm || track.has_fragment_annotations {

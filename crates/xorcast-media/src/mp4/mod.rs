@@ -135,6 +135,10 @@ impl Movie {
         Ok(stated_duration.abs_diff(duration) <= DURATION_TOLERANCE)
     }
 
+    fn check_last_samples(&self, file: &mut (impl Read + Seek)) -> Result<(), MediaError> {
+        self.tracks.values().try_for_each(|track| track.check_last_sample(file))
+    }
+
     fn is_fragmented(&self) -> bool {
         !self.fragment_defaults.is_empty()
     }
@@ -210,6 +214,7 @@ pub(crate) fn read_movie(
         (None, MediaType::Mp4Segment) => return Ok(media_type.into()),
         (movie, _) => movie.ok_or(Mp4Error::MissingMovie)?,
     };
+    movie.check_last_samples(file)?;
     let media_type = match media_type {
         MediaType::QuickTime => media_type,
         _ if movie.has_handler(b"soun") && !movie.has_handler(b"vide") => MediaType::Mp4Audio,

@@ -1,5 +1,7 @@
 //! A track's timeline, and the samples that its tables in `moov` describe.
 
+use std::io::{Read, Seek};
+use std::ops::Range;
 use std::time::Duration;
 
 use mp4_atom::{Atom, Co64, Ctts, Elst, FourCC, Hdlr, Mdhd, Stco, Stsc, Stsz, StszSamples, Stts, Tkhd};
@@ -7,6 +9,13 @@ use mp4_atom::{Atom, Co64, Ctts, Elst, FourCC, Hdlr, Mdhd, Stco, Stsc, Stsz, Sts
 use super::Mp4Error;
 use super::boxes::Container;
 use super::recorder::SampleRecorder;
+use crate::{MAX_PADDING_BYTES, MediaError, read_range};
+
+/// Formats in which no sample consists of zeros, as uncompressed silence or black does.
+const COMPRESSED_FORMATS: [&[u8]; 16] = [
+    b"avc1", b"avc3", b"hvc1", b"hev1", b"dvh1", b"av01", b"vp09", b"mp4v", b"encv", b"mp4a", b".mp3", b"Opus",
+    b"fLaC", b"ac-3", b"ec-3", b"enca",
+];
 
 pub(super) struct Track {
     pub(super) id: u32,
@@ -26,6 +35,9 @@ pub(super) struct Track {
     pub(super) fragment_runs: Vec<FragmentRun>,
     /// A fragment says more about its samples than `fragment_runs` holds.
     pub(super) has_fragment_annotations: bool,
+    is_compressed: bool,
+    /// The bytes of the last sample that has any.
+    last_sample: Range<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +69,7 @@ impl Track {
         if timescale == 0 || movie_timescale == 0 {
             return Err(Mp4Error::InvalidTrack { id, cause: "a timescale of 0" });
         }
+        let stbl = mdia.require_container(b"minf")?.require_container(b"stbl")?;
         let mut track = Self {
             id,
             handler: read_handler(trak).unwrap_or_default(),
@@ -68,12 +81,14 @@ impl Track {
             first_decode_time: 0,
             fragment_runs: Vec::new(),
             has_fragment_annotations: false,
+            is_compressed: read_format(&stbl).is_some_and(|format| COMPRESSED_FORMATS.contains(&format)),
+            last_sample: 0..0,
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
             // Players ignore an edit list that they cannot read.
             track.apply_edits(&edts.and_then(|edts| edts.require_box()).unwrap_or_default(), movie_timescale);
         }
-        track.read_sample_tables(&mdia.require_container(b"minf")?.require_container(b"stbl")?, recorder)?;
+        track.read_sample_tables(&stbl, recorder)?;
         Ok(track)
     }
 
@@ -101,7 +116,21 @@ impl Track {
             recorder.order.record_header(run.offset..end, Duration::ZERO);
         }
         self.decode_time = self.decode_time.saturating_add(u64::from(run.count) * u64::from(run.sample_ticks));
+        if end > run.offset {
+            self.last_sample = end - u64::from(run.sample_bytes)..end;
+        }
         Ok(end)
+    }
+
+    /// Detects an unfinished copy into a preallocated file. An encoder can pad a sample's end with zeros, but not its start.
+    pub(super) fn check_last_sample(&self, file: &mut (impl Read + Seek)) -> Result<(), MediaError> {
+        let end = self.last_sample.end.min(self.last_sample.start + MAX_PADDING_BYTES);
+        if let Some(start) = end.checked_sub(MAX_PADDING_BYTES).filter(|_| self.is_compressed)
+            && read_range(file, start..end)?.iter().all(|&byte| byte == 0)
+        {
+            return Err(Mp4Error::ZeroedSamples { id: self.id }.into());
+        }
+        Ok(())
     }
 
     /// Applies the decode time that a fragment states. After a gap, such as dropped frames, the last sample lasts longer.
@@ -193,6 +222,11 @@ pub(super) fn read_chunk_offsets(stbl: &Container) -> Result<Vec<u64>, Mp4Error>
         Some(table) => table.entries,
         None => stbl.require_box::<Stco>()?.entries.into_iter().map(u64::from).collect(),
     })
+}
+
+/// Returns the format of a track's first sample description.
+pub(super) fn read_format<'a>(stbl: &Container<'a>) -> Option<&'a [u8]> {
+    stbl.list_bodies(FourCC::new(b"stsd")).next()?.get(12..16)
 }
 
 /// Returns a track's kind. The rest of the `hdlr` box is a name, whose encoding varies.
