@@ -64,6 +64,8 @@ pub struct ClipDetails {
     pub title: Option<String>,
     pub poster: Option<Poster>,
     pub low_rendition: Option<LowRendition>,
+    /// `low_rendition` can only give the current low rendition's file other segments. Another file is ignored.
+    pub keeps_low_file: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

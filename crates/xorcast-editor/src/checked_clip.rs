@@ -62,7 +62,7 @@ impl CheckedClip {
             named_type: original.as_ref().map(|file| file.summary.named_type),
             title: draft.title.clone(),
             poster: poster.transpose()?,
-            low_rendition: None,
+            ..ClipDetails::default()
         };
         let (clip_id, forecast_weight, warnings) = (draft.clip_id.clone(), draft.forecast_weight, loader.warnings);
         Ok(Self { clip_id, current, original, is_unchanged, low_rendition, forecast_weight, details, warnings })

@@ -145,8 +145,10 @@ impl Editor {
             return Err(EditorError::MatchIsLive);
         }
         let mut result = Segmentation::default();
-        for clips in clips.chunks(SEGMENTATION_CHUNK_CLIPS) {
-            let updates = stream::iter(clips).map(async |clip| {
+        let mut pending_clips = clips.to_vec();
+        while !pending_clips.is_empty() {
+            let clips = Vec::from_iter(pending_clips.drain(..SEGMENTATION_CHUNK_CLIPS.min(pending_clips.len())));
+            let updates = stream::iter(&clips).map(async |clip| {
                 let temporary_file = self.download_clip(clip).await?;
                 on_download(clip.size_bytes);
                 let low_file = match &clip.low_rendition {
@@ -165,8 +167,15 @@ impl Editor {
                     Err(cause) => return Err(EditorError::for_clip(&clip.clip_id)(cause)),
                 }
             }
-            let is_changed = |updated: &Clip| clips.iter().all(|clip| clip.content != updated.content);
-            result.clips.extend(self.commit_updates(&valid_updates).await?.into_iter().filter(is_changed));
+            let get_low_hash = |clip: &Clip| clip.low_rendition.as_ref().map(|low| low.clip_hash);
+            for updated in self.commit_updates(&valid_updates).await? {
+                let Some(listed) = clips.iter().find(|clip| clip.clip_id == updated.clip_id) else { continue };
+                // Another editor has replaced the low rendition since the listing, so the new file needs segments.
+                if get_low_hash(&updated) != get_low_hash(listed) {
+                    pending_clips.push(updated.clone());
+                }
+                result.clips.extend((updated.content != listed.content).then_some(updated));
+            }
         }
         Ok(result)
     }
@@ -221,8 +230,9 @@ impl Editor {
             };
         let details = ClipDetails {
             low_rendition,
+            keeps_low_file: true,
             media_type: Some(file.summary.media_type).filter(|&media_type| media_type != MediaType::Opaque),
-            named_type: clip.named_type.or(Some(MediaType::Opaque)),
+            named_type: clip.named_type.is_none().then_some(MediaType::Opaque),
             ..ClipDetails::default()
         };
         Ok(build_update(clip, manifest, details))

@@ -166,7 +166,11 @@ impl Catalog {
 
     /// The clip must have a current version, whose original this returns.
     fn apply_details(&mut self, clip_id: &str, details: &ClipDetails) -> ClipVersion {
-        if let Some(LowRendition { manifest, media_type }) = &details.low_rendition {
+        let stored_low = self.get_current(clip_id).and_then(|entry| self.get_low_rendition(entry.version.content));
+        let stored_hash = stored_low.map(|entry| entry.version.manifest.payload.clip_hash);
+        if let Some(LowRendition { manifest, media_type }) = &details.low_rendition
+            && (!details.keeps_low_file || stored_hash == Some(manifest.payload.clip_hash))
+        {
             self.set_file(clip_id, Rendition::Low, manifest, *media_type);
         }
         let clip = self.get_clip_mut(clip_id);

@@ -310,3 +310,24 @@ async fn catalog_that_exceeds_one_request_is_published_by_one_command() -> Resul
     assert!(logs.lines().filter(|line| line.contains("POST") && line.contains("/v1/clips")).count() > 1, "{logs}");
     Ok(())
 }
+
+#[tokio::test]
+async fn segmentation_keeps_a_low_rendition_that_replaced_the_listed_one() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for name in ["original.bin", "low.bin", "new.bin"] {
+        editor.write_file(name, &name.repeat(1000))?;
+    }
+    editor.run_line("publish original.bin --low-rendition low.bin").await?;
+    let stale_clips = editor.list_entries().await?;
+    editor.run_line("update original --low-rendition new.bin").await?;
+    let expected_hash = editor.list_entries().await?.remove(0).low_rendition.unwrap().clip_hash;
+    let setup = &editor.cluster.setup;
+    let segmenter = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    let segmentation = segmenter.segment_clips(&stale_clips, Some(Duration::from_secs(30)), drop).await?;
+    let clip = editor.list_entries().await?.remove(0);
+    let low = clip.low_rendition.unwrap();
+    assert_eq!((clip.duration_s, low.duration_s, low.clip_hash), (Some(30.0), Some(30.0), expected_hash));
+    assert_eq!(segmentation.clips.len(), 1);
+    Ok(())
+}
