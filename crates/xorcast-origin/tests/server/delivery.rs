@@ -34,7 +34,7 @@ async fn fill_response_is_immutable_and_equal_at_every_origin() {
     for origin_index in 0..2 {
         let url = cluster.format_url(origin_index, &format_fill_path(&clip.hash, &[3, 40]));
         let response = cluster.create_http_client(Scope::Phone(PHONE)).get(url).send().await.unwrap();
-        assert_eq!(response.headers()["cache-control"], "public, max-age=31536000, immutable");
+        assert_eq!(response.headers()["cache-control"], "private, max-age=31536000, immutable");
         bodies.push(response.bytes().await.unwrap());
     }
     assert_eq!(bodies[0], bodies[1]);
