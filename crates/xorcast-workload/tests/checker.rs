@@ -67,7 +67,7 @@ fn build_valid_records() -> Records {
             build_request(2, "save", Outcome::Cancelled, 5.0),
         ],
         playback: Vec::new(),
-        origin: vec![OriginRecord { second: 3, sent_bytes: 5000 }],
+        origin: (0..5).map(|second| OriginRecord { second, sent_bytes: 1000 }).collect(),
         frames: vec![FrameRecord {
             time_s: 10.2,
             cell,
@@ -370,7 +370,7 @@ fn request_without_a_result_is_a_silent_drop() {
 
 #[test]
 fn excess_traffic_breaks_the_rate_caps() {
-    assert_violation(Promise::RateCaps, "origin_over_cap", |records| records.origin[0].sent_bytes = 5200);
+    assert_violation(Promise::RateCaps, "origin_over_cap", |records| records.origin[0].sent_bytes = 1200);
     assert_violation(Promise::RateCaps, "bus_over_cap", |records| records.frames = vec![records.frames[0].clone(); 6]);
     assert_violation(Promise::RateCaps, "invalid_frame_size", |records| records.frames[0].frame_bytes = 1401);
 }
