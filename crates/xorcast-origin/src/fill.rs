@@ -61,7 +61,7 @@ pub async fn get_fill(
     reader.fill_buffer(FREE_CHUNK_BYTES)?;
     let headers = [
         (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
-        (header::CACHE_CONTROL, HeaderValue::from_static("public, max-age=31536000, immutable")),
+        (header::CACHE_CONTROL, HeaderValue::from_static("private, max-age=31536000, immutable")),
         (header::CONTENT_LENGTH, reader.count_remaining().into()),
     ];
     if capped_fill.is_none() {
