@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use xorcast_proto::Timestamp;
+pub use xorcast_proto::timing::MAX_CLOCK_OFFSET_S;
 
 use crate::{
     Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, is_other_authority,
@@ -18,8 +19,6 @@ use crate::{
 
 /// The path of a [`NodeReport`]. It needs no token, because a report holds nothing secret.
 pub const NODE_REPORT_PATH: &str = "/v1/node";
-/// The clocks of coordinators and origins must agree within this many seconds.
-pub const MAX_CLOCK_OFFSET_S: f64 = 0.1;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);

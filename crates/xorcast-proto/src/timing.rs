@@ -22,6 +22,8 @@ pub const MIN_SUSPENSION: Duration = Duration::from_secs(1);
 pub const COMMIT_TIMEOUT: Duration = Duration::from_millis(2400);
 /// A phone refuses a request itself when no decision has arrived within this time.
 pub const DECISION_TIMEOUT: Duration = Duration::from_millis(2800);
+/// The clocks of coordinators and origins must agree within this many seconds.
+pub const MAX_CLOCK_OFFSET_S: f64 = 0.1;
 /// Replicas send each other heartbeats at this interval.
 pub const REPLICA_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A standby takes over the cells of a replica whose last heartbeat is older than this.

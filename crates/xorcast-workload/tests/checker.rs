@@ -376,6 +376,29 @@ fn excess_traffic_breaks_the_rate_caps() {
 }
 
 #[test]
+fn origins_together_keep_the_cap_in_each_second() {
+    // The cap is 1,000 bytes. Each origin has one row for each second.
+    for (host_count, second_count, origin_bytes, is_valid) in [
+        (1, 1, &[1001][..], false),
+        (1, 1, &[600, 400], true),
+        (1, 1, &[600, 401], false),
+        (2, 1, &[1001], false),
+        (2, 1, &[1001, 1], false),
+        (2, 1, &[600, 500], true),
+        (2, 1, &[600, 501], false),
+        (2, 5, &[600, 421], false),
+    ] {
+        let mut records = build_valid_records();
+        let list_rows = |second| origin_bytes.iter().map(move |&sent_bytes| OriginRecord { second, sent_bytes });
+        records.origin = (0..second_count).flat_map(list_rows).collect();
+        let other_host = ReplayRecord { host: "b".to_owned(), ..build_replay(5, 2, 10.0, None) };
+        records.replays = [build_replay(1, 1, 2.0, None), other_host].into_iter().take(host_count).collect();
+        let violation_count = check_records(&records).count_violations(Promise::RateCaps);
+        assert_eq!(violation_count == 0, is_valid, "{host_count} hosts, {second_count} s of {origin_bytes:?}");
+    }
+}
+
+#[test]
 fn quorum_loss_explains_a_delayed_publication_until_10_s_after_its_end() {
     const QUORUM_LOSS: &str = "0,coordinator_crash,,,,0\n0,coordinator_crash,,,,1\n8,coordinator_recover,,,,";
     // The `republish` event is at 1 s.

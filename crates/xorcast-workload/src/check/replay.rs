@@ -21,6 +21,12 @@ impl ReplayHistory {
         Ok(history)
     }
 
+    /// Returns whether the phones ran on more than one host.
+    pub fn has_several_hosts(&self) -> bool {
+        let mut hosts = self.events.values().map(|record| &record.host);
+        hosts.next().is_some_and(|first_host| hosts.any(|host| host != first_host))
+    }
+
     pub fn get_confirmation_time_s(&self, event_index: usize) -> Option<f64> {
         self.events.get(&event_index)?.confirmed_at_s
     }

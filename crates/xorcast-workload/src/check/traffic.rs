@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use rustc_hash::FxHashMap;
-use xorcast_proto::timing::LEASE_DURATION;
+use xorcast_proto::timing::{LEASE_DURATION, MAX_CLOCK_OFFSET_S};
 use xorcast_proto::{CellId, MAX_FRAME_BYTES, PhoneId, to_bytes_per_second};
 
 use super::Promise::{Consent, ConsistentRecords, RateCaps};
@@ -110,7 +110,7 @@ pub(super) fn check_traffic(
     findings: &mut Findings,
 ) -> Result<(), WorkloadError> {
     let history = History::new(workload, replay);
-    check_origin(workload, directory, figures, findings)?;
+    check_origin(workload, directory, replay, figures, findings)?;
     let has_traffic = check_bus(workload, &history, directory, figures, findings)?;
     let has_orders = check_orders(workload, &history, directory, findings)?;
     findings.require_file(has_traffic, TrafficRecord::FILE_NAME, &[Consent, RateCaps, ConsistentRecords]);
@@ -134,12 +134,25 @@ fn check_window(rule: &str, source: &str, window_index: i64, byte_count: f64, mb
 fn check_origin(
     workload: &Workload,
     directory: &Path,
+    replay: &ReplayHistory,
     figures: &mut Figures,
     findings: &mut Findings,
 ) -> Result<(), WorkloadError> {
-    let mut window_bytes = BTreeMap::new();
+    let (mut window_bytes, mut bytes_by_second) = (BTreeMap::new(), BTreeMap::<i64, Vec<f64>>::new());
     for record in read_records::<OriginRecord>(directory)? {
         *window_bytes.entry(get_window_index(record.second as f64)).or_insert(0.0) += record.sent_bytes as f64;
+        bytes_by_second.entry(record.second).or_default().push(record.sent_bytes as f64);
+    }
+    let cap_bytes = to_bytes_per_second(workload.scenario.origin_mbit_s);
+    let clock_offset_s = if replay.has_several_hosts() { MAX_CLOCK_OFFSET_S } else { 0.0 };
+    for (second, row_bytes) in bytes_by_second {
+        let (byte_count, largest_row_bytes) =
+            (row_bytes.iter().sum::<f64>(), row_bytes.into_iter().fold(0.0, f64::max));
+        // Each origin uses its host's clock, so another origin's row can include bytes of an adjacent second.
+        let adjacent_bytes = (byte_count - largest_row_bytes).min(cap_bytes * clock_offset_s);
+        findings.check_rule(byte_count - adjacent_bytes <= cap_bytes, RateCaps, "origin_over_cap", || {
+            format!("the origins sent {byte_count} bytes in the second from {second} s; the cap is {cap_bytes:.0}")
+        });
     }
     for (&index, &byte_count) in &window_bytes {
         check_window("origin_over_cap", "the origin", index, byte_count, workload.scenario.origin_mbit_s, findings);
