@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
-use xorcast_api::Clip;
+use xorcast_api::{Clip, Forecast};
 use xorcast_proto::{ClipError, Geometry, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
 
 use crate::checked_clip::CheckedClip;
@@ -13,6 +13,8 @@ use crate::{Draft, EditorError};
 #[derive(Debug)]
 pub struct Batch {
     pub(crate) clips: Vec<CheckedClip>,
+    /// The weights of clips that the batch does not publish.
+    pub(crate) other_weights: Vec<Forecast>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
 }
@@ -47,7 +49,7 @@ impl Batch {
             return Err(EditorError::PostersTooLarge);
         }
         let warnings = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
-        Ok(Self { clips, warnings })
+        Ok(Self { clips, other_weights: Vec::new(), warnings })
     }
 
     /// Lists the clips whose current version the batch replaces.

@@ -1,15 +1,16 @@
 //! The steps that use the coordinator and the origins.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use xorcast_api::{
-    ApiClient, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, Phase, Publication,
+    ApiClient, BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, LowRendition, MAX_BODY_BYTES, Phase, Publication,
 };
 use xorcast_net::{ClusterConfig, ConfigError, Token};
 use xorcast_origin_client::Publisher;
-use xorcast_proto::{Geometry, Manifest, MediaKind, MediaType, Signed};
+use xorcast_proto::{ClipError, Geometry, Manifest, MediaKind, MediaType, Signed};
 
 use crate::catalog_index::CatalogIndex;
 use crate::checked_clip::CheckedClip;
@@ -113,19 +114,36 @@ impl Editor {
         if !updates.is_empty() {
             return self.commit_updates(&updates).await;
         }
-        let send_part = async |part, clips: &_| self.api.publish_part(part, clips).await;
+        let send_part = async |mut part: BatchPart, clips: &_| {
+            if !batch.other_weights.is_empty() {
+                if part.part_index == 0 {
+                    self.api.stage_forecast(BatchPart { is_last: false, ..part }, &batch.other_weights).await?;
+                }
+                part.part_index += 1;
+            }
+            self.api.publish_part(part, clips).await
+        };
         Ok(commit_in_parts(&publications, self.max_body_bytes, send_part).await?)
     }
 
-    /// Sets the weights of stored or taken-down clips. The ID of a stored one can have an extension.
-    pub async fn set_weights(&self, weights: &[Forecast]) -> Result<(), EditorError> {
+    /// Makes the publication of `batch` also set the weights of stored or taken-down clips. An ID can have an extension.
+    pub async fn add_weights(&self, batch: &mut Batch, weights: &[Forecast]) -> Result<(), EditorError> {
         let (catalog, mut weights) = (self.api.list_clips().await?, weights.to_vec());
         let known_ids = self.api.list_known_clip_ids().await?;
         let indexes = CatalogIndex::new(&catalog, &known_ids);
         for Forecast { clip_id, .. } in &mut weights {
             *clip_id = indexes.find_id(clip_id).unwrap_or(clip_id.clone());
         }
-        Ok(self.api.set_forecast(&weights).await?)
+        let mut clip_ids = BTreeSet::new();
+        if let Some(weight) = weights.iter().find(|weight| !clip_ids.insert(weight.clip_id.clone())) {
+            return Err(EditorError::for_clip(&weight.clip_id)(ClipError::DuplicateId));
+        }
+        known_ids.iter().for_each(|clip_id| _ = clip_ids.remove(clip_id));
+        if !clip_ids.is_empty() {
+            return Err(EditorError::UnknownClips(Vec::from_iter(clip_ids)));
+        }
+        batch.other_weights.extend(weights);
+        Ok(())
     }
 
     async fn commit_updates(&self, updates: &[ClipUpdate]) -> Result<Vec<Clip>, EditorError> {

@@ -101,6 +101,12 @@ impl ApiClient {
         self.send_json(Method::PATCH, "/v1/forecast", &forecast).await
     }
 
+    /// Like [`Self::set_forecast`], as a part of a batch that a later [`Self::publish_part`] commits.
+    pub async fn stage_forecast(&self, part: BatchPart, forecast: &[Forecast]) -> Result<(), ApiError> {
+        let add_body = |request: RequestBuilder| request.query(&part).json(forecast);
+        Ok(self.send_with_failover(Method::PATCH, "/v1/forecast", add_body).await?.json().await?)
+    }
+
     /// Lists the viewers of each clip in one match.
     pub async fn list_demand(&self, query: crate::DemandQuery) -> Result<Vec<crate::ClipDemand>, ApiError> {
         let selection = query.match_number.map(|number| format!("&match={number}")).unwrap_or_default();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{BatchPart, Clip};
+use xorcast_api::{BatchPart, Clip, Forecast};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{ContentId, Timestamp};
 
@@ -150,12 +150,31 @@ impl VenueState {
         last_command: &Command,
     ) -> Result<Response, CommandError> {
         let command = self.merge_batch(last_part, last_command)?;
-        let result = self.apply_unless_superseded(base_revision, &command);
+        let result = self.apply_with_weights(base_revision, &command, self.staged_parts.list_weights(last_part));
         // The client repeats only the last part after a conflict.
         if !matches!(result, Err(CommandError::WriteConflict(_))) {
             self.staged_parts.remove_batch(last_part.batch_id);
         }
         result
+    }
+
+    /// Applies `weights` and then `command`, or neither. A new clip's default weight is the mean after `weights`.
+    fn apply_with_weights(
+        &mut self,
+        mut base_revision: u64,
+        command: &Command,
+        weights: Vec<Forecast>,
+    ) -> Result<Response, CommandError> {
+        if let Command::Publish(publications) = command
+            && !weights.is_empty()
+            && self.write_revisions.check_conflicts(command, base_revision).is_ok()
+            && self.catalog.clone().publish_clips(publications).is_ok()
+        {
+            self.apply_unless_superseded(base_revision, &Command::SetForecast(weights))?;
+            // `weights` can name a clip of `command`, which is no conflict.
+            base_revision = self.write_revisions.latest;
+        }
+        self.apply_unless_superseded(base_revision, command)
     }
 
     fn check_conditions(&self, conditions: &WriteConditions) -> Result<(), CommandError> {

@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{BatchPart, ClipDetails};
+use xorcast_api::{BatchPart, ClipDetails, Forecast};
 use xorcast_proto::{MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
 
 use crate::{Command, CommandError};
+
+/// A forecast can also name taken-down clips, so it can be longer than the catalog.
+const MAX_STAGED_WEIGHT_COUNT: usize = 10 * MAX_CLIP_COUNT;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct StagedPart {
@@ -23,7 +26,7 @@ struct StagedPart {
 pub(super) struct StagedParts(VecDeque<StagedPart>);
 
 impl StagedParts {
-    /// `command` must be `Publish` or `UpdateClips`.
+    /// `command` must be `Publish`, `UpdateClips` or `SetForecast`.
     pub(super) fn stage_part(&mut self, part: BatchPart, config_revision: u64, command: &Command) {
         let BatchPart { batch_id, part_index, .. } = part;
         self.0.retain(|other| (other.batch_id, other.part_index) != (batch_id, part_index));
@@ -52,10 +55,18 @@ impl StagedParts {
                 (Command::UpdateClips(clips), Command::UpdateClips(part)) => {
                     drop(clips.splice(..0, part.iter().cloned()))
                 }
+                (Command::Publish(_), Command::SetForecast(_)) => {}
                 _ => return Err(CommandError::MissingPart(index)),
             }
         }
         Ok(merged)
+    }
+
+    /// Lists the weights of the `SetForecast` parts that precede `last_part`.
+    pub(super) fn list_weights(&self, last_part: BatchPart) -> Vec<Forecast> {
+        let is_earlier =
+            |part: &&StagedPart| part.batch_id == last_part.batch_id && part.part_index < last_part.part_index;
+        self.0.iter().filter(is_earlier).flat_map(|part| get_weights(&part.command)).cloned().collect()
     }
 
     pub(super) fn remove_batch(&mut self, batch_id: u64) {
@@ -70,8 +81,15 @@ impl StagedParts {
         let details = Vec::from_iter(self.0.iter().flat_map(|part| list_details(&part.command)));
         let poster_bytes: usize =
             details.iter().flat_map(|details| &details.poster).map(|poster| poster.data.len()).sum();
-        details.len().max(self.0.len()) > MAX_CLIP_COUNT || poster_bytes > MAX_TOTAL_POSTER_BYTES
+        let weight_count: usize = self.0.iter().map(|part| get_weights(&part.command).len()).sum();
+        details.len().max(self.0.len()) > MAX_CLIP_COUNT
+            || poster_bytes > MAX_TOTAL_POSTER_BYTES
+            || weight_count > MAX_STAGED_WEIGHT_COUNT
     }
+}
+
+fn get_weights(command: &Command) -> &[Forecast] {
+    if let Command::SetForecast(weights) = command { weights } else { &[] }
 }
 
 /// Has one element for each clip of a `Publish` or an `UpdateClips`.

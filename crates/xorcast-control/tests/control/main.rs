@@ -2,6 +2,7 @@
 
 mod api_writes;
 mod attendance;
+mod batch_forecasts;
 mod catalog;
 mod clock_steps;
 mod cluster;

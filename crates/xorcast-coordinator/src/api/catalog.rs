@@ -68,25 +68,32 @@ pub async fn take_down_clips(
 }
 
 pub async fn set_forecast(
-    committer: Committer,
+    mut committer: Committer,
+    uri: Uri,
     Json(BoundedList(forecast)): Json<BoundedList<Forecast, MAX_LIST_LENGTH>>,
 ) -> JsonResult<()> {
+    committer.conditions.batch_part = parse_batch_part(&uri)?;
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 
 /// The query of `uri` must be a [`BatchPart`] if it has any of its fields.
+fn parse_batch_part(uri: &Uri) -> Result<Option<BatchPart>, HttpError> {
+    if !uri.query().is_some_and(|query| ["batch_id", "part_index", "is_last"].iter().any(|&name| query.contains(name)))
+    {
+        return Ok(None);
+    }
+    let Query(part) = Query::try_from_uri(uri).map_err(|error| HttpError::new(error.status(), error.body_text()))?;
+    Ok(Some(part))
+}
+
 async fn commit_versions(
     context: &Context,
     mut committer: Committer,
     uri: &Uri,
     command: Command,
 ) -> JsonResult<Vec<Clip>> {
-    if uri.query().is_some_and(|query| ["batch_id", "part_index", "is_last"].iter().any(|&name| query.contains(name))) {
-        let part = Query::<BatchPart>::try_from_uri(uri);
-        committer.conditions.batch_part =
-            Some(part.map_err(|error| HttpError::new(error.status(), error.body_text()))?.0);
-    }
-    let batch_part = committer.conditions.batch_part;
+    let batch_part = parse_batch_part(uri)?;
+    committer.conditions.batch_part = batch_part;
     if !committer.is_repeated() {
         validate_command(&command)?;
         // The commit reports a missing part.

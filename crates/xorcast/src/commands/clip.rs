@@ -210,23 +210,21 @@ async fn publish_files(
 async fn commit_drafts(
     editor: &Editor,
     drafts: Vec<Draft>,
-    mut other_weights: &[Forecast],
+    other_weights: &[Forecast],
     allows_type_change: bool,
     mut stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
-        let batch = editor.check_drafts(drafts.clone(), allows_type_change).await?;
+        let mut batch = editor.check_drafts(drafts.clone(), allows_type_change).await?;
         let expected_ids = std::mem::replace(&mut stored_ids, batch.list_stored_ids());
         let unknown_ids = Vec::from_iter(expected_ids.difference(&stored_ids).cloned());
         ensure!(unknown_ids.is_empty(), "{}; `clip publish` adds new clips", EditorError::UnknownClips(unknown_ids));
         print_warnings(&batch.warnings);
-        // The cluster rejects an ID that it has never had, before any file is uploaded.
-        if let weights @ [_, ..] = std::mem::take(&mut other_weights) {
+        if !other_weights.is_empty() {
             let context = "the CSV file names clips that are not among the files to publish";
-            editor.set_weights(weights).await.context(context)?;
-            eprintln!("Set the weights of {} clips that are not among the files.", weights.len());
+            editor.add_weights(&mut batch, other_weights).await.context(context)?;
         }
         if let replaced_ids @ [_, ..] = &batch.list_replaced_ids()[..] {
             eprintln!("These clips get a new version: {replaced_ids:?}");
@@ -236,6 +234,11 @@ async fn commit_drafts(
             Err(error) if error.is_version_conflict() && attempt_count < MAX_COMMIT_ATTEMPTS => {
                 progress.finish_and_clear();
                 eprintln!("Another editor has changed a clip during the upload. Checking the files again.");
+            }
+            Ok(clips) if !other_weights.is_empty() => {
+                progress.finish_and_clear();
+                eprintln!("Set the weights of {} clips that are not among the files.", other_weights.len());
+                return Ok(clips);
             }
             result => return Ok(result?),
         }

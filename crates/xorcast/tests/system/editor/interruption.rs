@@ -1,4 +1,4 @@
-//! A batch that needs several requests is interrupted between them.
+//! A batch that needs several requests fails, or is interrupted between them.
 
 use xorcast_editor::{Selection, select_new_clips};
 use xorcast_net::Scope;
@@ -72,5 +72,25 @@ async fn interrupted_batch_changes_no_clip_and_its_repetition_changes_all() -> R
     let batch = library.check_drafts(select_new_clips(&[editor.get_path("clips")], &selection)?.drafts, false).await?;
     let clips = library.commit_batch(batch, drop).await?;
     assert!(clips.len() == CLIP_COUNT && clips.iter().all(|clip| clip.version == 2), "{clips:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn failed_publication_changes_no_weight_of_another_clip() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut editor = Editor::start().await?;
+    editor.write_file("goal.bin", "1")?;
+    editor.write_file("save.bin", "2")?;
+    editor.write_file("weights.csv", "clip_id,forecast_weight\ngoal,8\n")?;
+    editor.run_line("publish goal.bin --weight 3").await?;
+    editor.cluster.kill_node(editor.cluster.list_nodes(ProcessKind::Origin)[1]).await;
+    let list_weights =
+        async || anyhow::Ok(Vec::from_iter(editor.list_entries().await?.iter().map(|clip| clip.forecast_weight)));
+
+    editor.assert_failures(&[("publish save.bin --csv weights.csv", "only one origin stored the clip")]).await;
+    assert_eq!(list_weights().await?, [3.0]);
+    // The default of the new clip is the mean of the new weights.
+    editor.run_line("publish save.bin --csv weights.csv --allow-single-copy").await?;
+    assert_eq!(list_weights().await?, [8.0, 8.0]);
     Ok(())
 }
