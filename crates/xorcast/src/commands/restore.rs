@@ -11,7 +11,7 @@ use crate::api_command::block_on;
 pub struct Arguments {
     /// A file that `xorcast backup` wrote.
     file: PathBuf,
-    /// The replica's data directory. It must be empty or absent.
+    /// The replica's data directory. It must be empty or absent, or have only the partial file of an interrupted restore.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
     /// The cluster configuration.

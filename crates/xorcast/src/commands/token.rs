@@ -40,7 +40,8 @@ enum Action {
         #[arg(long, requires = "phone_id")]
         seat: Option<String>,
     },
-    /// List the valid tokens that `token issue` has printed, except those of phones and those that a restore has dropped.
+    /// List the valid tokens that `token issue` has printed, except those of phones, those from before release 0.3.0,
+    /// and those that a restore has dropped.
     List,
     /// Print an operator token for one hour, signed with the coordinators' key.
     ///
@@ -51,6 +52,9 @@ enum Action {
         secrets: Option<PathBuf>,
     },
     /// Revoke a token and the tokens that it has issued, and close the connections that use them.
+    ///
+    /// Phone tokens from before release 0.4.0, and other tokens from before 0.3.0 or since a restored backup, have no
+    /// recorded issuer. Revoke each by its own ID, or rotate and retire the keys.
     Revoke {
         /// The ID that `token issue` printed.
         #[arg(required_unless_present = "file", conflicts_with = "file")]
