@@ -2,6 +2,7 @@
 
 Each `bug-*.md` file has one bug's finder, cause, fix and test; the other files record design decisions. This page lists every bug found
 since 0.3.0 by its state. An open bug has a test that is expected to fail. [leads.md](leads.md) lists the suspicions that nobody has examined.
+The testers' scripts that these files mention are not in the repository.
 
 ## Open
 
@@ -22,7 +23,6 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
@@ -36,15 +36,18 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [An accepted request failed on the cache of another cluster](bug-cache-of-another-cluster.md)
 - [Requests were accepted under a cap that cannot send a piece](bug-cap-below-one-piece.md)
 - [Posters failed while one replica was paused](bug-catalog-read-failover.md)
+- [`check` passed a second above the origins' cap](bug-check-misses-second-over-cap.md)
 - [A backward step of the servers' clocks made the open requests late](bug-clock-step-delays-requests.md)
 - [After a restart with a clock that was corrected by hours, running phones were refused](bug-clock-step-outdates-epochs.md)
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
 - [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
+- [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
 - [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
 - [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
+- [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
 - [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
 - [The dashboard stayed on a replica without a majority](bug-dashboard-on-isolated-replica.md)
@@ -57,6 +60,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
 - [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
+- [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
 - [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
 - [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
@@ -105,10 +109,12 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [Origins deleted a published clip against a stale catalog](bug-origin-stale-collection.md)
 - [The origins' token expired unannounced, and accepted requests hung](bug-origin-token-expiry.md)
 - [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
+- [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
 - [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
 - [Posters exceeded the quota](bug-posters-exceed-quota.md)
+- [A shared cache could serve fills without a token](bug-public-fill-responses.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
@@ -119,7 +125,6 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
-- [The manual promised a repeated write its first response](bug-repeated-write-response.md)
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
@@ -147,6 +152,7 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
+- [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
 - [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
 - [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
@@ -166,7 +172,9 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
 - [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
+- [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
+- [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
@@ -180,3 +188,4 @@ since 0.3.0 by its state. An open bug has a test that is expected to fail. [lead
 - [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
 - [The response to a publication described a later state](bug-write-response-from-later-state.md)
 - [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
+- [An unfinished copy of an MP4 file replaced the complete version](bug-zero-filled-mp4-replaces.md)

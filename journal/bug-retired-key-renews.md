@@ -2,7 +2,7 @@
 
 State: fixed
 
-An independent audit of the code found that a planner signs again whatever a retired coordinator key has signed, with any later deadline. Whoever had a
+An independent model's audit of the code found that a planner signs again whatever a retired coordinator key has signed, with any later deadline. Whoever had a
 leaked key and a phone token could avoid admission, and fetch clips that had been taken down, for ever after `keys retire`.
 
 ## Cause

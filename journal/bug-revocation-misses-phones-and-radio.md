@@ -2,7 +2,7 @@
 
 State: fixed
 
-An independent audit of the code found both. A leaked `phone-issuer` could issue unlisted tokens for 10 years, and only `keys rotate` ended them.
+An independent model's audit of the code found both. A leaked `phone-issuer` could issue unlisted tokens for 10 years, and only `keys rotate` ended them.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # Restored tests
 
-An audit of 0.3.0 listed tests that had become weaker. These are the outcomes, which an independent model reviewer has checked by reading.
+A model's audit of 0.3.0 listed tests that had become weaker. These are the outcomes, which an independent model reviewer has checked by reading.
 
 | Test | Weakened by | Outcome |
 | --- | --- | --- |
