@@ -1,7 +1,7 @@
 //! `/clips/{id}`: the current version of a clip.
 
-use hyper::StatusCode;
 use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 use xorcast_proto::MediaType;
 use xorcast_proto::hls_archive::ENTRY_NAME;
@@ -41,11 +41,14 @@ async fn serve_name(
     let catalog = context.source.get_catalog();
     let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
     let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
-    if let Some(version) = head_catalog.and_then(|catalog| catalog.find_current_version(clip_ids[0])) {
-        return Ok(Some(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_ids[0])) {
-            true => hls::redirect_to_version(context, &version, get_file_path(clip_ids[0]).unwrap_or(ENTRY_NAME)),
+    let find_listed = |clip_id| Some((clip_id, head_catalog?.find_current_version(clip_id)?));
+    if let Some((clip_id, version)) = clip_ids.iter().copied().find_map(find_listed) {
+        return Ok(Some(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_id)) {
+            true => hls::redirect_to_version(context, &version, get_file_path(clip_id).unwrap_or(ENTRY_NAME)),
             false => build_response_head(request, version.into())?.into_response(None),
         }));
+    } else if head_catalog.is_some() {
+        return Ok(None);
     }
     for clip_id in clip_ids {
         let (version, data) = match context.request_current_version(clip_id).await {
@@ -60,7 +63,9 @@ async fn serve_name(
         if version.media_type == MediaType::HlsPlaylist
             && hls::read_index(&mut context.open_reader(version, pin.data.clone())).await?.is_some()
         {
-            drop(context.pins.acquire_pin(Pin { kind: PinKind::Version, ..pin }));
+            if request.method != Method::HEAD {
+                drop(context.pins.acquire_pin(Pin { kind: PinKind::Version, ..pin }));
+            }
             return Ok(Some(hls::redirect_to_version(context, &version, file_path.unwrap_or(ENTRY_NAME))));
         }
         if file_path.is_none() {

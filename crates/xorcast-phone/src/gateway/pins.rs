@@ -172,23 +172,21 @@ impl Pins {
             if expiry <= now || pin.data.get_error().is_some() || (pin.kind == PinKind::Download && !is_downloading) {
                 return false;
             }
-            match retained_pins.iter().filter(|other| other.shares_data_with(pin)).count() {
-                0 => {}
-                MAX_STREAM_PINS_PER_VERSION.. => return false,
-                _ => {
-                    retained_pins.push(Pin::clone(pin));
-                    return true;
-                }
+            if retained_pins.iter().filter(|other| other.shares_data_with(pin)).count() >= MAX_STREAM_PINS_PER_VERSION {
+                return false;
             }
-            if is_downloading && !pin.kind.is_stream() {
+            let mut sharing_pins =
+                retained_pins.iter().filter(|other| other.data.shares_buffer_with(&pin.data)).peekable();
+            let is_size_counted = sharing_pins.peek().is_some();
+            if is_downloading && !pin.kind.is_stream() && sharing_pins.all(|other| other.kind.is_stream()) {
                 idle_download_count += 1;
                 if idle_download_count > MAX_IDLE_DOWNLOADS {
                     return false;
                 }
             }
-            piece_counts.push(pin.version.size_bytes.div_ceil(self.piece_bytes) as u32);
-            let is_within_limits =
-                piece_counts.len() <= MAX_OFFERS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied());
+            piece_counts.extend((!is_size_counted).then(|| pin.version.size_bytes.div_ceil(self.piece_bytes) as u32));
+            let is_within_limits = is_size_counted
+                || (piece_counts.len() <= MAX_OFFERS_PER_PHONE && fits_phone_size_limit(piece_counts.iter().copied()));
             retained_pins.extend(is_within_limits.then(|| Pin::clone(pin)));
             is_within_limits
         });

@@ -38,6 +38,18 @@ impl VersionData {
         }
     }
 
+    /// Concurrent or repeated requests of one version have one download, and so one buffer.
+    pub fn shares_buffer_with(&self, other: &Self) -> bool {
+        self.get_buffer().zip(other.get_buffer()).is_some_and(|(own, other)| Arc::ptr_eq(&own, &other))
+    }
+
+    fn get_buffer(&self) -> Option<Arc<dyn Buffer>> {
+        match self {
+            Self::Buffer(buffer, _) => Some(buffer.clone()),
+            Self::Request(request) => Some(request.state.borrow().acceptance.as_ref()?.buffer.clone()),
+        }
+    }
+
     pub fn is_downloading(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_open())
     }

@@ -216,3 +216,20 @@ async fn head_for_a_segment_needs_no_admission() -> Result<()> {
     assert_eq!(send_head("missing.ts").await?.status(), 404);
     Ok(())
 }
+
+#[tokio::test]
+async fn head_for_a_file_below_a_clip_id_needs_no_admission() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_hls_video("goal", "testsrc2", "index.m3u8")?;
+    editor.run_line("publish goal").await?;
+    let phone = editor.start_phone(0).await?;
+    wait_for_listing(&phone, "goal", true).await?;
+    editor.cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
+    for (name, expected_status) in [("goal/index.m3u8", 202), ("goal/index0.ts", 202), ("index.m3u8", 202), ("a", 404)]
+    {
+        let response = build_loopback_client().head(format!("{}/clips/{name}", phone.get_gateway_url())).send().await?;
+        assert_eq!(response.status(), expected_status, "{name}");
+    }
+    Ok(())
+}

@@ -143,3 +143,29 @@ async fn pin_outlasts_a_replacement_but_no_takedown_that_a_publication_follows()
     assert_eq!(fetch_statuses(&[("GET", &replaced_url), ("GET", &current_url)]).await?, [200, 200]);
     Ok(())
 }
+
+#[tokio::test]
+async fn clip_with_pins_of_several_kinds_counts_once_against_the_size_limit() -> Result<()> {
+    const CLIP_COUNT: u64 = 8;
+    const PAGE_ORIGIN: &str = "https://app.example";
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster(CLIP_COUNT).await?;
+    let phone = Phone::start(cluster.build_app_options(PHONE, 40_000_000)).await?;
+    phone.allow_web_origin(PAGE_ORIGIN)?;
+    phone.set_fill_allowed(true);
+    wait_until("the fill", TIMEOUT, async || Ok(phone.get_status().fill.is_complete)).await?;
+    cluster.operator.start_match().await?;
+    assert!(phone.get_catalog().wait_until_synchronized(TIMEOUT).await);
+    let (client, clips, mut streams) = (build_loopback_client(), phone.get_catalog().list_clips(), Vec::new());
+    for clip in &clips {
+        client.get(&clip.url).send().await?.error_for_status()?.bytes().await?;
+        let request = client.get(format!("{}/streams/{}", phone.get_gateway_url(), clip.clip_id));
+        streams.push(request.header("origin", PAGE_ORIGIN).send().await?.error_for_status()?);
+    }
+
+    // Only a pinned URL can be read without an admission.
+    cluster.operator.api.set_phase(xorcast_api::Phase::Closed).await?;
+    let reads = Vec::from_iter(clips.iter().map(|clip| ("GET", clip.url.as_str())));
+    assert_eq!(fetch_statuses(&reads).await?, [200; CLIP_COUNT as usize]);
+    Ok(())
+}
