@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use tokio::net::TcpListener;
 use tokio::time::timeout;
-use xorcast_net::{Acceptor, ClusterSetup, Scope, Topology};
+use xorcast_coding::Listing;
+use xorcast_net::{Acceptor, ClusterSetup, MessageReader, Scope, Topology};
 use xorcast_phone::{CellId, Phone, PhoneOptions};
-use xorcast_proto::{CoordinatorMessage, PhoneId, ReplicaIndex, VenueParameters};
+use xorcast_proto::{
+    CatalogMessage, CoordinatorMessage, ListingSummary, PhoneId, PhoneMessage, ReplicaIndex, VenueParameters,
+};
 
 const ATTEMPT_COUNT: u32 = 50;
 /// The backoff alone waits at least 200 ms after each attempt.
@@ -51,4 +54,33 @@ async fn notice_of_a_restart_ends_the_backoff() {
     let (_, _reader, mut writer) = acceptor.accept(stream, 1 << 20, Ok).await.unwrap();
     let notice = CoordinatorMessage::CheckConnection { replica: ReplicaIndex(0) };
     check_attempts(&listener, async || writer.send(&notice).await.unwrap()).await;
+}
+
+/// Only a packet of the phone reveals a connection that its replica has closed during an outage.
+#[tokio::test]
+async fn idle_phone_tests_one_connection_periodically_and_all_after_it_has_replaced_one() {
+    const STATUS_TIMEOUT: Duration = Duration::from_secs(25);
+    let directory = tempfile::tempdir().unwrap();
+    let (_phone, setup, listeners) = start_phone(directory.path()).await;
+    let acceptor = Acceptor::new(&setup.config, &setup.coordinator.tls).unwrap();
+    let receive_status = async |reader: &mut MessageReader| {
+        while !matches!(reader.receive().await.unwrap(), PhoneMessage::Status(_)) {}
+    };
+    let accept_connection = async |index: usize| loop {
+        // An attempt that has waited in the backlog can have timed out.
+        let (stream, _) = listeners[index].accept().await.unwrap();
+        if let Ok((_, mut reader, writer)) = acceptor.accept(stream, 1 << 20, Ok).await {
+            receive_status(&mut reader).await;
+            break (reader, writer);
+        }
+    };
+    let (mut reader, mut writer) = accept_connection(0).await;
+    timeout(STATUS_TIMEOUT, receive_status(&mut reader)).await.expect("the idle phone has sent no status");
+
+    // Outside a match, the phone sends no periodic status.
+    let summary = ListingSummary { digest: Listing::default().compute_digest(), ..Default::default() };
+    writer.send(&CoordinatorMessage::Catalog(Box::new(CatalogMessage::Summary(summary)))).await.unwrap();
+    drop(accept_connection(1).await);
+    let _connection = accept_connection(1).await;
+    timeout(STATUS_TIMEOUT, receive_status(&mut reader)).await.expect("the reconnection has caused no status");
 }

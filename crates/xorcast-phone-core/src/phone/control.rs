@@ -246,7 +246,8 @@ impl Phone {
         }
     }
 
-    fn send_status(&self, replica: ReplicaIndex, outputs: &mut Vec<Output>) {
+    /// The status is idempotent, so a driver can send it to test a connection.
+    pub fn send_status(&self, replica: ReplicaIndex, outputs: &mut Vec<Output>) {
         self.link.send_to_replica(replica, PhoneMessage::Status(self.get_status()), outputs);
     }
 

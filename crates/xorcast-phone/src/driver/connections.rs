@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader, ReceiveError, get_timestamp};
 use xorcast_origin_client::{FetchClient, FetchEvent};
@@ -20,6 +20,8 @@ const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const RECONNECT_DELAYS: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(20);
 /// A connection stays open this long after the phone has left its cell, so that the old planner learns of the move.
 const LINGER_DURATION: Duration = Duration::from_secs(1);
+/// A replica closes a connection after an outage of 12 s, so each such outage contains a probe.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 impl super::Driver {
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
@@ -65,7 +67,7 @@ impl super::Driver {
     }
 
     async fn maintain_replica_connection(self: &Arc<Self>, replica: ReplicaIndex, address: &Address) {
-        let mut backoff = Backoff::new(get_timestamp(), RECONNECT_DELAYS);
+        let (mut backoff, mut was_connected) = (Backoff::new(get_timestamp(), RECONNECT_DELAYS), false);
         loop {
             let (credentials, mut retries) = (self.get_credentials(), self.connection_retries.subscribe());
             let mut is_unreachable = false;
@@ -78,6 +80,12 @@ impl super::Driver {
                         replica,
                         Some(ReplicaSender { stream: sender.clone(), datagrams: datagrams.clone() }),
                     );
+                    // The outage that has ended the previous connection can have ended the others too.
+                    if std::mem::replace(&mut was_connected, true) {
+                        self.probe_connections(
+                            self.list_connected_replicas().into_iter().filter(|&other| other != replica),
+                        );
+                    }
                     // With its own task, an order does not poll this one's many futures. Dropping the set ends it.
                     let (mut tasks, driver, client, address) =
                         (JoinSet::new(), self.clone(), datagrams.clone(), address.clone());
@@ -105,6 +113,28 @@ impl super::Driver {
                 _ = retries.changed(), if is_unreachable => {}
             }
         }
+    }
+
+    /// An idle phone learns that a replica has closed its connection only when it sends a packet.
+    pub(super) async fn run_connection_probes(self: Arc<Self>, mut is_match_live: watch::Receiver<bool>) {
+        while is_match_live.wait_for(|&is_live| is_live).await.is_ok() && is_match_live.has_changed().is_ok() {
+            // All phones learn of the match's start together.
+            let mut delay = PROBE_INTERVAL.mul_f64(fastrand::f64());
+            while tokio::time::timeout(delay, is_match_live.wait_for(|&is_live| !is_live)).await.is_err() {
+                self.probe_connections(fastrand::choice(self.list_connected_replicas()));
+                delay = PROBE_INTERVAL;
+            }
+        }
+    }
+
+    fn list_connected_replicas(&self) -> Vec<ReplicaIndex> {
+        self.delivery.lock().replicas.keys().copied().collect()
+    }
+
+    fn probe_connections(&self, replicas: impl IntoIterator<Item = ReplicaIndex>) {
+        self.update_delivery(|delivery, _, outputs| {
+            replicas.into_iter().for_each(|replica| delivery.send_status(replica, outputs))
+        });
     }
 
     fn set_replica_sender(&self, replica: ReplicaIndex, sender: Option<ReplicaSender>) {

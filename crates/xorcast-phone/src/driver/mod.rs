@@ -2,7 +2,7 @@
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
 //! outputs, none of which waits for a peer. The lock order is directory, settings file, quota, placement, delivery, status, cache.
-//! An idle phone wakes only to poll its route and its data directory.
+//! An idle phone wakes only to poll its route and its data directory, and to probe a connection during a match.
 
 mod configuration;
 mod connections;
@@ -124,8 +124,12 @@ impl Driver {
         let quota_driver = driver.clone();
         let reserve_bytes = move |poster_bytes| quota_driver.update_quota(|quota| quota.poster_bytes = poster_bytes);
         reserve_bytes(driver.catalog.count_reserved_bytes());
-        let phase_driver = driver.clone();
-        let set_live = move |is_live| phase_driver.update_placement(|placement, _| placement.set_match_live(is_live));
+        let (phase_driver, (phase_sender, is_match_live)) = (driver.clone(), watch::channel(true));
+        let set_live = move |is_live| {
+            phase_sender.send_replace(is_live);
+            phase_driver.update_placement(|placement, _| placement.set_match_live(is_live));
+        };
+        tasks.spawn(driver.clone().run_connection_probes(is_match_live));
         tasks.spawn(driver.catalog.clone().run_tasks(reserve_bytes, set_live));
 
         tasks.spawn(driver.clone().run_credential_writer(options.clone()));

@@ -20,35 +20,39 @@ pub(super) async fn serve_named_clip(
     request: &Parts,
     name: &str,
 ) -> Result<Response, HttpError> {
-    let head_catalog = context.synchronize_for_head(request).await?;
-    let mut response = serve_name(context, request, name, head_catalog).await?;
+    // Each request for an ID that the name does not mean would count as a refusal.
+    let current_catalog = match context.source.get_catalog().filter(|catalog| catalog.resolve_name(name).len() > 1) {
+        Some(catalog) => catalog.synchronize_listing().await?.then_some(catalog),
+        None => context.synchronize_for_head(request).await?,
+    };
+    let mut response = serve_name(context, request, name, current_catalog).await?;
     if let Some(catalog) = context.source.get_catalog().filter(|_| response.is_none())
         && let Some(clip_id) = catalog.find_owner_of_playlist(name).await?
     {
-        response = serve_name(context, request, &format!("{clip_id}/{name}"), head_catalog).await?;
+        response = serve_name(context, request, &format!("{clip_id}/{name}"), current_catalog).await?;
     }
     let refusal = RequestError::Refused { reason: RefusalReason::UnknownClip, retry_after: Default::default() };
     Ok(response.ok_or(refusal)?)
 }
 
-/// Returns `None` if `name` means no clip. `head_catalog` is the result of [`RouteContext::synchronize_for_head`].
+/// Returns `None` if `name` means no clip. `current_catalog` has been synchronized during this request.
 async fn serve_name(
     context: &RouteContext,
     request: &Parts,
     name: &str,
-    head_catalog: Option<&Catalog>,
+    current_catalog: Option<&Catalog>,
 ) -> Result<Option<Response>, HttpError> {
     let catalog = context.source.get_catalog();
-    let clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
+    let mut clip_ids = catalog.map_or_else(|| vec![name], |catalog| catalog.resolve_name(name));
+    clip_ids.retain(|clip_id| current_catalog.is_none_or(|catalog| catalog.find_current_version(clip_id).is_some()));
     let get_file_path = |clip_id: &str| name[clip_id.len()..].strip_prefix('/');
-    let find_listed = |clip_id| Some((clip_id, head_catalog?.find_current_version(clip_id)?));
-    if let Some((clip_id, version)) = clip_ids.iter().copied().find_map(find_listed) {
-        return Ok(Some(match catalog.is_some_and(|catalog| catalog.is_hls_archive(clip_id)) {
+    if let (&Method::HEAD, Some(catalog), Some(clip_id)) = (&request.method, current_catalog, clip_ids.first())
+        && let Some(version) = catalog.find_current_version(clip_id)
+    {
+        return Ok(Some(match catalog.is_hls_archive(clip_id) {
             true => hls::redirect_to_version(context, &version, get_file_path(clip_id).unwrap_or(ENTRY_NAME)),
             false => build_response_head(request, version.into())?.into_response(None),
         }));
-    } else if head_catalog.is_some() {
-        return Ok(None);
     }
     for clip_id in clip_ids {
         let (version, data) = match context.request_current_version(clip_id).await {

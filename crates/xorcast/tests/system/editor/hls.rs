@@ -233,3 +233,25 @@ async fn head_for_a_file_below_a_clip_id_needs_no_admission() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn served_read_of_a_playlist_by_its_name_counts_no_refusal() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_hls_video("goal", "testsrc2", "index.m3u8")?;
+    editor.run_line("publish goal").await?;
+    let phone = editor.start_phone(0).await?;
+    wait_for_listing(&phone, "goal", true).await?;
+    editor.cluster.operator.start_match().await?;
+    let get_counts = async || anyhow::Ok(editor.cluster.operator.api.list_request_counts().await?.remove(0));
+    for (accepted_count, name) in (1..).zip(["goal/index.m3u8", "index.m3u8"]) {
+        let url = format!("{}/clips/{name}", phone.get_gateway_url());
+        build_loopback_client().get(url).send().await?.error_for_status()?;
+        xorcast_harness::wait_until("the report", TIMEOUT, async || {
+            Ok(get_counts().await?.accepted_count >= accepted_count)
+        })
+        .await?;
+        assert_eq!(get_counts().await?.refused_count, 0, "{name}");
+    }
+    Ok(())
+}
