@@ -1,14 +1,30 @@
 # Another cell takes the origin capacity of suspended requests
 
-State: open
+State: fixed
 
 Found by an independent model tester (core). With peering off, the requesters of one cell filled the origin and were suspended for 10 s. The phones of another cell
 requested just before they returned, and 11 of those requests were late, by up to 4.6 s. No server failed. A suspension of 5 s had no such effect.
 
-**Cause.** [`SilentRequests`](bug-silent-requests-lose-capacity.md) is local to one planner. The load that the planner reports omits them, so after 6 s the ledger shows an idle cell.
-`absorb_suspension` still takes the requests back, ahead of those that other cells have accepted meanwhile.
+**Cause.** [`SilentRequests`](bug-silent-requests-lose-capacity.md) was local to one planner. The load that the planner reported omitted them, so after 6 s the ledger showed an idle cell.
+`absorb_suspension` still took the requests back, ahead of those that other cells had accepted meanwhile.
 
-**Fix to try.** Add the silent requests' demands to the nominal scenario of the `CellLoad` that `measure_load` reports. No fix has been attempted: it changes
-what every cell admits, and needs a sweep of seeds.
+**Fix.** Each rate that a cell books or reports is the higher of two: that of its running requests, and 80% of that with all silent requests resumed.
+Every cell tests the sum against 80% of the cap, so silent requests may use the whole cap, and the ledger needs no new field.
 
-**Test.** `other_cell_leaves_the_capacity_of_suspended_requests` (xorcast-planner) is expected to fail. `own_cell_leaves_the_capacity_of_suspended_requests` is its control.
+Three related gaps are closed too. A constant load expired in the ledger before it was reported again. A planner whose phones were all suspended reported nothing.
+And such a planner runs no rounds, so it dropped a request at its deadline without a reservation.
+
+**Cost** of this fix and those for [takeovers](bug-takeover-forgets-suspended-requests.md) and [outages](bug-resumed-requests-spend-outage-reserve.md) together.
+Phones that crash silently now hold capacity of the whole venue for 30 s. Mean served shares of `xorcast workload stress --preset P --seed 5000000`; every seed passed:
+
+| Preset | Seeds | Before | After |
+| --- | --- | --- | --- |
+| `random-pauses` | 300 | 72.74% | 72.21% |
+| `random` | 200 | 84.74% | 84.65% |
+| `random-crowds` | 100 | 59.81% | 59.73% |
+| `random-combinations` | 100 | 61.92% | 61.91% |
+| `random-unplaced` | 100 | 66.70% | 66.55% |
+| `random-mixed` | 100 | 71.84% | 71.89% |
+
+**Tests**, seen failing without the fix. `other_cell_leaves_the_capacity_of_suspended_requests` (xorcast-planner) and
+`reservation_outlasts_the_deadline_in_a_cell_whose_phones_are_all_suspended` (xorcast-control).

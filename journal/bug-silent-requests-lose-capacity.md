@@ -10,7 +10,7 @@ An independent model tester (core) suspended the requesters of a full cell for 1
 **Fix.** For those 30 s it keeps the request's remaining work. A new request is accepted only if the bus and the whole origin could also finish that
 work without a further fault, also in the time of two takeovers. A full reservation had been tried, and refused too much (bug-suspended-request-postponed.md).
 
-**Cost.** A full cell whose requesters crash silently refuses more for 30 s. The reservation is the planner's own: other cells' admissions do not see it,
-and a takeover or a closed connection ends it. Those returns still take the reserves for faults.
+**Cost.** A full cell whose requesters crash silently refuses more for 30 s. A closed connection ends the reservation. Later fixes extended it to
+[other cells](bug-other-cell-takes-suspended-capacity.md), [takeovers](bug-takeover-forgets-suspended-requests.md) and [faults](bug-resumed-requests-spend-outage-reserve.md).
 
 **Test.** `silent_requests_keep_their_capacity_for_a_brief_suspension` (xorcast-planner).

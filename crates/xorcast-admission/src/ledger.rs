@@ -4,11 +4,15 @@
 //! not one request's addition, so work that no admission has booked also counts. Rates are in bytes per second.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::Scenario;
+
+/// A constant load, such as that of silent requests, is reported again this long before its record expires.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(2);
 
 /// The lowest origin rate that meets all of one cell's deadlines in one scenario.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +90,11 @@ impl OriginLedger {
             let rates = others.clone().chain([load]).map(|load| load.scenarios[index].summed_rate);
             limit.is_none_or(|limit| rates.fold(0, u64::saturating_add) <= limit)
         })
+    }
+
+    /// Returns whether the load of `cell` counts at `now`, and is about to expire.
+    pub fn is_expiring(&self, cell: CellId, now: Timestamp) -> bool {
+        self.loads.get(&cell).is_some_and(|load| now < load.expires_at && load.expires_at <= now + RENEWAL_MARGIN)
     }
 
     /// A cell that has never reported counts as idle and empty.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use xorcast_proto::{CellId, Timestamp};
 
 use crate::schedule::find_largest_request;
-use crate::{CellLoad, Conditions, Demand, Envelope, OriginLedger, Scenario, ScenarioLoad, Work, compute_schedule};
+use crate::{
+    CellLoad, Conditions, Demand, Envelope, HEADROOM, OriginLedger, Scenario, ScenarioLoad, Work, compute_schedule,
+};
 
 /// The load of overdue requests counts for this long, unless it is reported again.
 const MIN_LOAD_LIFETIME: Duration = Duration::from_secs(5);
@@ -30,6 +32,33 @@ pub struct Assessment {
     /// The origin's pieces in each scenario.
     pub(crate) origin_counts: [f64; Scenario::ALL.len()],
     pub(crate) moving_count: f64,
+}
+
+impl Assessment {
+    /// Returns an assessment that also covers `resumed`, the same cell after its silent requests have resumed.
+    ///
+    /// Most never resume, so `resumed` may use the whole cap. Its rates are multiplied by [`HEADROOM`], which lets every
+    /// cell test the result against its usual limit.
+    pub fn include_silent_load(&self, resumed: &Self) -> Self {
+        let raise_rate = |rate: u64, resumed_rate: u64| rate.max((HEADROOM * resumed_rate as f64) as u64);
+        let scenarios = std::array::from_fn(|index| {
+            let (own, other) = (self.load.scenarios[index], resumed.load.scenarios[index]);
+            let summed_rate = raise_rate(own.summed_rate, other.summed_rate);
+            let total_rate = raise_rate(own.summed_rate + own.peak_rate, other.summed_rate + other.peak_rate);
+            ScenarioLoad { summed_rate, peak_rate: total_rate - summed_rate }
+        });
+        let load = CellLoad {
+            expires_at: self.load.expires_at.max(resumed.load.expires_at),
+            scenarios,
+            moving_rate: raise_rate(self.load.moving_rate, resumed.load.moving_rate),
+            largest_request_rate: raise_rate(self.load.largest_request_rate, resumed.load.largest_request_rate),
+            occupied_bus_rate: raise_rate(self.load.occupied_bus_rate, resumed.load.occupied_bus_rate),
+            ..self.load
+        };
+        // The counts only show whether a request adds work, which it can do in either assessment.
+        let origin_counts = std::array::from_fn(|index| self.origin_counts[index] + resumed.origin_counts[index]);
+        Self { load, origin_counts, moving_count: self.moving_count + resumed.moving_count }
+    }
 }
 
 impl Envelope {

@@ -261,16 +261,22 @@ impl Cell {
         }
     }
 
-    /// Brings leases, delivery ratios and piece availability up to date.
-    pub fn update_estimates(&mut self, now: Timestamp) {
-        self.shift_silent_requests(now);
-        self.phones.expire_leases(now, !self.requests.is_empty());
-        self.update_ignored_senders();
+    /// Updates the pieces that the sharers hold. Returns the probability that a sharer survives the tolerated loss.
+    pub fn refresh_availability(&mut self, now: Timestamp) -> f64 {
         let sharer_count = self.phones.count_sharers();
         let survival_probability = self.envelope.get_survival_probability(self.phones.phone_count(), sharer_count);
         for (_, clip) in &mut self.clips {
             clip.refresh_availability(now, &self.phones, sharer_count, survival_probability);
         }
+        survival_probability
+    }
+
+    /// Brings leases, delivery ratios and piece availability up to date.
+    pub fn update_estimates(&mut self, now: Timestamp) {
+        self.shift_silent_requests(now);
+        self.phones.expire_leases(now, !self.requests.is_empty());
+        self.update_ignored_senders();
+        let survival_probability = self.refresh_availability(now);
         // Each receiver's weight is capped, so that one lossy or misreporting receiver cannot set the cell's ratio.
         let mut pooled = ReceptionSamples::default();
         for (_, request) in &self.requests {

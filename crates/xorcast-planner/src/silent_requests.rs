@@ -1,4 +1,4 @@
-//! The remaining work of the requests that the planner has removed because their phones are silent.
+//! The remaining work of the requests that are not in the schedule because their phones are silent.
 //!
 //! A phone that returns from a brief suspension gets its time back, ahead of the requests that were admitted meanwhile.
 
@@ -27,12 +27,21 @@ pub struct SilentRequests(Vec<SilentRequest>);
 
 impl SilentRequests {
     pub fn insert_request(&mut self, request: &Request, content: ContentId, demands: Vec<Demand>) {
+        self.remove_request(request.id);
         let expires_at = request.reported_at + MAX_BRIEF_SUSPENSION;
         self.0.push(SilentRequest { id: request.id, content, expires_at, demands });
     }
 
     pub fn remove_request(&mut self, id: RequestId) {
-        self.0.retain(|request| request.id != id);
+        self.retain_requests(|other| other != id);
+    }
+
+    pub fn retain_requests(&mut self, is_retained: impl Fn(RequestId) -> bool) {
+        self.0.retain(|request| is_retained(request.id));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {

@@ -1,4 +1,4 @@
-//! Gaps in the capacity that admission reserves for the requests of suspended phones. Each known bug has a control.
+//! The capacity that admission reserves for the requests of suspended phones. Each case has a control.
 
 mod support;
 
@@ -62,7 +62,6 @@ fn own_cell_leaves_the_capacity_of_suspended_requests() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: another cell books the capacity of suspended requests")]
 fn other_cell_leaves_the_capacity_of_suspended_requests() {
     check_reservation_in_two_cells(1);
 }
@@ -114,7 +113,21 @@ fn tolerated_outage_makes_no_request_late() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: resumed requests use the reserve for a cell outage")]
 fn tolerated_outage_after_a_suspension_makes_no_request_late() {
     check_deadlines_in_a_tolerated_outage(true);
+}
+
+#[test]
+fn ledger_keeps_the_load_of_suspended_requests_for_30_s_and_no_longer() {
+    let mut cell = create_cell(1, 0);
+    fill_origin_and_suspend_phones(&mut cell);
+    let get_booked_rate =
+        |cell: &MockCell| cell.placement.ledger.get_load(CellId(0), cell.now).scenarios[0].summed_rate;
+    let initial_rate = get_booked_rate(&cell);
+    for step_index in 0..295 {
+        cell.run_for(0.1, 0.0);
+        assert!(get_booked_rate(&cell) > initial_rate / 2, "step_index = {step_index}");
+    }
+    cell.run_for(1.5, 0.0);
+    assert_eq!(get_booked_rate(&cell), 0);
 }

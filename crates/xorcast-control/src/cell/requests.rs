@@ -115,8 +115,9 @@ impl OpenRequests {
         };
         // The leader expires these requests, so that the state remembers that they can still be resumed.
         for (id, _) in self.active_requests.extract_if(.., is_abandoned) {
-            self.planner.close_request(id);
+            self.planner.abandon_request(now, id);
         }
+        self.planner.retain_reservations(|id| context.state.is_request_resumable(id));
         if !self.closed_requests.is_empty() {
             let serial = context.allocate_proposal_serial();
             self.closed_requests.drain(..self.closed_requests.len().saturating_sub(MAX_CLOSES_PER_PROPOSAL));

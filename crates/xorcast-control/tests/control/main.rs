@@ -19,5 +19,6 @@ mod reopening;
 mod requests;
 mod restoration;
 mod stored_format;
+mod suspensions;
 mod venue;
 mod withdrawn_credentials;

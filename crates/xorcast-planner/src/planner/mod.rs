@@ -1,5 +1,6 @@
 //! The planner's state machine: admission and phone messages.
 
+mod reservations;
 mod timer;
 
 use std::time::Duration;

@@ -10,7 +10,7 @@ use xorcast_proto::{CoordinatorMessage, Order, Priority, RoundTag, Timestamp};
 use super::Planner;
 use crate::PlannerOutput;
 use crate::bus_clock::{ROUND_DURATION, SAMPLES_PER_ROUND};
-use crate::request::{Request, Stage};
+use crate::request::Stage;
 use crate::round::{RoundPlan, RoundPlanner};
 use crate::schedule::CellSchedule;
 use crate::weights::{PACING_BACKLOG_SHARE, Weights};
@@ -38,7 +38,7 @@ impl Planner {
         if now < self.next_round_at {
             return;
         }
-        self.remove_silent_requests(now);
+        self.remove_silent_requests(now, |request| now - request.reported_at > ABANDON_TIMEOUT);
         let is_peering = self.cell.is_peering();
         // The origin has not finished these either. Their phones resume them, with new allowances and behind the others.
         self.remove_requests(|request| {
@@ -72,22 +72,6 @@ impl Planner {
             }
         }
         self.next_round_at = self.clock.get_next_round_time().clamp(now + ROUND_DURATION / 2, now + 2 * ROUND_DURATION);
-    }
-
-    fn remove_silent_requests(&mut self, now: Timestamp) {
-        let is_silent = |request: &Request| now - request.reported_at > ABANDON_TIMEOUT;
-        if !self.cell.requests.iter().any(|(_, request)| is_silent(request)) {
-            return;
-        }
-        let demands = self.cell.list_demands(&self.clock, now, |_| true);
-        for parts in demands.chunk_by(|left, right| left.request == right.request) {
-            let request = &self.cell.requests[parts[0].request];
-            if is_silent(request) && request.is_active() {
-                let content = self.cell.clips[request.clip].content;
-                self.admission.silent_requests.insert_request(request, content, parts.to_vec());
-            }
-        }
-        self.suspend_requests(is_silent);
     }
 
     /// Returns when to call [`Self::handle_timeout`]; `None` while no request is active.

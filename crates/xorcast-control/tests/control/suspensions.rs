@@ -1,0 +1,90 @@
+//! The requests of suspended phones keep their origin capacity, whichever planner or cell admits the next ones.
+
+use std::ops::Range;
+
+use xorcast_control::Command;
+use xorcast_proto::{PhoneId, RequestId, RequestSerial};
+
+use crate::cluster::{Cluster, PHONES_PER_CELL};
+
+const SUSPENDED_PHONES: Range<usize> = 0..PHONES_PER_CELL * 3 / 4;
+const OTHER_CELLS_PHONES: Range<usize> = 2 * PHONES_PER_CELL..3 * PHONES_PER_CELL;
+const SERIALS: Range<u64> = 1..9;
+
+/// Each of `phones` requests one unpopular clip for each of `SERIALS`. Returns the number of accepted requests.
+fn send_requests(cluster: &mut Cluster, phones: Range<usize>) -> usize {
+    for phone in phones.clone() {
+        SERIALS.for_each(|serial| cluster.send_request(phone, serial, &format!("clip-{}", 30 - serial)));
+    }
+    cluster.advance_ms(200);
+    let decisions: Vec<_> = phones.clone().flat_map(|phone| cluster.list_decisions(phone)).collect();
+    assert_eq!(decisions.len(), phones.len() * SERIALS.count());
+    decisions.iter().flatten().count()
+}
+
+/// Fills the origin with the requests of `SUSPENDED_PHONES`. Returns the number of those requests.
+fn start_with_full_origin() -> (Cluster, usize) {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    let capacity = send_requests(&mut cluster, SUSPENDED_PHONES);
+    assert!((10..SUSPENDED_PHONES.len() * SERIALS.count()).contains(&capacity), "capacity = {capacity}");
+    (cluster, capacity)
+}
+
+/// Their sessions stay open, and carry no further message.
+fn suspend_phones(cluster: &mut Cluster, phones: Range<usize>) {
+    cluster.nodes.iter_mut().for_each(|node| node.sessions.retain(|phone, _| !phones.contains(phone)));
+}
+
+fn pause_replica(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].is_paused = true;
+    cluster.advance_ms(5000);
+}
+
+#[track_caller]
+fn assert_reservation(cluster: &mut Cluster, capacity: usize, is_expected: bool) {
+    let accepted_count = send_requests(cluster, OTHER_CELLS_PHONES);
+    let expected_counts = if is_expected { 0..capacity / 2 } else { capacity * 9 / 10..usize::MAX };
+    assert!(expected_counts.contains(&accepted_count), "accepted_count = {accepted_count}, capacity = {capacity}");
+}
+
+#[test]
+fn reservation_outlasts_a_takeover_and_the_return_of_a_restarted_planner() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    suspend_phones(&mut cluster, SUSPENDED_PHONES);
+    pause_replica(&mut cluster, 0);
+    cluster.nodes[0] = cluster.create_node(0);
+    (SUSPENDED_PHONES.end..cluster.phones.len()).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(20_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
+#[test]
+fn reservation_outlasts_the_deadline_in_a_cell_whose_phones_are_all_suspended() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    suspend_phones(&mut cluster, 0..PHONES_PER_CELL);
+    cluster.advance_ms(29_000);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
+#[test]
+fn new_planner_reserves_nothing_for_a_phone_that_answers_without_resuming() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    cluster.phones.iter_mut().for_each(|phone| phone.acceptances.clear());
+    pause_replica(&mut cluster, 0);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+#[test]
+fn close_in_another_cell_ends_the_reservation() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    suspend_phones(&mut cluster, SUSPENDED_PHONES);
+    pause_replica(&mut cluster, 0);
+    for phone in SUSPENDED_PHONES.map(|index| PhoneId(index as u64)) {
+        let ids = SERIALS.map(|serial| RequestId { phone, serial: RequestSerial(serial) });
+        cluster.state.apply(&Command::CloseRequests(ids.collect()));
+    }
+    cluster.advance_ms(10_000);
+    assert_reservation(&mut cluster, capacity, false);
+}

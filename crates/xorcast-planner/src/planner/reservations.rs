@@ -1,0 +1,84 @@
+//! Starts and ends the reservations for requests whose phones are silent.
+
+use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
+use xorcast_proto::{PhoneStatus, RequestId, Timestamp};
+
+use super::{MAX_OPEN_REQUESTS, Planner};
+use crate::request::{Request, Stage};
+use crate::{PlacementView, RequestSpec};
+
+impl Planner {
+    /// Reserves capacity for requests that an earlier planner has accepted, and whose phones have not answered this one.
+    /// Their progress is unknown, so each counts like a new request. A repeated call replaces the estimate.
+    pub fn reserve_unresumed_requests(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        mut specs: Vec<RequestSpec>,
+    ) {
+        specs.retain(|spec| !self.has_request(spec.id) && !self.is_returning(spec.id));
+        specs.truncate(MAX_OPEN_REQUESTS.saturating_sub(self.cell.requests.len()));
+        if specs.is_empty() {
+            return;
+        }
+        let status = PhoneStatus {
+            cell: self.cell_id,
+            has_radio: true,
+            is_sharing: false,
+            decode_mb_s: DEFAULT_DECODE_MB_S,
+            offers: Vec::new(),
+        };
+        let (deadline, mut added_phones) = (now + self.cell.parameters.get_deadline(), Vec::new());
+        for spec in &specs {
+            let phone = self.cell.phones.find_slot(spec.id.phone).unwrap_or_else(|| {
+                added_phones.push(spec.id.phone);
+                self.cell.phones.update_phone(now, spec.id.phone, &status)
+            });
+            self.cell.reload_phone(view, phone);
+            let slot = self.cell.insert_request(now, view, phone, &RequestSpec { deadline, ..spec.clone() });
+            self.cell.requests[slot].stage = Stage::Activated;
+            // The latest time at which its suspension can have started.
+            self.cell.requests[slot].reported_at = now.min(spec.deadline);
+        }
+        let is_unresumed = |request: &Request| specs.iter().any(|spec| spec.id == request.id);
+        self.cell.refresh_availability(now);
+        self.record_silent_requests(now, is_unresumed);
+        self.remove_requests(is_unresumed);
+        added_phones.into_iter().for_each(|phone| self.remove_phone(phone));
+    }
+
+    /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation.
+    pub fn abandon_request(&mut self, now: Timestamp, id: RequestId) {
+        self.record_silent_requests(now, |request| request.id == id);
+        self.close_request(id);
+    }
+
+    /// Returns whether the planner has any request or reservation.
+    pub fn has_load(&self) -> bool {
+        !(self.cell.requests.is_empty() && self.admission.silent_requests.is_empty())
+    }
+
+    /// Ends the reservations of the silent requests for which `is_unfinished` is false.
+    pub fn retain_reservations(&mut self, is_unfinished: impl Fn(RequestId) -> bool) {
+        self.admission.silent_requests.retain_requests(is_unfinished);
+    }
+
+    pub(super) fn remove_silent_requests(&mut self, now: Timestamp, is_silent: impl Fn(&Request) -> bool) {
+        self.record_silent_requests(now, &is_silent);
+        self.suspend_requests(is_silent);
+    }
+
+    fn record_silent_requests(&mut self, now: Timestamp, is_silent: impl Fn(&Request) -> bool) {
+        if !self.cell.requests.iter().any(|(_, request)| is_silent(request)) {
+            return;
+        }
+        let demands = self.cell.list_demands(&self.clock, now, |_| true);
+        for parts in demands.chunk_by(|left, right| left.request == right.request) {
+            let request = &self.cell.requests[parts[0].request];
+            if is_silent(request) && request.is_active() {
+                let content = self.cell.clips[request.clip].content;
+                self.admission.silent_requests.insert_request(request, content, parts.to_vec());
+            }
+        }
+    }
+}
