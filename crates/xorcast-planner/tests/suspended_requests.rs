@@ -84,7 +84,6 @@ fn same_planner_leaves_the_capacity_of_suspended_requests() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a takeover ends the reservation for suspended requests")]
 fn next_planner_leaves_the_capacity_of_suspended_requests() {
     check_reservation_in_one_cell(true);
 }

@@ -138,6 +138,10 @@ pub struct MockCell {
     /// `None` delivers each clip as one segment.
     pub playback: Option<Playback>,
     source_piece_count: u32,
+    /// The accepted requests that have not finished, as in the replicated state.
+    open_specs: Vec<RequestSpec>,
+    /// A new planner gets these after its warm-up, which lasts one step.
+    inherited_specs: Vec<RequestSpec>,
     held: HashMap<(PhoneId, ContentId), PieceSet>,
     events: BTreeMap<(Timestamp, u64), Event>,
     event_count: u64,
@@ -220,6 +224,8 @@ impl MockCell {
             now: START,
             random: fastrand::Rng::with_seed(seed),
             source_piece_count,
+            open_specs: Vec::new(),
+            inherited_specs: Vec::new(),
             held: HashMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -274,6 +280,7 @@ impl MockCell {
         });
         self.planner_time += started_at.elapsed();
         if let Ok(activation) = result {
+            self.open_specs.push(spec.clone());
             let held = self.placement.list_held(phone, content);
             let counts: Vec<_> = spec.segments.iter().map(|segment| segment.source_piece_count).collect();
             let segments =
@@ -323,6 +330,7 @@ impl MockCell {
             self.phones[index].status.cell = cell;
             self.send_status(index);
         }
+        self.inherited_specs = self.open_specs.clone();
     }
 
     /// Runs for `duration_s` with Poisson arrivals at `demand` times the forecast rate, and with consent churn.
@@ -355,6 +363,7 @@ impl MockCell {
 
     fn advance_step(&mut self) {
         self.now += STEP;
+        self.planner.reserve_unresumed_requests(self.now, &self.placement, std::mem::take(&mut self.inherited_specs));
         let mut outputs = Vec::new();
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
             match entry.remove() {
@@ -404,6 +413,7 @@ impl MockCell {
             if download.progress.sum_deficits() == 0 && !is_misreporting {
                 download.finished_at = Some(self.now);
                 self.planner.close_request(id);
+                self.open_specs.retain(|spec| spec.id != id);
                 if self.offers_completed_clips {
                     self.offer_completed_clip(id.phone, download.spec.content);
                 }
