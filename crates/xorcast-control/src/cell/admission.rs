@@ -231,7 +231,7 @@ impl OpenRequests {
         let proposal = self.pending_requests.remove(&id).and_then(|request| request.proposal);
         if proposal.is_some_and(|proposal| proposal.version.is_some()) {
             self.planner.close_request(id);
-            self.closed_requests.push(id);
+            self.refused_requests.insert_request(id);
         }
         context.shared.counters.refused_count += 1;
         context.shared.counters.overloaded_count += u64::from(reason == RefusalReason::Overloaded);

@@ -8,13 +8,12 @@ use rustc_hash::FxHashMap;
 use xorcast_planner::{Planner, RequestSpec};
 use xorcast_proto::{Accepted, IntactPieces, PhoneId, RequestId, RequestSerial, Timestamp};
 
+use super::closes::CloseQueue;
 use super::context::Context;
 use crate::{ClipVersion, Command};
 
 /// A planner serves a late request until this long after its deadline.
 pub(super) const ACCEPTANCE_GRACE_PERIOD: Duration = Duration::from_secs(600);
-/// Older closes are dropped during a long outage of the log.
-const MAX_CLOSES_PER_PROPOSAL: usize = 4096;
 /// A request is abandoned when it is past its deadline and has had no `Progress` for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -61,10 +60,8 @@ pub(super) struct OpenRequests {
     pub(super) pending_requests: BTreeMap<RequestId, PendingRequest>,
     pub(super) active_requests: BTreeMap<RequestId, ActiveRequest>,
     pub(super) resumption_counts: FxHashMap<RequestId, ResumptionCount>,
-    /// Closes that have not committed, oldest first. If the term ends first, the leader expires the requests.
-    pub(super) closed_requests: Vec<RequestId>,
-    /// The serial of the last `CloseRequests`, and the length of the prefix of `closed_requests` that it holds.
-    close_proposal: Option<(u64, usize)>,
+    /// Refused requests whose admissions can have committed. It ends with the term, because the next planner can accept them.
+    pub(super) refused_requests: CloseQueue,
     /// For each phone that has recently made a request, when its rate limit allows a full burst again.
     pub(super) rate_limits: FxHashMap<PhoneId, Timestamp>,
 }
@@ -81,8 +78,7 @@ impl OpenRequests {
             pending_requests: BTreeMap::new(),
             active_requests: BTreeMap::new(),
             resumption_counts: FxHashMap::default(),
-            closed_requests: Vec::new(),
-            close_proposal: None,
+            refused_requests: CloseQueue::default(),
             rate_limits: FxHashMap::default(),
         }
     }
@@ -94,18 +90,16 @@ impl OpenRequests {
         self.active_requests.extract_if(get_request_range(phone), |_, _| true).for_each(drop);
     }
 
-    /// A request that has ended under an earlier planner is open only in the replicated state.
-    pub(super) fn handle_close(&mut self, context: &Context, id: RequestId) {
-        if self.active_requests.remove(&id).is_some() || self.pending_requests.remove(&id).is_some() {
+    /// Returns whether this planner had the request.
+    pub(super) fn handle_close(&mut self, id: RequestId) -> bool {
+        let is_known = self.active_requests.remove(&id).is_some() || self.pending_requests.remove(&id).is_some();
+        if is_known {
             self.planner.close_request(id);
-        } else if context.state.get_request_deadline(id).is_none() || self.closed_requests.contains(&id) {
-            return;
         }
-        self.closed_requests.push(id);
+        is_known
     }
 
-    /// Drops what has expired, and proposes the closes.
-    pub(super) fn commit_closes(&mut self, context: &mut Context) {
+    pub(super) fn remove_expired(&mut self, context: &Context) {
         let now = context.now;
         self.rate_limits.retain(|_, refilled_at| now < *refilled_at);
         self.resumption_counts.retain(|_, count| now <= count.expires_at);
@@ -118,17 +112,5 @@ impl OpenRequests {
             self.planner.abandon_request(now, id);
         }
         self.planner.retain_reservations(|id| context.state.is_request_resumable(id));
-        if !self.closed_requests.is_empty() {
-            let serial = context.allocate_proposal_serial();
-            self.closed_requests.drain(..self.closed_requests.len().saturating_sub(MAX_CLOSES_PER_PROPOSAL));
-            self.close_proposal = Some((serial, self.closed_requests.len()));
-            context.propose_command(serial, Command::CloseRequests(self.closed_requests.clone()));
-        }
-    }
-
-    pub(super) fn handle_close_commit(&mut self, serial: u64) {
-        if let Some((_, count)) = self.close_proposal.take_if(|(close_serial, _)| *close_serial == serial) {
-            self.closed_requests.drain(..count);
-        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use xorcast_control::{Command, CommandError, Phase, Response};
 use xorcast_proto::*;
 
-use crate::cluster::{Cluster, create_progress};
+use crate::cluster::{Cluster, create_progress, create_resume};
 
 fn start_with_request() -> (Cluster, Signed<Acceptance>) {
     let mut cluster = Cluster::start();
@@ -97,7 +97,49 @@ fn closed_request_stays_closed() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a former planner reopens closed requests")]
 fn closed_request_stays_closed_after_a_partition_of_its_planner() {
     check_closed_request_after_a_catch_up(true);
+}
+
+#[test]
+fn messages_that_a_partition_has_delayed_reopen_no_closed_request() {
+    let (mut cluster, acceptance) = start_with_request();
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(2000);
+    cluster.send_to_planner(0, create_resume(acceptance.clone()));
+    report_deficits(&mut cluster, &acceptance, std::iter::once(2000));
+    cluster.advance_ms(2000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
+}
+
+/// A restore drops a running request too, and so can the refusal of a former planner.
+#[test]
+fn request_that_the_state_has_lost_is_reopened_while_its_phone_reports() {
+    let (mut cluster, acceptance) = start_with_request();
+    cluster.state.apply(&Command::CloseRequests(vec![acceptance.payload.request]));
+    report_deficits(&mut cluster, &acceptance, std::iter::repeat_n(2000, 2));
+    assert_eq!(cluster.state.count_open_requests(), 1);
+}
+
+#[test]
+fn close_commits_after_the_term_of_its_planner_has_ended() {
+    let (mut cluster, _) = start_with_request();
+    cluster.is_log_available = false;
+    cluster.phones[0].acceptances.clear();
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(100);
+    cluster.nodes[0].is_paused = true;
+    cluster.advance_ms(3000);
+    (cluster.nodes[0].is_paused, cluster.is_log_available) = (false, true);
+    cluster.advance_ms(2000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
+}
+
+/// A phone answers the late `Accepted` of a former planner in this way.
+#[test]
+fn standby_commits_a_close() {
+    let (mut cluster, _) = start_with_request();
+    cluster.send_message(0, 1, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(3000);
+    assert_eq!(cluster.state.count_open_requests(), 0);
 }
