@@ -42,3 +42,8 @@ pub fn can_stream(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: Reque
     let position = demands.iter().position(|demand| demand.request == slot).expect("the request lacks pieces");
     cell.envelope.measure_bus_occupancy(clock.get_conditions(tolerance_s), &demands, position) <= 1.0
 }
+
+/// Like [`can_stream`], if the bus carried no other request.
+pub fn can_stream_alone(cell: &Cell, clock: &BusClock, demands: &[Demand], slot: RequestSlot) -> bool {
+    can_stream(cell, clock, &Vec::from_iter(demands.iter().copied().filter(|demand| demand.request == slot)), slot)
+}
