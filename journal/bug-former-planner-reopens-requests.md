@@ -17,3 +17,4 @@ gets no `Accepted` and so no `Close`; the leader still expires it.
 
 **Tests** in crates/xorcast-control/tests/control/reopening.rs, seen failing without the fix: `closed_request_stays_closed_after_a_partition_of_its_planner`,
 `messages_that_a_partition_has_delayed_reopen_no_closed_request`, `close_commits_after_the_term_of_its_planner_has_ended` and `standby_commits_a_close`.
+In one run of each build on real processes, an ended request was open after 2 of 5 partitions before, and after none of 5 with the fix.

@@ -13,3 +13,4 @@ A returning request also keeps its first deadline only if that leaves the capaci
 **Cost.** About half a point of the served share in `random-pauses` ([measurements](bug-other-cell-takes-suspended-capacity.md)).
 
 **Test.** `tolerated_outage_after_a_suspension_makes_no_request_late` (xorcast-planner), seen failing without the fix.
+In one run of each build on real processes, 6 of 44 accepted requests were late before, and none of 30 after.

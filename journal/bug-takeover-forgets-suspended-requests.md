@@ -21,3 +21,4 @@ has no session with does not find a request that another cell has admitted.
 
 **Tests**, seen failing without the fix. `next_planner_leaves_the_capacity_of_suspended_requests` (xorcast-planner) and
 `reservation_outlasts_a_takeover_and_the_return_of_a_restarted_planner` (xorcast-control), beside which two tests check that ended requests hold nothing.
+In one run of each build on real processes, 9 of 46 accepted requests were late before, and none of 28 after.

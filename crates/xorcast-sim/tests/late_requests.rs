@@ -66,7 +66,6 @@ fn resume_that_a_partition_has_delayed_postpones_no_request() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the overflow of a saturated bus")]
 fn overflow_of_a_saturated_bus_delays_no_uncached_clip() {
     let is_late = |offset| {
         let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workloads/stress/two-stalls-700666");
