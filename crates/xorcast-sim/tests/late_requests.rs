@@ -73,7 +73,7 @@ fn overflow_of_a_saturated_bus_delays_no_uncached_clip() {
         workload.scenario.seed += offset;
         has_late_request(&workload)
     };
-    let has_failed = (0..100_u64).any(is_late);
+    let has_failed = (0..100_u64).into_par_iter().any(is_late);
     assert!(!has_failed, "known bug: the overflow of a saturated bus makes the requests of an uncached clip late");
 }
 
