@@ -119,6 +119,7 @@ fn list_commands() -> Vec<Command> {
                 next_content: ContentId(8),
                 current_files: vec![xorcast_api::RecordedFile { clip_id: "c".into(), encoding_hash: [4; 32] }],
                 retained_files: Vec::new(),
+                clip_revisions: [("c".into(), 9)].into(),
             },
         },
         Command::ConfirmRestore,
