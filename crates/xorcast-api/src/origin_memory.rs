@@ -1,5 +1,7 @@
 //! What an origin remembers of the replicated state, so that the replicas get it back after a restore from a backup.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use xorcast_proto::{ContentId, Hash};
 
@@ -25,6 +27,9 @@ pub struct CatalogRecord {
     pub current_files: Vec<RecordedFile>,
     /// The files that a restore has dropped from the catalog, until their clips are published again or taken down.
     pub retained_files: Vec<RecordedFile>,
+    /// By clip ID, the revision of the last publication or takedown that the record accounts for.
+    #[serde(default)]
+    pub clip_revisions: BTreeMap<String, u64>,
 }
 
 /// The answer is a later [`CatalogRecord`], or `null`. After a restore, the replica first reads the origin's memory.

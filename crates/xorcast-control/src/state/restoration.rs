@@ -15,6 +15,7 @@
 //!
 //! Planners' epochs derive from the time, and Raft's terms and indexes are the coordinator's concern.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -63,6 +64,9 @@ pub(super) struct Restoration {
     merged_origins: BTreeSet<u8>,
     /// The write revision of each clip's last publication or takedown since the restore, or since the first history.
     decided_clips: BTreeMap<String, u64>,
+    /// Orders the last known publication or takedown of each clip, also a lost one, among those of all histories.
+    /// A record's own revision cannot: a history that has not read some origin has later records that know less.
+    clip_revisions: BTreeMap<String, u64>,
     /// With the clip's files after the change. Until the clip is decided, or the operator sets the phase.
     pub(super) lost_changes: BTreeMap<String, (LostChange, BTreeSet<Hash>)>,
     /// By clip ID, until the clip is decided.
@@ -74,12 +78,19 @@ impl Restoration {
     pub(super) fn get_history_start_time(&self) -> Timestamp {
         Timestamp(self.revision_gaps.last().filter(|gap| gap.start > 1).map_or(0, |gap| gap.end))
     }
+
+    /// Returns `Greater` if `record` accounts for a later change of `clip_id` than the state.
+    fn compare_clip_revisions(&self, record: &CatalogRecord, clip_id: &str) -> Ordering {
+        record.clip_revisions.get(clip_id).cmp(&self.clip_revisions.get(clip_id))
+    }
 }
 
 impl VenueState {
     /// Call for a publication or a takedown.
     pub(super) fn record_decision(&mut self, clip_id: &str) {
         self.restoration.decided_clips.insert(clip_id.to_owned(), self.write_revisions.latest);
+        let revision = self.restoration.clip_revisions.entry(clip_id.to_owned()).or_default();
+        *revision = self.write_revisions.latest.max(*revision).saturating_add(1);
         self.restoration.lost_changes.remove(clip_id);
         self.restoration.retained_files.remove(clip_id);
     }
@@ -134,6 +145,7 @@ impl VenueState {
             next_content: self.catalog.next_content,
             current_files: list_files(&current_files),
             retained_files: list_files(&retained_files),
+            clip_revisions: self.restoration.clip_revisions.clone(),
         }
     }
 
@@ -186,9 +198,13 @@ impl VenueState {
         }
         self.restoration.merged_origins.insert(origin_index);
         self.revoked_token_ids.extend(revoked_token_ids);
-        if self.restoration.lost_revisions.contains(&record.revision) {
+        let is_lost_record = self.restoration.lost_revisions.contains(&record.revision);
+        // The backup can be from after an earlier restore, which has not read this origin.
+        let has_unknown_change =
+            record.clip_revisions.keys().any(|clip_id| self.restoration.compare_clip_revisions(record, clip_id).is_gt());
+        if is_lost_record || has_unknown_change {
             self.skip_contents(record.next_content.0.into());
-            self.compare_record(record);
+            self.compare_record(record, is_lost_record);
             // The origins ask for a new record, with the retained files.
             self.skip_write_revisions(record.revision);
         }
@@ -211,7 +227,6 @@ impl VenueState {
         let restoration = &mut self.restoration;
         restoration.decided_clips.retain(|_, revision| *revision >= lost_revisions.end);
         restoration.merged_origins.clear();
-        restoration.lost_changes.clear();
         (restoration.skipped_at, restoration.lost_revisions, restoration.merged_revision) = (now, lost_revisions, 0);
     }
 
@@ -231,45 +246,55 @@ impl VenueState {
         self.catalog.min_version = self.catalog.next_content.0;
     }
 
-    fn compare_record(&mut self, record: &CatalogRecord) {
+    /// `is_lost_record` means that the record is later than the restored state.
+    fn compare_record(&mut self, record: &CatalogRecord, is_lost_record: bool) {
         let (current_files, restoration) = (self.group_current_files(), &mut self.restoration);
-        let is_undecided = |clip_id: &String| !restoration.decided_clips.contains_key(clip_id);
-        let is_lost = |file: &&RecordedFile| {
-            let is_current =
-                current_files.get(&file.clip_id).is_some_and(|hashes| hashes.contains(&file.encoding_hash));
-            !is_current && is_undecided(&file.clip_id)
-        };
-        let recorded_files = record.current_files.iter().chain(&record.retained_files);
-        for file in recorded_files.clone().filter(is_lost) {
-            restoration.retained_files.entry(file.clip_id.clone()).or_default().insert(file.encoding_hash);
-        }
-        if record.revision <= restoration.merged_revision {
-            return;
-        }
-        // A takedown also ends the retention, so a clip with retained files has not been taken down.
-        let recorded_ids = BTreeSet::from_iter(recorded_files.map(|file| &file.clip_id));
-        let mut changes = BTreeMap::new();
-        for clip_id in current_files.keys().filter(|clip_id| !recorded_ids.contains(clip_id) && is_undecided(clip_id)) {
-            changes.insert(clip_id.clone(), (LostChange::Takedown, BTreeSet::new()));
-        }
-        for RecordedFile { clip_id, .. } in record.current_files.iter().filter(is_lost) {
-            let kind =
-                if current_files.contains_key(clip_id) { LostChange::Replacement } else { LostChange::Publication };
-            changes.insert(clip_id.clone(), (kind, BTreeSet::new()));
-        }
-        for file in &record.current_files {
-            if let Some((_, hashes)) = changes.get_mut(&file.clip_id) {
-                hashes.insert(file.encoding_hash);
+        let [recorded_files, retained_files] = [&record.current_files, &record.retained_files]
+            .map(|files| group_files(files.iter().map(|file| (file.clip_id.clone(), file.encoding_hash))));
+        let is_latest_record = is_lost_record && record.revision > restoration.merged_revision;
+        let groups = [&current_files, &recorded_files, &retained_files];
+        let clip_ids = groups.into_iter().flat_map(BTreeMap::keys).chain(record.clip_revisions.keys());
+        for clip_id in BTreeSet::from_iter(clip_ids) {
+            let order = restoration.compare_clip_revisions(record, clip_id);
+            if order.is_gt() {
+                restoration.clip_revisions.insert(clip_id.clone(), record.clip_revisions[clip_id]);
             }
+            if restoration.decided_clips.contains_key(clip_id) || !(is_lost_record || order.is_gt()) {
+                continue;
+            }
+            let [current, recorded, retained] = groups.map(|files| files.get(clip_id).cloned().unwrap_or_default());
+            for &hash in recorded.union(&retained).filter(|hash| !current.contains(*hash)) {
+                restoration.retained_files.entry(clip_id.clone()).or_default().insert(hash);
+            }
+            if order.is_lt() || (order.is_eq() && !is_latest_record) {
+                continue;
+            }
+            let change = match (recorded.is_subset(&current), current.is_empty()) {
+                (false, true) => Some(LostChange::Publication),
+                (false, false) => Some(LostChange::Replacement),
+                // A takedown also ends the retention, so a clip with retained files has not been taken down.
+                (true, false) if recorded.is_empty() && retained.is_empty() => Some(LostChange::Takedown),
+                (true, _) => None,
+            };
+            match change {
+                Some(change) => restoration.lost_changes.insert(clip_id.clone(), (change, recorded)),
+                None => restoration.lost_changes.remove(clip_id),
+            };
         }
-        (restoration.lost_changes, restoration.merged_revision) = (changes, record.revision);
+        if is_latest_record {
+            restoration.merged_revision = record.revision;
+        }
     }
 
     fn group_current_files(&self) -> BTreeMap<String, BTreeSet<Hash>> {
-        let mut files = BTreeMap::<_, BTreeSet<_>>::new();
-        for clip in self.list_origin_clips() {
-            files.entry(clip.clip_id).or_default().insert(clip.encoding_hash);
-        }
-        files
+        group_files(self.list_origin_clips().into_iter().map(|clip| (clip.clip_id, clip.encoding_hash)))
     }
+}
+
+fn group_files(files: impl Iterator<Item = (String, Hash)>) -> BTreeMap<String, BTreeSet<Hash>> {
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for (clip_id, encoding_hash) in files {
+        groups.entry(clip_id).or_default().insert(encoding_hash);
+    }
+    groups
 }

@@ -43,7 +43,6 @@ fn restore_state(backup: &VenueState, hour: u64, records: &[&CatalogRecord]) -> 
 }
 
 #[test]
-#[should_panic(expected = "known bug: the record of a restore hides that of an origin which was down")]
 fn second_restore_names_the_changes_of_an_origin_that_missed_the_first() {
     let mut backup = VenueState::default();
     backup.apply(&Command::Publish(vec![create_publication("foul", 1, None)]));
@@ -60,4 +59,56 @@ fn second_restore_names_the_changes_of_an_origin_that_missed_the_first() {
     let later_record = restore_state(&backup, 1, &[&stale_record]).build_catalog_record();
     let takedown_count = count_takedowns(restore_state(&backup, 2, &[&later_record, &last_record]));
     assert_eq!(takedown_count, 1, "known bug: the record of a restore hides that of an origin which was down");
+}
+
+fn apply_write(state: &mut VenueState, command: Command) {
+    let (base_revision, conditions) = (state.get_write_revision(), Box::default());
+    let response = state.apply(&Command::ApiWrite { base_revision, conditions, command: Box::new(command) });
+    assert!(!matches!(response, xorcast_control::Response::Rejected(_)), "{response:?}");
+}
+
+fn take_down_clip(state: &mut VenueState, clip_id: &str) {
+    apply_write(state, Command::TakeDown { clip_ids: vec![clip_id.to_owned()] });
+}
+
+/// Returns the clip IDs of the lost takedowns, replacements and publications.
+fn list_lost_changes(state: &VenueState) -> [String; 3] {
+    [LostChange::Takedown, LostChange::Replacement, LostChange::Publication]
+        .map(|kind| Vec::from_iter(state.list_lost_changes(kind)).join(" "))
+}
+
+#[test]
+fn restore_names_the_last_change_of_each_clip_from_the_records_of_two_histories() {
+    let publish_clip = |state: &mut _, clip_id, seed| {
+        apply_write(state, Command::Publish(vec![create_publication(clip_id, seed, None)]));
+    };
+    let mut backup = VenueState::default();
+    for (clip_id, seed) in [("foul", 1), ("lineup", 2), ("interview", 3), ("preview", 4)] {
+        publish_clip(&mut backup, clip_id, seed);
+    }
+    let mut first_history = backup.clone();
+    for (clip_id, seed) in [("lineup", 5), ("goal", 6), ("interview", 7)] {
+        publish_clip(&mut first_history, clip_id, seed);
+    }
+    take_down_clip(&mut first_history, "foul");
+    take_down_clip(&mut first_history, "preview");
+
+    let mut second_history = restore_state(&backup, 1, &[&backup.build_catalog_record()]);
+    apply_write(&mut second_history, Command::ConfirmRestore);
+    let second_backup = second_history.clone();
+    take_down_clip(&mut second_history, "interview");
+    publish_clip(&mut second_history, "preview", 8);
+
+    let (first_record, second_record) = (first_history.build_catalog_record(), second_history.build_catalog_record());
+    for backup in [&backup, &second_backup] {
+        for records in [[&first_record, &second_record], [&second_record, &first_record]] {
+            let mut state = restore_state(backup, 2, &records);
+            assert_eq!(list_lost_changes(&state), ["foul interview", "lineup preview", "goal"]);
+
+            // The changes that the operator has accepted as lost are not named again.
+            apply_write(&mut state, Command::SetPhase(xorcast_control::Phase::Live));
+            let state = restore_state(backup, 3, &[&first_record, &state.build_catalog_record()]);
+            assert_eq!(list_lost_changes(&state), ["", "", ""]);
+        }
+    }
 }
