@@ -12,6 +12,15 @@ const FUNCTIONS: &str = r#"
         [[ $1 == origin ]] || replica_hosts[$2]=${3:-127.0.0.2}
         wait ${pids[$1-$2]}; install_files $1-$2; start_server $1-$2; wait_for_servers
     }
+    # As after a reboot on earlier disk images, the inodes are unchanged, and no commit counter has the directories' paths.
+    roll_back_disk_images() {
+        for index in 0 1 2; do
+            local directory=$(get_directory $index)
+            for path in earlier-$index/*; do cat $path > $directory/${path#*/}; done
+            for path in $directory/*; do [[ -e earlier-$index/${path##*/} ]] || rm $path; done
+            rm $directory/start-marker; mv $directory image-$index; ln -s $PWD/image-$index $directory
+        done
+    }
     wait_for_record() { wait_until "grep -l '$1' hosts/origin-?/origin-?/catalog-record.json | wc -l | grep -x 2"; }
     wait_for_listing() {
         local url=$(grep -om1 'http://[^"]*' phone.events)/catalog
@@ -203,7 +212,9 @@ async fn discarded_attempts_do_not_change_what_a_later_restore_names() {
         wait_for_record 'retained_files":\[[^]]*goal'
         check_last_restore
 
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
         kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?; start_replicas 0 1 2
+        wait_for_replica 0; for index in 0 1; do start_server origin-$index; done
         wait_for_record 'retained_files":\[[^]]*lineup'
         check_last_restore
         "#,
@@ -225,7 +236,7 @@ async fn later_writes_do_not_hide_a_loss_from_origins_that_return() {
         wait_until "grep -l . hosts/origin-?/origin-?/revoked-tokens"
         kill_replicas 0 1 2
         for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        roll_back_disk_images
         start_replicas 0 1 2
         xorcast clip take-down lineup
         for count in {1..5}; do xorcast peering on; done
@@ -313,7 +324,7 @@ async fn origin_remembers_a_takedown_and_a_revocation_when_the_command_returns()
         wait_for_record foul-4
         for index in {1..4}; do
             xorcast clip take-down foul-$index
-            read_memories; grep -v foul-$index memories.json
+            read_memories; grep -v "clip_id.:.foul-$index" memories.json
             xorcast token issue editor > leaked.token 2> issued.txt
             xorcast token revoke --file leaked.token
             read_memories; grep -w $(cut -d ' ' -f 2 issued.txt) memories.json
@@ -334,7 +345,7 @@ async fn change_after_an_unnoticed_rollback_reuses_no_configuration_revision() {
         xorcast config set origin_mbit_s=500 | grep -x 'The configuration is at revision [0-9]*.' > lost.txt
         kill_replicas 0 1 2
         for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        roll_back_disk_images
         start_replicas 0 1 2
         cp hosts/app/cluster.toml .
         xorcast config set origin_mbit_s=600 | grep -x 'The configuration is at revision [0-9]*.' > later.txt
@@ -413,7 +424,7 @@ async fn rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down
         xorcast clip take-down foul; publish_clip goal; wait_for_record goal
         kill_replicas 0 1 2
         for index in 0 1; do stop_process ${pids[origin-$index]}; done
-        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        roll_back_disk_images
         start_replicas 0 1 2; read_catalog 0
         echo "listed: $(list_field clip_id catalog-0.json)"
         "#,
