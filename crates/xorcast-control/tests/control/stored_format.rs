@@ -116,6 +116,7 @@ fn list_commands() -> Vec<Command> {
             revoked_token_ids: vec![7],
             catalog: xorcast_api::CatalogRecord {
                 revision: 9,
+                history_id: 4,
                 next_content: ContentId(8),
                 current_files: vec![xorcast_api::RecordedFile { clip_id: "c".into(), encoding_hash: [4; 32] }],
                 retained_files: Vec::new(),
