@@ -185,7 +185,8 @@ mod tests {
         let history = History::new(select_history_id(&[restored.clone(), restored.clone(), restored]));
         let current = create_position(&history, create_log_id(history.id + 1, 100));
         // After a reboot, no replica is active.
-        let plan = select_plan(&[current.clone(), current, abandoned]);
+        let positions = [current.clone(), current, abandoned];
+        let plan = select_plan(&positions.map(|position| ReplicaPosition { time: Timestamp(6_000_000), ..position }));
         let is_current = matches!(plan, RecoveryPlan::Create { creator: 0, .. });
         assert!(is_current, "known bug: a directory from a time of fast clocks displaces a later restore");
     }
