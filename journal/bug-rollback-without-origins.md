@@ -1,13 +1,22 @@
-# After a rollback of all replicas, the old state is served while the origins are down
+# After a reboot of all replicas on earlier disk images, the old state is served while the origins are down
 
 State: open
 
 A developer noted it with [the fix for running origins](bug-rollback-serves-phones.md). Until an origin that remembers the loss runs, the cluster lists taken-down clips and
-accepts revoked tokens. Phones that have connected by then stay connected.
+accepts revoked tokens. [The cases that leave evidence](bug-replaced-directories-serve.md) are fixed. Two remain: a rollback below the file system together with a reboot,
+and a rollback of writes that the origin which answers has missed too.
 
-**Cause.** To the replicas, a rollback of all disks equals a reboot. Only an origin has evidence, and a replica waits 2 s for it.
+**Cause.** In both, every running server has the same disk and gets the same messages as after a power failure at the time of the image, after which it must serve.
+So a replica can only serve in both cases, or in neither.
 
-**Fix.** None was attempted. Waiting for every origin would stop the venue after any power failure that one origin does not survive. Left to try: waiting for one
-origin, which would leave only the writes that it has missed.
+**Options.**
+
+| Evidence | Result |
+| --- | --- |
+| Commit counter, inode and change time | Built. An image keeps the last two, and the reboot clears the first |
+| An answer of one origin after every reboot | Rejected: a venue whose only origin does not survive a power failure would serve nothing, although peers could. It leaves the second case |
+| An answer of every origin | Rejected: it covers both cases, but one failed origin would stop any venue after a power failure |
+| The time since the last write | A long outage has the same |
+| A phone's last listing revision | Not built. Phones are untrusted, so it needs a signed revision in the protocol. It cannot help before a phone that knows of the write has connected |
 
 **Test.** `operations::restores::rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down` is expected to fail.

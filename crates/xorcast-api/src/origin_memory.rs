@@ -22,6 +22,9 @@ pub struct RecordedFile {
 pub struct CatalogRecord {
     /// The write revision of the state.
     pub revision: u64,
+    /// The Raft history of the state.
+    #[serde(default)]
+    pub history_id: u64,
     pub next_content: ContentId,
     /// Every rendition of every current version, with the changes that a restore has undone until the phase is set.
     pub current_files: Vec<RecordedFile>,

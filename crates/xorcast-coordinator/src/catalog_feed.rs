@@ -51,6 +51,10 @@ impl CatalogFeed {
     }
 
     fn send_response(&self, context: &Context, request: &CatalogRequest, sender: &MessageSender) {
+        // The phone has connected before an origin showed a loss. It stays connected only for its accepted requests.
+        if context.venue.read_state().get_unconfirmed_restore_time().is_some() {
+            return;
+        }
         let response = CoordinatorMessage::Catalog(Box::new(self.snapshot.read().answer_request(request)));
         context.metrics.sent_traffic.record_message(&response, Transport::Stream);
         sender.send(&response);

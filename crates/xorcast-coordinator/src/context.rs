@@ -1,5 +1,6 @@
 //! What the threads of a replica share, and the delivery of the state machines' outputs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::{CellInput, CellStatistics, ControlConfig, Output, ReplicaInput};
 use xorcast_net::{
-    Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache, TokenError,
+    Address, Claims, ClusterConfig, ClusterSurvey, ConfigError, CoordinatorSecrets, NodeReport, Survey, TokenCache,
+    TokenError,
 };
 use xorcast_origin_core::LeaseVoter;
 use xorcast_proto::{CellId, ReplicaIndex, Timestamp};
@@ -67,6 +69,10 @@ pub struct Context {
     pub config_adopted_at: Mutex<Timestamp>,
     pub replica_survey: watch::Sender<Survey>,
     pub origin_survey: Mutex<Survey>,
+    /// By origin index. The configured address is outdated if an origin has moved since a backup.
+    pub reported_origin_addresses: Mutex<BTreeMap<u8, Address>>,
+    /// The replica does not serve until an origin has shown whether the state lacks writes.
+    pub is_awaiting_origin: AtomicBool,
     pub origin_tokens: OriginTokens,
     pub clock_state: watch::Sender<ClockState>,
     pub secrets: CoordinatorSecrets,

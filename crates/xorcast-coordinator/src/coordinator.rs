@@ -25,6 +25,7 @@ use crate::context::{CellHandle, Context};
 use crate::leadership::find_successor;
 use crate::mailbox::Mailbox;
 use crate::order_log::OrderLog;
+use crate::origin_memory::fetch_origin_memories;
 use crate::peer_server::serve_peers;
 use crate::peers::Peers;
 use crate::phone_server::serve_phones;
@@ -150,6 +151,8 @@ impl Coordinator {
             monitor: Default::default(),
             replica_survey: watch::Sender::default(),
             origin_survey: Mutex::default(),
+            reported_origin_addresses: Mutex::default(),
+            is_awaiting_origin: Default::default(),
             origin_tokens: Default::default(),
             clock_state: watch::Sender::default(),
             started_at: get_timestamp(),
@@ -165,7 +168,10 @@ impl Coordinator {
         let (heartbeat_sender, heartbeats) = mpsc::channel(MAX_QUEUED_HEARTBEATS);
         let raft_context = context.clone();
         tasks.spawn_on(
-            async move { raft_context.raft.run(raft_context.venue.clone(), proposals).await },
+            async move {
+                let origin_memories = fetch_origin_memories(&raft_context);
+                raft_context.raft.run(raft_context.venue.clone(), proposals, origin_memories).await
+            },
             &raft_runtime.handle,
         );
         let peer_server =

@@ -22,14 +22,17 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Merges the memory of each origin that the last restore still lacks, and returns the indexes of those that failed.
 pub async fn merge_origin_memories(context: &Context) -> Vec<u8> {
     let origin_indexes = list_unmerged_origins(context);
-    join_all(origin_indexes.iter().map(|&origin_index| merge_origin_memory(context, origin_index, None))).await;
+    join_all(origin_indexes.iter().map(|&origin_index| merge_origin_memory(context, origin_index))).await;
     list_unmerged_origins(context)
 }
 
-/// Merges the memory of each origin that answers, if the state lacks it.
-pub async fn merge_all_origin_memories(context: &Context) {
+/// Merges the memory of each origin that answers, if the state lacks it. Returns whether any has succeeded.
+pub async fn merge_all_origin_memories(context: &Context) -> bool {
     let origin_indexes = 0..context.get_latest_config().origins.len() as u8;
-    join_all(origin_indexes.map(|origin_index| merge_origin_memory(context, origin_index, None))).await;
+    join_all(origin_indexes.map(|origin_index| merge_origin_memory(context, origin_index)))
+        .await
+        .iter()
+        .any(Result::is_ok)
 }
 
 pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
@@ -37,19 +40,26 @@ pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
     (0..origin_count).filter(|&origin_index| state.get_unmerged_restore_time(origin_index).is_some()).collect()
 }
 
-/// `reported_address` is tried after the configured one, which is outdated if the origin has moved since the backup.
-pub async fn merge_origin_memory(
-    context: &Context,
-    origin_index: u8,
-    reported_address: Option<&Address>,
-) -> io::Result<()> {
+pub async fn merge_origin_memory(context: &Context, origin_index: u8) -> io::Result<()> {
+    commit_memory(context, fetch_origin_memory(context, origin_index).await?).await
+}
+
+/// Returns the memories of the origins that answer.
+pub async fn fetch_origin_memories(context: &Context) -> Vec<OriginMemory> {
+    let origin_indexes = 0..context.get_latest_config().origins.len() as u8;
+    join_all(origin_indexes.map(|index| fetch_origin_memory(context, index))).await.into_iter().flatten().collect()
+}
+
+/// Tries the configured address, and then the one that the origin has reported.
+async fn fetch_origin_memory(context: &Context, origin_index: u8) -> io::Result<OriginMemory> {
     let config = context.get_latest_config();
     let configured_address = config.origins.get(usize::from(origin_index)).map(|origin| &origin.http_address);
-    let other_address = reported_address.filter(|&address| Some(address) != configured_address);
+    let reported_address = context.reported_origin_addresses.lock().get(&origin_index).cloned();
+    let other_address = reported_address.as_ref().filter(|&address| Some(address) != configured_address);
     let mut result = Err(io::Error::other(format!("the configuration has no origin {origin_index}")));
     for address in configured_address.into_iter().chain(other_address) {
         match fetch_memory(context, &config, address).await {
-            Ok(memory) if memory.origin_index == origin_index => return commit_memory(context, memory).await,
+            Ok(memory) if memory.origin_index == origin_index => return Ok(memory),
             Ok(memory) => result = Err(io::Error::other(format!("{address} is origin {}", memory.origin_index))),
             Err(error) => result = Err(error),
         }

@@ -1,5 +1,6 @@
 //! The faults of servers that only an operator can repair, each with its remedy.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use xorcast_api::{Problem, ServerVersion};
@@ -36,6 +37,16 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         ),
     }));
 
+    if context.is_awaiting_origin.load(Ordering::Relaxed) {
+        problems.push(Problem {
+            summary:
+                "Most replicas have new, copied or rolled-back data directories, and serve nobody until an origin \
+                      has shown whether they lack writes"
+                    .to_owned(),
+            remedy: "Start an origin. If every origin's disk is lost, start one with an empty data directory"
+                .to_owned(),
+        });
+    }
     if context.is_lagging() {
         problems.push(Problem {
             summary: format!("Replica {own_index} has fallen behind the log, and has given up its cells"),

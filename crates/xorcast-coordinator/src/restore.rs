@@ -5,11 +5,12 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use xorcast_control::{Command, VenueState};
 use xorcast_net::{ClusterConfig, ClusterSampler, get_timestamp};
-use xorcast_proto::Timestamp;
+use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use crate::context::Context;
 use crate::origin_memory::merge_all_origin_memories;
@@ -83,6 +84,7 @@ pub async fn finish_restore(context: &Context) -> io::Result<()> {
         tracing::warn!("the state has been restored from a backup");
         context.raft.restore_marker.set_marker(None)?;
     }
+    wait_for_origin_check(context).await;
     let history_id = context.raft.get_history_id();
     let is_recorded = |state: &VenueState| state.get_history_id() == history_id;
     commit_time(context, is_recorded, |now| Command::BeginHistory { history_id, now }).await;
@@ -93,6 +95,25 @@ pub async fn finish_restore(context: &Context) -> io::Result<()> {
     Ok(())
 }
 
+/// After a majority of the directories has been replaced, waits until some replica has read an origin, unless an operator
+/// must confirm anyway. The [`Command::BeginHistory`] that follows records the check.
+async fn wait_for_origin_check(context: &Context) {
+    let replacement_id = context.raft.get_replacement_id();
+    let is_checked =
+        |state: &VenueState| state.get_history_id() >= replacement_id || state.get_unconfirmed_restore_time().is_some();
+    let mut successors = context.peers.list_others().cycle();
+    while !is_checked(&context.venue.read_state()) {
+        if check_clock(context, &mut successors).await && merge_all_origin_memories(context).await {
+            break;
+        }
+        if !context.is_awaiting_origin.swap(true, Ordering::Relaxed) {
+            tracing::warn!("waiting for an origin: most replicas' data directories are new, copies or rolled back");
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    context.is_awaiting_origin.store(false, Ordering::Relaxed);
+}
+
 /// Commits a command with the present time until `is_recorded`. A replica with a wrong clock leaves that to the others.
 async fn commit_time(
     context: &Context,
@@ -101,15 +122,22 @@ async fn commit_time(
 ) {
     let mut successors = context.peers.list_others().cycle();
     while !is_recorded(&context.venue.read_state()) {
-        let is_clock_wrong = context.clock_state.borrow().is_wrong();
-        // As the leader, it could discard the others' commands as expired, and no replica sends heartbeats yet.
-        if is_clock_wrong && let Some(successor) = successors.next() {
-            context.raft.transfer_leadership(successor).await;
-        }
-        if is_clock_wrong || context.proposer.commit_command(&create_command(get_timestamp())).await.is_none() {
+        if !check_clock(context, &mut successors).await
+            || context.proposer.commit_command(&create_command(get_timestamp())).await.is_none()
+        {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+/// Returns whether the replica may commit its time. Otherwise it hands the leadership to the next of `successors`.
+async fn check_clock(context: &Context, successors: &mut impl Iterator<Item = ReplicaIndex>) -> bool {
+    let is_clock_wrong = context.clock_state.borrow().is_wrong();
+    // As the leader, it could discard the others' commands as expired, and no replica sends heartbeats yet.
+    if is_clock_wrong && let Some(successor) = successors.next() {
+        context.raft.transfer_leadership(successor).await;
+    }
+    !is_clock_wrong
 }
 
 /// A configuration that has retired the key of the restored manifests would make every clip unplayable.

@@ -142,6 +142,7 @@ impl VenueState {
         };
         CatalogRecord {
             revision: self.get_write_revision(),
+            history_id: self.get_history_id(),
             next_content: self.catalog.next_content,
             current_files: list_files(&current_files),
             retained_files: list_files(&retained_files),
@@ -200,8 +201,10 @@ impl VenueState {
         self.revoked_token_ids.extend(revoked_token_ids);
         let is_lost_record = self.restoration.lost_revisions.contains(&record.revision);
         // The backup can be from after an earlier restore, which has not read this origin.
-        let has_unknown_change =
-            record.clip_revisions.keys().any(|clip_id| self.restoration.compare_clip_revisions(record, clip_id).is_gt());
+        let has_unknown_change = record
+            .clip_revisions
+            .keys()
+            .any(|clip_id| self.restoration.compare_clip_revisions(record, clip_id).is_gt());
         if is_lost_record || has_unknown_change {
             self.skip_contents(record.next_content.0.into());
             self.compare_record(record, is_lost_record);

@@ -88,7 +88,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/origin-policy", get(status::get_origin_policy), View, CaughtUp),
         ("/v1/origin-clips", get(origins::list_origin_clips), View, Linearizable),
         ("/v1/origin-reports", post(origins::record_origin_report), ServeOrigin, CaughtUp),
-        (xorcast_api::CATALOG_RECORD_PATH, post(restoration::get_catalog_record), ServeOrigin, CaughtUp),
+        (xorcast_api::CATALOG_RECORD_PATH, post(restoration::get_catalog_record), ServeOrigin, Any),
         ("/v1/origin-lease", post(status::vote_on_origin_lease), ServeOrigin, Any),
     ];
     let mut router = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::check_readiness));

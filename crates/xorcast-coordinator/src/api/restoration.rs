@@ -7,6 +7,7 @@ use axum::extract::State;
 use xorcast_api::{CatalogRecord, CatalogRecordQuery};
 use xorcast_net::{Address, get_timestamp};
 
+use super::access::require_ready;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, query_state, wait_for_commit};
 use crate::context::Context;
@@ -22,12 +23,15 @@ pub async fn get_catalog_record(
     Json(CatalogRecordQuery { origin_index, http_address, revision }): Json<CatalogRecordQuery>,
 ) -> JsonResult<Option<CatalogRecord>> {
     let address: Address = http_address.parse().map_err(HttpError::for_invalid_input)?;
+    // The replica can need this origin's memory to become ready.
+    context.reported_origin_addresses.lock().insert(origin_index, address);
+    require_ready(&context)?;
     let needs_merge = || context.venue.read_state().needs_origin_memory(origin_index, revision);
     if needs_merge() {
         // This replica may only be lagging.
         wait_for_commit(context.proposer.commit_barrier()).await?;
         if needs_merge() {
-            let result = merge_origin_memory(&context, origin_index, Some(&address)).await;
+            let result = merge_origin_memory(&context, origin_index).await;
             result.map_err(HttpError::for_unavailable_service)?;
         }
     }

@@ -24,19 +24,22 @@ pub struct History {
     /// The histories that this one continues, newest first, each with the last entry that it took over.
     /// The default history has one element for each replica's log.
     ancestors: Vec<(u64, LogId)>,
+    /// The ID of the last history, among this one and its ancestors, that continued a log after a majority of the
+    /// directories had been replaced, or zero. Only an origin can tell whether that history lacks writes.
+    pub replacement_id: u64,
 }
 
 impl History {
     /// Returns a history that continues no other.
     pub fn new(id: u64) -> Self {
-        Self { id, ancestors: Vec::new() }
+        Self { id, ..Self::default() }
     }
 
     /// Returns a history that continues this one after `last_log_id`. The replicas' logs end at `replica_log_ids`.
     pub fn create_successor(&self, id: u64, last_log_id: LogId, replica_log_ids: &[LogId]) -> Self {
         let log_ids = if self.id == DEFAULT_HISTORY_ID { replica_log_ids } else { &[last_log_id] };
         let ancestors = log_ids.iter().map(|&log_id| (self.id, log_id)).chain(self.ancestors.iter().copied());
-        Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect() }
+        Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect(), replacement_id: self.replacement_id }
     }
 
     /// Returns whether a log of `other` that ends at `last_log_id` has committed nothing that this history lacks.
@@ -94,4 +97,6 @@ impl Incarnations {
 pub struct Lineage {
     pub history: History,
     pub incarnations: Incarnations,
+    /// The directory is new, a copy or rolled back, and has not caught up since.
+    pub is_replaced: bool,
 }

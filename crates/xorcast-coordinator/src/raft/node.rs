@@ -12,6 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use xorcast_api::OriginMemory;
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::Appender;
@@ -78,10 +79,15 @@ impl<A: Application> RaftNode<A> {
         })
     }
 
-    /// Takes part in the cluster until storage fails.
-    pub async fn run(&self, application: Arc<A>, proposals: ProposalQueue<A>) -> io::Result<Infallible> {
+    /// Takes part in the cluster until storage fails. `origin_memories` is awaited only if a new history needs them.
+    pub async fn run(
+        &self,
+        application: Arc<A>,
+        proposals: ProposalQueue<A>,
+        origin_memories: impl Future<Output = Vec<OriginMemory>>,
+    ) -> io::Result<Infallible> {
         let mut machine = StateMachine::open(&self.directory, application).await?;
-        if !self.enter_history(&mut machine).await? {
+        if !self.enter_history(&mut machine, origin_memories).await? {
             return self.request_restart().await;
         }
         let (response_slot, snapshot_due) = (machine.response_slot.clone(), machine.snapshot_due.clone());
@@ -111,6 +117,11 @@ impl<A: Application> RaftNode<A> {
 
     pub fn get_history_id(&self) -> u64 {
         self.log_store.get_lineage().history.id
+    }
+
+    /// See [`super::lineage::History::replacement_id`].
+    pub fn get_replacement_id(&self) -> u64 {
+        self.log_store.get_lineage().history.replacement_id
     }
 
     /// Returns whether the replica has entered another history since its start.

@@ -24,13 +24,15 @@ use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use openraft::{EntryPayload, Membership};
 use tokio::time::sleep;
+use xorcast_api::OriginMemory;
 use xorcast_net::get_timestamp;
 
 use super::lineage::{History, Incarnations};
 use super::network::Request;
 use super::node::RaftNode;
 use super::recovery_plan::{
-    HistorySource, RecoveryPlan, ReplicaPosition, find_floor, find_overridden_restore, select_history_id, select_plan,
+    HistorySource, RecoveryPlan, ReplicaPosition, find_floor, find_overridden_restore, is_majority_replaced,
+    raise_history_id, select_history_id, select_plan,
 };
 use super::restore_marker::RestoreMarker;
 use super::storage::{Raft, StateMachine, has_snapshot, set_state_aside};
@@ -52,31 +54,64 @@ struct Poll {
     plan: Option<RecoveryPlan>,
 }
 
+impl Poll {
+    /// Returns whether the plan begins a history that may not continue the previous one.
+    fn can_abandon_history(&self) -> bool {
+        match self.plan {
+            Some(RecoveryPlan::Create { creator, source: HistorySource::Log(_) }) => {
+                is_majority_replaced(&self.positions, &self.positions[creator].lineage.history)
+            }
+            Some(RecoveryPlan::Create { .. }) => true,
+            Some(RecoveryPlan::Join(_)) | None => false,
+        }
+    }
+}
+
 /// An empty cluster would displace the real directories, for example those of volumes that are not mounted yet.
-fn check_first_start(positions: &[ReplicaPosition]) -> io::Result<()> {
-    let Some(index) = positions.iter().position(|position| position.config_revision > 0) else { return Ok(()) };
+fn check_first_start(positions: &[ReplicaPosition], memories: &[OriginMemory]) -> io::Result<()> {
+    let evidence = if let Some(index) = positions.iter().position(|position| position.config_revision > 0) {
+        format!("the configuration of replica {index} is at revision {}", positions[index].config_revision)
+    } else if let Some(memory) = memories.iter().find(|memory| !memory.catalog.current_files.is_empty()) {
+        format!("origin {} remembers a catalog of this cluster", memory.origin_index)
+    } else {
+        return Ok(());
+    };
     Err(io::Error::other(format!(
-        "no replica has state, but the configuration of replica {index} is at revision {}. Restart the replicas on \
-         their data directories, or run `xorcast restore`. To begin an empty cluster, set `revision = 0` for every replica",
-        positions[index].config_revision
+        "no replica has state, but {evidence}. Restart the replicas on their data directories, or run `xorcast restore`. \
+         To begin an empty cluster, set `revision = 0` for every replica, and start the replicas while no origin runs"
     )))
 }
 
 impl<A: Application> RaftNode<A> {
     /// Enters the cluster's history, and adopts the floors. Returns `false` if the replica must restart first.
-    pub(super) async fn enter_history(&self, machine: &mut StateMachine<A>) -> io::Result<bool> {
-        let Poll { positions, plan } = self.wait_for_plan().await?;
+    pub(super) async fn enter_history(
+        &self,
+        machine: &mut StateMachine<A>,
+        origin_memories: impl Future<Output = Vec<OriginMemory>>,
+    ) -> io::Result<bool> {
+        let (mut poll, mut memories) = (self.wait_for_plan().await?, Vec::new());
+        if poll.can_abandon_history() {
+            memories = origin_memories.await;
+            poll = self.wait_for_plan().await?;
+        }
+        let can_abandon_history = poll.can_abandon_history();
+        let Poll { positions, plan } = poll;
         if let Some(RecoveryPlan::Create { source: HistorySource::Empty, .. }) = plan {
-            check_first_start(&positions)?;
+            check_first_start(&positions, &memories)?;
         }
         let own_position = self.get_position();
-        let new_id = select_history_id(&positions);
+        let remembered_id = memories.iter().map(|memory| memory.catalog.history_id).max().unwrap_or_default();
+        let new_id = raise_history_id(select_history_id(&positions), remembered_id);
         let history = match &plan {
             None => own_position.lineage.history.clone(),
             Some(RecoveryPlan::Join(history)) => history.clone(),
             Some(RecoveryPlan::Create { source: HistorySource::Log(log_id), .. }) => {
                 let log_ids = Vec::from_iter(positions.iter().filter_map(|position| position.log.last_log_id));
-                own_position.lineage.history.create_successor(new_id, *log_id, &log_ids)
+                let mut history = own_position.lineage.history.create_successor(new_id, *log_id, &log_ids);
+                if can_abandon_history {
+                    history.replacement_id = new_id;
+                }
+                history
             }
             Some(RecoveryPlan::Create { .. }) => History::new(new_id),
         };

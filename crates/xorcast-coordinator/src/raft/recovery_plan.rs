@@ -15,6 +15,8 @@ use super::types::LogId;
 
 /// Two histories that begin before the same future term get different IDs within this range after it.
 const FUTURE_ID_RANGE_MS: u64 = 60_000;
+/// Bounds the terms of a history of which only the ID is known. So many elections take over 3 hours without a leader.
+const MAX_ELECTION_COUNT: u64 = 60_000;
 
 /// The response to `GetPosition`.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ pub fn select_plan(positions: &[ReplicaPosition]) -> RecoveryPlan {
         return RecoveryPlan::Join(history.clone());
     }
 
+    let positions = &discard_future_positions(positions);
     let newest_log = find_newest(positions, |position| position.log.last_log_id);
     if let Some((backup_log_id, creator)) = find_newest(positions, ReplicaPosition::get_backup_log_id)
         && newest_log.is_none_or(|(log_id, _)| log_id <= backup_log_id)
@@ -95,6 +98,37 @@ pub fn select_plan(positions: &[ReplicaPosition]) -> RecoveryPlan {
         Some(history) => RecoveryPlan::Join(history.clone()),
         None => RecoveryPlan::Create { creator, source: HistorySource::Log(log_id) },
     }
+}
+
+/// A term in the future does not show when its history ran. So if a majority has kept the directories of one history
+/// without such terms, the logs and backups with one count as empty, unless they continue that history.
+fn discard_future_positions(positions: &[ReplicaPosition]) -> Vec<ReplicaPosition> {
+    let unix_time_ms = find_cluster_time(positions).0 / 1000;
+    let is_future = |log_id: LogId| log_id.leader_id.term > unix_time_ms;
+    let list_members = |history| {
+        positions.iter().filter(move |position| {
+            let has_past_log = position.log.last_log_id.is_some_and(|log_id| !is_future(log_id));
+            has_past_log && !position.lineage.is_replaced && position.belongs_to(history)
+        })
+    };
+    let mut memberships = positions.iter().map(|position| Vec::from_iter(list_members(&position.lineage.history)));
+    let Some(members) = memberships.find(|members| members.len() > positions.len() / 2) else {
+        return positions.to_vec();
+    };
+    let is_discarded = |position: &ReplicaPosition| {
+        position.log.last_log_id.max(position.get_backup_log_id()).is_some_and(is_future)
+            && !members.iter().any(|member| member.belongs_to(&position.lineage.history))
+    };
+    positions
+        .iter()
+        .map(|position| if is_discarded(position) { Default::default() } else { position.clone() })
+        .collect()
+}
+
+/// Returns whether a majority, which can have acknowledged a write, lacks its own logs of `history`.
+pub fn is_majority_replaced(positions: &[ReplicaPosition], history: &History) -> bool {
+    let is_replaced = |position: &&ReplicaPosition| position.lineage.is_replaced || !position.belongs_to(history);
+    positions.iter().filter(is_replaced).count() > positions.len() / 2
 }
 
 /// Returns the highest vote and the highest last log ID among the `positions` that belong to `history`.
@@ -132,6 +166,14 @@ pub fn select_history_id(positions: &[ReplicaPosition]) -> u64 {
     match terms.max() {
         Some(term) if term >= unix_time_ms => term + 1 + unix_time_ms % FUTURE_ID_RANGE_MS,
         _ => unix_time_ms,
+    }
+}
+
+/// Returns `history_id`, or a higher ID that exceeds the terms of the history that an origin remembers.
+pub fn raise_history_id(history_id: u64, remembered_id: u64) -> u64 {
+    match remembered_id < history_id {
+        true => history_id,
+        false => remembered_id + MAX_ELECTION_COUNT + history_id % FUTURE_ID_RANGE_MS,
     }
 }
 
@@ -177,7 +219,6 @@ mod tests {
 
     /// A history begins while the clocks are ahead. After their correction, an earlier backup is restored.
     #[test]
-    #[should_panic(expected = "known bug: a directory from a time of fast clocks displaces a later restore")]
     fn directory_from_a_time_of_fast_clocks_does_not_displace_a_later_restore() {
         let abandoned = create_position(&History::new(9_000_000), create_log_id(9_000_001, 50));
         let backup = Some((create_log_id(1001, 20), Timestamp(5_000_000)));
@@ -189,6 +230,31 @@ mod tests {
         let plan = select_plan(&positions.map(|position| ReplicaPosition { time: Timestamp(6_000_000), ..position }));
         let is_current = matches!(plan, RecoveryPlan::Create { creator: 0, .. });
         assert!(is_current, "known bug: a directory from a time of fast clocks displaces a later restore");
+    }
+
+    #[test]
+    fn future_log_is_discarded_only_for_a_majority_of_kept_directories_of_an_unrelated_history() {
+        let create_position = |history: &History| ReplicaPosition {
+            time: Timestamp(6_000_000),
+            ..create_position(history, create_log_id(history.id + 1, 50))
+        };
+        let [past, future] = [5000, 9_000_000].map(|id| create_position(&History::new(id)));
+        let successor =
+            create_position(&past.lineage.history.create_successor(9_000_000, create_log_id(5001, 50), &[]));
+        let backup = future.log.last_log_id.map(|log_id| (log_id, past.time));
+        let backup = ReplicaPosition { backup, time: past.time, ..ReplicaPosition::default() };
+        let mut copy = past.clone();
+        copy.lineage.is_replaced = true;
+        for (positions, expected) in [
+            ([&future, &past, &past], 1),
+            ([&backup, &past, &past], 1),
+            ([&past, &future, &future], 1),
+            ([&past, &copy, &future], 2),
+            ([&past, &past, &successor], 2),
+        ] {
+            let plan = select_plan(&positions.map(Clone::clone));
+            assert!(matches!(plan, RecoveryPlan::Create { creator, .. } if creator == expected), "{plan:?}");
+        }
     }
 
     fn select_id(times_ms: [u64; 3], previous_id: u64) -> u64 {

@@ -40,11 +40,14 @@ pub struct ContinuityTracker {
     continuity: Continuity,
     actual_fingerprint: Option<Fingerprint>,
     commit_counter: Option<CommitCounter>,
+    /// The database is new, a copy, or behind the counter. A reboot alone leaves no such evidence.
+    pub is_replaced: bool,
 }
 
 impl ContinuityTracker {
     /// Compares `stored`, from the database, with the evidence in `directory`.
     pub fn open(directory: &Path, mut stored: Continuity) -> io::Result<Self> {
+        let has_marker = directory.join(MARKER_FILE).try_exists()?;
         let marker = File::options().append(true).create(true).open(directory.join(MARKER_FILE))?.metadata()?;
         let database_inode = fs::metadata(directory.join(DATABASE_FILE))?.ino();
         let (commit_counter, commit_count) = CommitCounter::open(directory)
@@ -52,18 +55,19 @@ impl ContinuityTracker {
             .ok()
             .unzip();
         let boot_id = fs::read_to_string(BOOT_ID_PATH).ok().filter(|_| commit_counter.is_some());
-        let actual_fingerprint = boot_id.map(|boot_id| Fingerprint {
-            boot_id,
-            database_inode,
-            marker_change_time: (marker.ctime(), marker.ctime_nsec()),
+        let marker_change_time = (marker.ctime(), marker.ctime_nsec());
+        let actual_fingerprint = boot_id.map(|boot_id| Fingerprint { boot_id, database_inode, marker_change_time });
+        let is_copy = stored.fingerprint.as_ref().is_some_and(|stored| {
+            stored.database_inode != database_inode || (has_marker && stored.marker_change_time != marker_change_time)
         });
+        let is_replaced = stored.commit_count == 0 || is_copy || commit_count.flatten() > Some(stored.commit_count);
         let has_all_commits = commit_count.flatten().is_some_and(|count| count <= stored.commit_count);
         if !has_all_commits || stored.fingerprint != actual_fingerprint {
             stored.fingerprint = None;
         }
         // The count never decreases, so it stays ahead of every other directory that has been at this path.
         stored.commit_count = stored.commit_count.max(commit_count.flatten().unwrap_or_default());
-        Ok(Self { continuity: stored, actual_fingerprint, commit_counter })
+        Ok(Self { continuity: stored, actual_fingerprint, commit_counter, is_replaced })
     }
 
     pub fn is_current(&self) -> bool {

@@ -113,6 +113,9 @@ impl LogDatabase {
             last_purged: read_value(&metadata, LAST_PURGED_KEY)?,
             entries: BTreeMap::new(),
         };
+        // The next transaction overwrites the evidence.
+        content.lineage.is_replaced |= continuity.is_replaced;
+        write_value(&mut metadata, LINEAGE_KEY, &content.lineage)?;
         let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
         for row in entry_table.iter()? {
             let (index, bytes) = row?;

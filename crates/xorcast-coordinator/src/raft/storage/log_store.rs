@@ -94,6 +94,7 @@ impl LogStore {
 
     /// Records that the log has every write that this replica ever acknowledged.
     pub async fn mark_current(&self) -> io::Result<()> {
+        self.update_lineage(|lineage| lineage.is_replaced = false).await?;
         self.commit_mutation(Mutation::SetCurrent(true)).await
     }
 

@@ -8,6 +8,8 @@ mod moves;
 mod renewal;
 mod repeated_commands;
 #[cfg(target_os = "linux")]
+mod replaced_directories;
+#[cfg(target_os = "linux")]
 mod restore_sequences;
 mod restores;
 mod safe_changes;

@@ -1,0 +1,106 @@
+//! What replicas learn from the origins before they serve, after most of their directories have been replaced.
+
+use super::restores::run_restore_script;
+
+#[tokio::test]
+async fn earlier_directories_serve_nobody_until_one_origin_has_answered() {
+    run_restore_script(
+        r#"
+        publish_clip foul; check_catalogs foul; kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2
+        xorcast clip take-down foul; publish_clip goal; wait_for_record goal
+        kill_replicas 0 1 2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        check_wait() {
+            start_replicas 0 1 2
+            wait_for_status 'until an origin has shown|No origin is running'
+            for url in ${replica_urls[@]}; do expect_error 503 call_api $url/v1/clips; done
+        }
+
+        # Current copies at other paths have no commit counter, as on new hosts. They need no confirmation.
+        for index in 0 1 2; do
+            directory=$(get_directory $index)
+            cp -r $directory copy-$index; rm -r $directory; ln -s $PWD/copy-$index $directory
+        done
+        check_wait
+        start_server origin-0; check_catalogs goal
+        stop_process ${pids[origin-0]}; kill_replicas 0 1 2
+
+        for index in 0 1 2; do rm $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        check_wait
+        kill_replicas 0 1 2; check_wait
+        kill_replicas 0 1 2; rm hosts/coordinator-?/coordinator-?/start-marker; check_wait
+        start_server origin-1
+        wait_for_status 'undone the takedowns of "foul"'
+        expect_error 'serves nobody until an operator confirms' xorcast clip list
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn connected_phone_serves_no_clip_after_an_origin_has_shown_a_rollback() {
+    run_restore_script(
+        r#"
+        publish_clip foul; xorcast token issue phone --phone-id 1 > phone.token; check_catalogs foul
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        stop_process ${pids[origin-0]}; start_replicas 0 1 2
+        xorcast clip take-down foul
+        wait_until "grep -F 'current_files\":[]' hosts/origin-1/origin-1/catalog-record.json"
+        kill_replicas 0 1 2; stop_process ${pids[origin-1]}
+        roll_back_disk_images; start_server origin-0; start_replicas 0 1 2
+        start_phone --config hosts/app/cluster.toml; wait_for_listing foul; watch_clip foul --retry 20
+        start_server origin-1
+        wait_for_status 'undone the takedowns of "foul"'
+        expect_error 503 watch_clip foul
+        confirm_restore live; watch_clip foul --retry 20
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn empty_directories_begin_no_cluster_while_an_origin_remembers_a_catalog() {
+    run_restore_script(
+        r#"
+        publish_clip goal; check_catalogs goal; wait_for_record goal; kill_replicas 0 1 2
+        for index in 0 1 2; do mv $(get_directory $index) unmounted-$index; done
+        start_replicas 1 2
+        expect_error 'remembers a catalog of this cluster' \
+            timeout 30 xorcast coordinator --index 0 --config hosts/coordinator-0/cluster.toml
+        for index in 0 1 2; do
+            (( index == 0 )) || kill_replicas $index
+            rm -r $(get_directory $index); mv unmounted-$index $(get_directory $index); start_replicas $index
+        done
+        check_catalogs goal
+        "#,
+    )
+    .await;
+}
+
+/// Two directories return, so only the order of the histories' IDs protects the current one.
+#[tokio::test]
+async fn restore_follows_a_history_from_a_time_of_fast_clocks() {
+    let script = r#"
+        publish_clip lineup; xorcast backup venue.backup
+        kill_replicas 0 1 2; rm hosts/coordinator-?/coordinator-?/start-marker
+        run_with_offset replica 7200 start_replicas 0 1 2
+        wait_for_servers; publish_clip abandoned; wait_for_record abandoned; check_catalogs abandoned lineup
+        kill_replicas 0 1 2
+        for index in 0 1 2; do mv $(get_directory $index) abandoned-$index; done
+        for index in 0 1; do
+            stop_process ${pids[origin-$index]}; start_server origin-$index
+            wait_until "call_api ${origin_urls[index]}/healthz"
+        done
+        restore_replica 0 venue.backup; start_replicas 0 1 2; confirm_restore live
+        publish_clip goal; check_catalogs goal lineup
+        kill_replicas 0 1 2
+        for index in 0 2; do rm -r $(get_directory $index); mv abandoned-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        wait_for_status 'Problem: Replica . started on a data directory of another history'
+        xorcast clip list | grep goal; check_catalogs goal lineup
+    "#;
+    run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
+}
