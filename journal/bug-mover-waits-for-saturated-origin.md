@@ -1,6 +1,6 @@
 # A requester of a new clip that changed its cell waited for a saturated origin
 
-State: open
+State: fixed
 
 The stress sweep in [cost-of-fixes.md](cost-of-fixes.md) found it in the simulator: one request is late by 2.9 s, inside the envelope.
 
@@ -20,10 +20,15 @@ xorcast simulate workload --trace-phone 380 --output results
 | 52.4 s | About a quarter of the clip is missing at the deadline |
 | 55.3 s | It completes, with 89% of its bytes from the origin |
 
-**Likely cause**, from the trace alone. The move turns a request that shared the bus with the crowd into nearly a whole clip from the origin, which has
-no capacity left for it. That resembles [bug-movers-of-a-crowd.md](bug-movers-of-a-crowd.md); why its fix does not cover this move was not examined.
+**Cause.** The origin had capacity for one copy of the clip, and the move needed a second. Admission reserves for the move of the largest request, but dropped that
+reserve with the one for a mass move once a cell had lost most of its sharers, as cell 2 had at 31 s. The envelope makes those two faults alternatives,
+but it allows ordinary movement with either.
 
-**0.3.0** passes this seed with 0.5 s to spare, but has the same late request with another seed of the same workload. With `simulate --set seed=N` for 1 to 12,
-it is late with 11 (by 0.08 s), and 90d7106 with 6 and 8 (by 2.1 and 1.8 s). The sample is too small to tell whether the fixes made it worse.
+**Fix.** The reserve for one mover remains after a sharer loss.
 
-No fix has been attempted. `mover_that_leaves_a_crowd_completes_in_time` in xorcast-sim is expected to fail.
+**Result.** With `simulate --set seed=N`, 6 of 60 seeds were late before, and none of 120 is now.
+
+**Cost.** After a sharer loss, a small origin refuses the second requester of an uncached clip, as it does before one.
+[The other fix](bug-playback-fetch-delays-rescue.md) has the served shares with both.
+
+**Test.** `mover_that_leaves_a_crowd_completes_in_time` in xorcast-sim fails without the fix.

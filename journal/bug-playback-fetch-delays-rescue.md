@@ -1,6 +1,6 @@
 # A request's last piece waited in a playback fetch at a saturated origin
 
-State: open
+State: fixed
 
 The stress sweep in [cost-of-fixes.md](cost-of-fixes.md) found it in the simulator: one request is late by 0.24 s, inside the envelope.
 
@@ -21,10 +21,15 @@ xorcast simulate workload --trace-phone 92 --output results
 | 19.16 to 20.66 s | The phone has a tolerated stall. Its deadline passes at 20.46 s |
 | 20.66 s | It reads that the `Playback` fetch has expired, fetches the piece itself, and completes at 20.70 s |
 
-**Likely cause**, from the trace alone. The queued `Playback` fetch counts as supply although the request is already being rescued, so nothing fetches
-the last piece at a higher priority. The request is then still open 1.3 s before its deadline, which is less than `tolerated_stall_s`.
+**Cause.** The `Playback` fetch was a wrong guess. The planner kept ordering transmissions on the failed radio, and expected 60% of them to arrive.
+They covered the last piece, so it granted nothing, although the request was 1 s past its delivery deadline. That wait used the reserve for the stall.
 
-**0.3.0** passes this seed, but has the same late request with other seeds of the same workload. With `simulate --set seed=N` for 1 to 12,
-it is late with 4 and 8, and 90d7106 with 2. Those runs were not traced.
+**Fix.** After the delivery deadline, the origin is granted the whole reported deficit, without credit for ordered transmissions. An overloaded origin is exempt,
+because it has no capacity for pieces that the bus will probably deliver.
 
-No fix has been attempted. `queued_playback_fetch_delays_no_rescue` in xorcast-sim is expected to fail.
+**Result.** With `simulate --set seed=N`, 2 of 60 seeds were late before, and none of 120 is now.
+
+**Cost.** The origin can send an overdue request's last pieces although the bus delivers them too. With [the fix for movers](bug-mover-waits-for-saturated-origin.md),
+150 stress seeds from 5000000 serve 65.54% instead of 65.69% in `random-unplaced`, and 60.96% instead of 61.07% in `random-crowds`.
+
+**Test.** `queued_playback_fetch_delays_no_rescue` in xorcast-sim fails without the fix.

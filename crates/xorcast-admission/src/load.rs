@@ -108,8 +108,8 @@ impl Envelope {
         let moving_share = state.conditions.moving_share;
         let measure_largest = |count_pieces: fn(&Demand) -> f64| {
             let rate = find_largest_request(demands, count_pieces).map_or(0.0, |(_, rate)| rate);
-            // `moving_rate` already has the request's expected part.
-            if moving_share > 0.0 { to_bytes((1.0 - moving_share) * rate) } else { 0 }
+            // `moving_rate` already has the request's expected part. One phone can move after a sharer loss too.
+            if self.moving_share > 0.0 { to_bytes((1.0 - moving_share) * rate) } else { 0 }
         };
 
         let nominal_rate = to_bytes(measure_rate(nominal, |work| work.origin_count));

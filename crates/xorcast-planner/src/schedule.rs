@@ -132,7 +132,15 @@ impl CellSchedule {
         let transmission_count: f64 = works.iter().map(|work| work.transmission_count).sum();
         let backlog_share = transmission_count / conditions.bus_rate / cell.parameters.deadline_s;
         let overflow_counts = works.iter().map(|work| work.overflow_count);
-        let mut origin_work = list_origin_work(conditions, Class::Deadline, &demands, overflow_counts.clone());
+        // After the delivery deadline, waiting for the outcome of ordered transmissions would use the stall reserve.
+        let add_unconfirmed_pieces = |(demand, overflow_count): (&Demand, f64)| {
+            let is_overdue = origin_load != OriginLoad::Overloaded && demand.without_radio_reserve().time_left_s <= 0.0;
+            let added_count = f64::from(is_overdue) * demand.in_flight_count;
+            (Demand { piece_count: demand.piece_count + added_count, ..*demand }, overflow_count + added_count)
+        };
+        let (origin_demands, origin_counts): (Vec<_>, Vec<_>) =
+            demands.iter().zip(overflow_counts.clone()).map(add_unconfirmed_pieces).unzip();
+        let mut origin_work = list_origin_work(conditions, Class::Deadline, &origin_demands, origin_counts.into_iter());
         let mut by_deadline = demands.clone();
         for (demand, overflow_count) in by_deadline.iter_mut().zip(overflow_counts) {
             if demand.time_left_s > OUTCOME_TIME_S {

@@ -86,7 +86,6 @@ fn has_late_request(workload: &Workload) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a playback fetch")]
 fn queued_playback_fetch_delays_no_rescue() {
     assert!(
         !has_late_request(&load_workload("playback-fetch-4000313", &[])),
@@ -95,7 +94,6 @@ fn queued_playback_fetch_delays_no_rescue() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a mover")]
 fn mover_that_leaves_a_crowd_completes_in_time() {
     assert!(
         !has_late_request(&load_workload("waiting-mover-4001503", &[])),
