@@ -177,9 +177,8 @@ impl Row {
         let is_group = |(head, tail): (&str, &str)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3;
         for (index, mark) in DECIMAL_MARKS.into_iter().enumerate() {
             let tail = text.split_once(mark).map(|(_, tail)| tail);
-            let has_decimal_comma =
-                mark == '.' && self.separator == b';' && tail.is_none() && text.matches(',').count() == 1;
-            if has_decimal_comma || tail.is_some_and(|tail| tail.contains(DECIMAL_MARKS)) {
+            let has_other_mark = tail.is_none() && text.matches(DECIMAL_MARKS[1 - index]).count() == 1;
+            if has_other_mark || tail.is_some_and(|tail| tail.contains(DECIMAL_MARKS)) {
                 self.grouping_numbers[index].get_or_init(|| text.to_owned());
             } else if text.split_once(mark).is_some_and(is_group) {
                 self.ambiguous_numbers[index].get_or_init(|| text.to_owned());

@@ -132,3 +132,15 @@ fn unclosed_quote_swallows_no_row() {
     let text = "clip_id,weight,title\na,1,\"two\n\"\"lines\"\"\"\nb,2,a 5\" gap\n";
     assert_eq!(read_weights(text.as_bytes()).unwrap().len(), 2);
 }
+
+#[test]
+fn either_decimal_mark_shows_that_the_other_groups_digits() {
+    for (separator, decimal, grouped) in [(';', "2.5", "4,000"), ('\t', "1 240,5", "4.000")] {
+        let read_pair = |weight| {
+            let text = format!("clip_id|weight\nsave|{decimal}\ngoal|{weight}").replace('|', &separator.to_string());
+            read_weights(text.as_bytes())
+        };
+        assert!(read_pair(grouped).unwrap_err().to_string().contains("one decimal mark"));
+        assert_eq!(read_pair("4000").unwrap()[1].1, 4000.0);
+    }
+}

@@ -1,11 +1,14 @@
 //! The checks of one draft that need no upload.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
 use xorcast_api::{Clip, ClipDetails};
-use xorcast_proto::{Geometry, MediaType, Rendition, validate_clip_id, validate_title, validate_weight};
+use xorcast_media::identify_media;
+use xorcast_proto::{Geometry, MediaType, Rendition, hls_archive, validate_clip_id, validate_title, validate_weight};
 
 use crate::file_filter::is_unread_video_extension;
 use crate::hls::{PlaylistFile, list_variants};
@@ -75,12 +78,24 @@ impl CheckedClip {
 
 /// Returns the size in bytes of the original that `path` would become.
 pub fn count_clip_bytes(path: &Path) -> Result<u64, DraftError> {
-    if MediaType::from_path(path) != MediaType::HlsPlaylist {
+    if !is_hls_video(path) {
         let wrap_error = |error: std::io::Error| DraftError::Media { path: path.to_owned(), cause: error.into() };
         return Ok(path.metadata().map_err(wrap_error)?.len());
     }
     let variants = list_variants(path, &PlaylistFile::read(path)?)?;
     Ok(crate::hls::build_archive(path, &variants[variants.len() - 1])?.content.count_bytes())
+}
+
+fn is_hls_video(path: &Path) -> bool {
+    let read_type = || identify_media(&mut File::open(path)?, None);
+    MediaType::from_path(path) == MediaType::HlsPlaylist
+        || path.is_file() && matches!(read_type(), Ok(MediaType::HlsPlaylist)) && PlaylistFile::read(path).is_ok()
+}
+
+fn is_hls_archive(path: &Path) -> bool {
+    let mut prefix = [0; hls_archive::PREFIX_BYTES];
+    File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_ok()
+        && hls_archive::parse_prefix(&prefix).is_some()
 }
 
 struct Loader {
@@ -100,10 +115,14 @@ impl Loader {
         stored: Option<&Clip>,
         needs_low_rendition: bool,
     ) -> Result<(MediaFile, Option<MediaFile>), DraftError> {
-        if MediaType::from_path(path) == MediaType::HlsPlaylist {
+        if is_hls_video(path) {
             return self.load_playlist(path, rendition, stored, needs_low_rendition);
         }
         let mut file = MediaFile::probe(path, self.geometry, self.duration)?;
+        // Any other list of files is no video.
+        if file.summary.media_type == MediaType::HlsPlaylist && !is_hls_archive(path) {
+            file.summary.media_type = MediaType::Opaque;
+        }
         // A stored file keeps its hash, and so its version.
         let may_change = file.has_index_edits() && !stored.is_some_and(|clip| file.is_stored_as(clip));
         let name = path.display();

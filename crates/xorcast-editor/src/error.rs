@@ -68,6 +68,8 @@ pub enum DraftError {
     Poster { path: PathBuf, cause: image::ImageError },
     #[error("{} is {new}, but the current version is {current}; choose another ID, or pass --allow-type-change", path.display())]
     TypeChange { path: PathBuf, current: String, new: String },
+    #[error("its low rendition {} has no video track, but the original has one", .0.display())]
+    LowRenditionWithoutVideo(PathBuf),
     #[error("its low rendition {} is {low}, but the original is {original}", path.display())]
     LowRenditionType { path: PathBuf, original: MediaType, low: MediaType },
     #[error("its low rendition {} lasts {low_s:.1} s, but the original lasts {original_s:.1} s", path.display())]

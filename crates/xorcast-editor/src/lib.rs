@@ -21,6 +21,7 @@ mod source_file;
 mod table;
 mod take_down;
 mod truncation;
+mod video_track;
 
 pub use batch::Batch;
 pub use checked_clip::count_clip_bytes;

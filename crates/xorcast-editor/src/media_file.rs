@@ -8,7 +8,7 @@ use std::time::Duration;
 use tempfile::NamedTempFile;
 use xorcast_api::Clip;
 use xorcast_coding::validate_clip_size;
-use xorcast_media::{Edit, Media, MediaError, probe_media};
+use xorcast_media::{Edit, Media, MediaError, has_only_audio, probe_media};
 use xorcast_origin_client::{ClipContent, Publisher};
 use xorcast_proto::{
     Geometry, Hash, Manifest, MediaKind, MediaType, Playback, Signed, validate_low_duration, validate_low_rendition,
@@ -40,6 +40,8 @@ pub(crate) struct MediaFile {
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
     has_no_samples: bool,
+    /// Not set for an HLS video.
+    is_audio_only: bool,
     start_offset: Duration,
     truncations: Vec<PossibleTruncation>,
     /// The files that the clip's bytes come from, as they were before the checks.
@@ -71,6 +73,7 @@ impl MediaFile {
             has_slow_start,
             has_unconfirmed_end,
             has_no_samples,
+            is_audio_only,
             start_offset,
             index_edits,
         } = probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
@@ -88,6 +91,7 @@ impl MediaFile {
             playback,
             has_slow_start,
             has_no_samples,
+            is_audio_only,
             start_offset,
             truncations: Vec::from_iter(has_unconfirmed_end.then(|| PossibleTruncation {
                 path: path.to_owned(),
@@ -111,6 +115,7 @@ impl MediaFile {
             playback: Some(playback),
             has_slow_start: false,
             has_no_samples: false,
+            is_audio_only: false,
             start_offset: Duration::ZERO,
             truncations: archive.truncations,
             clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
@@ -141,6 +146,13 @@ impl MediaFile {
         (self.playback, self.has_slow_start) = (indexed.playback, indexed.has_slow_start);
         (self.summary.size_bytes, self.content) = (size_bytes, Some(content));
         Ok(true)
+    }
+
+    pub(crate) fn has_only_audio(&self, geometry: Geometry) -> bool {
+        match self.content.as_ref().filter(|_| self.summary.media_type == MediaType::HlsPlaylist) {
+            Some(archive) => has_only_audio(&mut archive.clone_from_start(), geometry).unwrap_or(false),
+            None => self.is_audio_only,
+        }
     }
 
     pub(crate) fn is_stored_as(&self, clip: &Clip) -> bool {
@@ -191,7 +203,9 @@ impl MediaFile {
         if self.summary.has_kind_of(current) && !has_lost_samples {
             return Ok(());
         }
-        let new = if has_lost_samples { "an MP4 file without samples".to_owned() } else { self.summary.format_type() };
+        let container = if self.summary.media_type == MediaType::MpegTs { "MPEG-TS" } else { "MP4" };
+        let new =
+            if has_lost_samples { format!("an {container} file without samples") } else { self.summary.format_type() };
         Err(DraftError::TypeChange { path: self.path.clone(), current: current.format_type(), new })
     }
 

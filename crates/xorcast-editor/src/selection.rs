@@ -44,15 +44,17 @@ pub struct NewClips {
 /// Returns a draft for each clip at or below `paths`, except the posters and low renditions of `selection`.
 pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewClips, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
-    let sources = selection.read_sources()?;
+    let listings = paths.iter().map(|path| list_path(path)).collect::<Result<Vec<_>, _>>()?;
+    let listed_ids = listings.iter().flat_map(|listing| &listing.clips).map(|(clip_id, _)| clip_id.clone());
+    let clip_ids = selection.clip_id.clone().map_or_else(|| listed_ids.collect(), |clip_id| vec![clip_id]);
+    let sources = selection.read_sources(&[], &clip_ids)?;
     let described =
         sources.iter().flat_map(|(_, drafts)| drafts).flat_map(|draft| [&draft.poster, &draft.low_rendition]);
     let attachments = described.chain([&selection.poster, &selection.low_rendition]).flatten();
     let attachments: BTreeSet<_> = attachments.filter_map(|path| path.canonicalize().ok()).collect();
     let is_original = |file: &Path| !file.canonicalize().is_ok_and(|file| attachments.contains(&file));
     let (mut files, mut skipped_files) = (Vec::new(), Vec::new());
-    for path in paths {
-        let Listing { mut clips, companions, skipped, .. } = list_path(path)?;
+    for (path, Listing { mut clips, companions, skipped, .. }) in paths.iter().zip(listings) {
         clips.retain(|(_, file)| file == path || is_original(file));
         files.extend(require_files(path, clips)?);
         skipped_files
@@ -105,7 +107,8 @@ pub fn select_stored_clips(
     selection: &Selection,
 ) -> Result<Vec<Draft>, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
-    let mut sources: Vec<_> = selection.read_sources()?.into_iter().map(|(_, drafts)| drafts).collect();
+    let mut sources: Vec<_> =
+        selection.read_sources(catalog, known_ids)?.into_iter().map(|(_, drafts)| drafts).collect();
     if let Some(option) = selection.find_single_clip_option() {
         selection.clip_id.as_ref().ok_or(EditorError::MissingClipId(option))?;
         sources.insert(0, vec![Draft::default()]);
@@ -139,7 +142,7 @@ impl Selection {
     }
 
     /// Later sources override earlier ones.
-    fn read_sources(&self) -> Result<Vec<Source<'_>>, EditorError> {
+    fn read_sources(&self, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Source<'_>>, EditorError> {
         let is_image = |(_, file): &(String, PathBuf)| MediaType::from_path(file).get_kind() == MediaKind::Image;
         let mut sources = Vec::new();
         if let Some(directory) = self.poster.as_deref().filter(|path| path.is_dir()) {
@@ -157,7 +160,7 @@ impl Selection {
             sources.push((directory, files.into_iter().map(create_draft).collect()));
         }
         if let Some(path) = self.table.as_deref() {
-            let mut drafts = read_drafts(path)?;
+            let mut drafts = read_drafts(path, catalog, known_ids)?;
             for draft in &mut drafts {
                 draft.low_rendition = draft.low_rendition.take().map(resolve_clip_path).transpose()?;
             }

@@ -14,9 +14,9 @@ use crate::{Draft, EditorError, parse_clock_duration};
 pub(crate) const VALUE_COLUMNS: [&str; 5] = ["forecast_weight", "title", "poster", "low_rendition", "duration_s"];
 
 /// Reads `clip_id` and any of [`VALUE_COLUMNS`]. Paths are relative to the file's directory.
-pub(crate) fn read_drafts(path: &Path) -> Result<Vec<Draft>, EditorError> {
+pub(crate) fn read_drafts(path: &Path, catalog: &[Clip], known_ids: &[String]) -> Result<Vec<Draft>, EditorError> {
     let mut has_value_column = false;
-    let drafts = read_table(path, &["clip_id"], &[], &[], |row| {
+    let drafts = read_table(path, &["clip_id"], catalog, known_ids, |row| {
         has_value_column = VALUE_COLUMNS.iter().any(|column| row.has_column(column));
         let parse_path = |column| Ok(row.parse_field::<Option<String>>(column)?.map(|name| resolve_path(path, &name)));
         // A spreadsheet wraps a long title with line breaks.
@@ -131,7 +131,7 @@ mod tests {
         let path = directory.path().join("clips.csv");
         let read_duration = |text: &str| {
             std::fs::write(&path, format!("clip_id;duration_s;poster\na;{text};posters\\a.jpg")).unwrap();
-            let draft = read_drafts(&path).ok()?.remove(0);
+            let draft = read_drafts(&path, &[], &[]).ok()?.remove(0);
             assert_eq!(draft.poster, Some(directory.path().join("posters/a.jpg")));
             draft.duration
         };

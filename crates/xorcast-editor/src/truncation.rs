@@ -12,7 +12,7 @@ const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TruncationSign {
-    #[error("it does not mark its end, as the output of `ffmpeg -i INPUT -c copy OUTPUT` does")]
+    #[error("it does not mark its end, as the output of `ffmpeg -i INPUT -c copy OUTPUT.mp4` does")]
     UnmarkedEnd,
     #[error("it has no EXT-X-ENDLIST tag")]
     MissingEndTag,

@@ -74,3 +74,18 @@ fn videos_of_rare_formats_are_clips_but_source_code_and_flagged_subtitles_are_no
     ];
     assert_eq!(select_clips(&groups), ("a b c camera d goal".to_owned(), 4));
 }
+
+#[test]
+fn row_names_the_clip_with_its_exact_id() {
+    let (directory, clip_ids) = (tempfile::tempdir().unwrap(), ["save", "save "]);
+    let files = clip_ids.map(|clip_id| directory.path().join(format!("{clip_id}.mp4")));
+    files.iter().for_each(|file| std::fs::write(file, BINARY).unwrap());
+    let table = directory.path().join("clips.csv");
+    std::fs::write(&table, "clip_id,title\n\"save \",Second\n").unwrap();
+    let selection = Selection { table: Some(table), ..Default::default() };
+    let catalog = clip_ids.map(|clip_id| xorcast_api::Clip { clip_id: clip_id.to_owned(), ..Default::default() });
+    let new_drafts = select_new_clips(&files, &selection).unwrap().drafts;
+    for drafts in [new_drafts, select_stored_clips(&catalog, &[], &selection).unwrap()] {
+        assert_eq!(drafts.iter().find(|draft| draft.title.is_some()).unwrap().clip_id, "save ");
+    }
+}

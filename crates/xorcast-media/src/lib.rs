@@ -1,6 +1,7 @@
 //! Reads a file's media type, and the duration and read order of MP4, Matroska and MPEG-TS files
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
+mod audio_only;
 mod matroska;
 mod mp4;
 mod packed_audio;
@@ -12,6 +13,7 @@ mod transport_stream;
 use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
 
+pub use audio_only::has_only_audio;
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
@@ -33,10 +35,12 @@ pub struct Media {
     pub has_slow_start: bool,
     /// The file is a fragmented MP4 file without a stated duration, a complete index or a trailer. It would look the
     /// same if it had been cut between two fragments. Or it is a Matroska file without a segment size that ends within
-    /// an element, or before its stated duration.
+    /// an element, or before its stated duration, or an MPEG-TS file that seems to end within a frame.
     pub has_unconfirmed_end: bool,
-    /// The file is an MP4 initialization section, or a fragmented file that was cut before its first fragment.
+    /// The file is an MP4 initialization section, or was cut before its first fragment or whole frame.
     pub has_no_samples: bool,
+    /// The file is known to have tracks, of which none is video.
+    pub is_audio_only: bool,
     /// The empty time before the first sample of an MP4 file, which is no part of the duration.
     pub start_offset: Duration,
     /// For a fragmented MP4 file without an index, the edits that add one, in file order.
@@ -51,6 +55,7 @@ impl From<MediaType> for Media {
             has_slow_start: false,
             has_unconfirmed_end: false,
             has_no_samples: false,
+            is_audio_only: false,
             start_offset: Duration::ZERO,
             index_edits: None,
         }
@@ -88,10 +93,7 @@ pub fn probe_media(
         Signature::Other(media_type @ (MediaType::Matroska | MediaType::WebM)) => {
             matroska::read_media(file, size_bytes, media_type, geometry)
         }
-        Signature::Other(media_type @ MediaType::MpegTs) => {
-            transport_stream::check_last_packet(file, size_bytes)?;
-            Ok(Media { playback: transport_stream::read_playback(file, size_bytes, geometry)?, ..media_type.into() })
-        }
+        Signature::Other(MediaType::MpegTs) => transport_stream::read_media(file, size_bytes, geometry),
         Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }

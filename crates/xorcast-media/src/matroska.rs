@@ -8,7 +8,7 @@ use std::time::Duration;
 use mkv_element::io::blocking_impl::{ReadElement, ReadFrom};
 use mkv_element::prelude::{
     self as element, Block, BlockGroup, Cluster, Element, Header, Info, Segment, SimpleBlock, Timestamp,
-    TimestampScale, VInt64, Void,
+    TimestampScale, TrackEntry, TrackType, Tracks, VInt64, Void,
 };
 use xorcast_proto::{Geometry, MediaType};
 
@@ -20,6 +20,7 @@ const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
 const ANALYSIS_DURATION: Duration = Duration::from_secs(2);
 /// A stated duration includes the last frame's display time.
 const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
+const VIDEO_TRACK_TYPE: u64 = 1;
 /// A number has at most this many bytes.
 const MAX_NUMBER_BYTES: u64 = 8;
 
@@ -41,6 +42,7 @@ struct Walker<R> {
     /// The end of the segment, or of the file.
     end: u64,
     is_live_recording: bool,
+    has_video: bool,
     /// The bytes from here on have not been recorded.
     recorded_end: u64,
     tick_ns: u64,
@@ -64,6 +66,7 @@ pub(crate) fn read_media(
         analysis_duration: if media_type == MediaType::WebM { Duration::ZERO } else { ANALYSIS_DURATION },
         end: size_bytes,
         is_live_recording: false,
+        has_video: false,
         recorded_end: 0,
         tick_ns: TimestampScale::default().0,
         stated_duration_ticks: 0.0,
@@ -89,7 +92,7 @@ pub(crate) fn read_media(
         if has_unconfirmed_end && is_short { walker.last_time } else { stated_duration.max(walker.last_time) };
     let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
     let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
-    Ok(Media { playback, has_unconfirmed_end, ..media_type.into() })
+    Ok(Media { playback, has_unconfirmed_end, is_audio_only: !walker.has_video, ..media_type.into() })
 }
 
 impl<R: Read + Seek> Walker<R> {
@@ -110,6 +113,15 @@ impl<R: Read + Seek> Walker<R> {
                 return Ok(body_start);
             }
             Info::ID | Cluster::ID | BlockGroup::ID => return Ok(body_start),
+            Tracks::ID | TrackEntry::ID => {
+                self.order.record_header(start..end, Duration::ZERO);
+                return Ok(body_start);
+            }
+            TrackType::ID if is_number => {
+                self.has_video |=
+                    TrackType::read_element(&header, &mut self.reader).map_err(wrap_error)?.0 == VIDEO_TRACK_TYPE;
+                self.recorded_end = end;
+            }
             TimestampScale::ID if is_number => {
                 self.tick_ns = TimestampScale::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
             }

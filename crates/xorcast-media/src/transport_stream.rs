@@ -7,10 +7,10 @@ use std::time::Duration;
 use mpeg2ts_reader::packet::Packet;
 use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
 use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
-use xorcast_proto::{Geometry, Playback};
+use xorcast_proto::{Geometry, MediaType};
 
 use crate::segment::Counter;
-use crate::{MAX_DURATION, MAX_PADDING_BYTES, MediaError, ReadOrder, SegmentSummary, read_range};
+use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SegmentSummary, read_range};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
 const DURATION_PROBE_BYTES: u64 = 250_000;
@@ -21,6 +21,8 @@ const ANALYSIS_BYTES: u64 = 5_500_000;
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
 /// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
+/// The tables before the first frame have fewer bytes.
+const MAX_TABLE_BYTES: u64 = 8 << 10;
 const M2TS_PACKET_BYTES: usize = M2TS_PREFIX_BYTES + Packet::SIZE;
 const COUNTER_MODULUS: u32 = 16;
 const PES_START_CODE: [u8; 3] = [0, 0, 1];
@@ -38,6 +40,7 @@ struct Timeline {
     /// The continuity counters.
     counter: Counter,
     is_last_packet_stuffed: bool,
+    stuffed_packet_count: usize,
 }
 
 impl Timeline {
@@ -97,17 +100,20 @@ pub(crate) fn check_last_packet(file: &mut (impl Read + Seek), size_bytes: u64) 
     if is_complete { Ok(()) } else { Err(MediaError::TransportStream { size_bytes }) }
 }
 
-/// Returns `None` for a file without two timestamps.
-pub(crate) fn read_playback(
+/// A file without two timestamps has no playback.
+pub(crate) fn read_media(
     file: &mut (impl Read + Seek),
     size_bytes: u64,
     geometry: Geometry,
-) -> std::io::Result<Option<Playback>> {
+) -> Result<Media, MediaError> {
+    check_last_packet(file, size_bytes)?;
     let timelines = read_timelines(file, size_bytes)?.into_values();
     let timeline = timelines.max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or_default();
-    let duration = timeline.get_duration();
+    let (duration, is_audio_only) = (timeline.get_duration(), !timeline.is_video && !timeline.points.is_empty());
     if duration.is_zero() || duration > MAX_DURATION {
-        return Ok(None);
+        // A longer file without a timestamp can be scrambled.
+        let has_no_samples = duration.is_zero() && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);
+        return Ok(Media { has_no_samples, is_audio_only, ..MediaType::MpegTs.into() });
     }
     let (mut order, mut start) = (ReadOrder::new(size_bytes), 0);
     let ends = timeline.points.iter().skip(1).map(|&(offset, _)| offset).chain([size_bytes]);
@@ -118,7 +124,14 @@ pub(crate) fn read_playback(
         start = end;
     }
     order.record_header(size_bytes.saturating_sub(DURATION_PROBE_BYTES)..size_bytes, Duration::ZERO);
-    Ok(Some(order.build_playback(geometry, duration).0))
+    Ok(Media {
+        playback: Some(order.build_playback(geometry, duration).0),
+        // Some multiplexers pad the payload instead.
+        has_unconfirmed_end: !timeline.is_last_packet_stuffed
+            && 2 * timeline.stuffed_packet_count > timeline.points.len(),
+        is_audio_only,
+        ..MediaType::MpegTs.into()
+    })
 }
 
 /// The keys are packet IDs. Bytes between packets are skipped.
@@ -148,6 +161,7 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
         if let Some(timeline) = timelines.get_mut(&packet.pid().into()).filter(|_| packet.payload().is_some()) {
             timeline.counter.next = (u32::from(packet.continuity_counter().count()) + 1) % COUNTER_MODULUS;
             timeline.is_last_packet_stuffed = has_stuffing(&bytes);
+            timeline.stuffed_packet_count += usize::from(timeline.is_last_packet_stuffed);
         }
         // A prefix can have the value of a sync byte.
         reader.seek_relative(prefix_bytes as i64)?;

@@ -215,15 +215,16 @@ pub(crate) fn read_movie(
         (movie, _) => movie.ok_or(Mp4Error::MissingMovie)?,
     };
     movie.check_last_samples(file)?;
+    let is_audio_only = movie.has_handler(b"soun") && !movie.has_handler(b"vide");
     let media_type = match media_type {
         MediaType::QuickTime => media_type,
-        _ if movie.has_handler(b"soun") && !movie.has_handler(b"vide") => MediaType::Mp4Audio,
+        _ if is_audio_only => MediaType::Mp4Audio,
         _ => MediaType::Mp4,
     };
     match movie.get_duration() {
         // An initialization segment has its samples in other files.
         _ if recorder.sample_bytes == 0 && !movie.is_fragmented() => Err(Mp4Error::NoSamples.into()),
-        Duration::ZERO => Ok(Media { has_no_samples: movie.is_fragmented(), ..media_type.into() }),
+        Duration::ZERO => Ok(Media { has_no_samples: movie.is_fragmented(), is_audio_only, ..media_type.into() }),
         duration if duration > MAX_DURATION => Err(Mp4Error::TooLong(duration).into()),
         duration => {
             let is_end_marked = has_trailer || (has_global_index && !has_unindexed_fragment);
@@ -244,6 +245,7 @@ pub(crate) fn read_movie(
                 media_type,
                 has_unconfirmed_end,
                 has_no_samples: false,
+                is_audio_only,
                 start_offset: movie.get_start_offset(),
                 playback: Some(playback),
                 has_slow_start: (!is_in_file_order || is_first_segment_large)

@@ -90,3 +90,19 @@ fn cut_matroska_file_without_a_segment_size_has_an_unconfirmed_end_and_its_real_
         assert_eq!(probe_end(&bytes[..cluster_offsets.nth(2).unwrap()]), (options != "-live 1", 2.0), "{options}");
     }
 }
+
+#[test]
+fn transport_stream_that_is_cut_between_packets_has_an_unconfirmed_end_or_no_samples() {
+    for (name, packet_bytes) in [("a.ts", 188), ("a.m2ts", 192)] {
+        let bytes = create_video(name, "-crf 5");
+        let probe_end = |packet_count: usize| {
+            let media = probe_bytes(&bytes[..packet_count * packet_bytes]).unwrap();
+            (media.has_unconfirmed_end, media.has_no_samples)
+        };
+        let starts_frame = |packet: &[u8]| packet.windows(4).any(|code| code == [0, 0, 1, 0xe0]);
+        let last_frame_index = bytes.chunks(packet_bytes).rposition(starts_frame).unwrap();
+        assert_eq!(probe_end(bytes.len() / packet_bytes), (false, false), "{name}");
+        assert_eq!(probe_end(last_frame_index + 1), (true, false), "{name}");
+        assert!(probe_end(5).1, "{name}");
+    }
+}

@@ -265,3 +265,41 @@ async fn truncated_cmaf_chunks_or_packed_audio_do_not_replace_an_hls_video() -> 
     let count_frame_bytes = |bytes: &[u8]| u32::from_be_bytes([0, bytes[3] & 3, bytes[4], bytes[5]]) as usize >> 5;
     assert_refusal("aac/1.aac", &|bytes| bytes[..count_frame_bytes(bytes)].to_vec()).await
 }
+
+#[tokio::test]
+async fn playlist_without_its_extension_is_one_clip_with_its_segments() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.ts", 2, "")?;
+    editor.write_file("order", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\ngoal.ts\n#EXT-X-ENDLIST\n")?;
+    editor.write_file("songs", "#EXTM3U\ngoal.ts\n")?;
+    editor.run_line("publish goal.ts order songs").await?;
+    assert_eq!(editor.list_entries().await?[1].duration_s, Some(2.0));
+    editor.assert_failures(&[("replace goal songs", "--allow-type-change")]).await;
+    editor.run_line("take-down order songs").await?;
+    assert_eq!(editor.list_entries().await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn audio_in_a_video_container_is_no_rendition_of_a_video() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for (suffix, options) in
+        [(".mov", ""), (".mkv", ""), (".ts", ""), (".m3u8", ""), ("-cmaf.m3u8", "-hls_segment_type fmp4")]
+    {
+        let (video, audio) = (format!("video{suffix}"), format!("audio{suffix}"));
+        export_video(&editor, "null", &format!("{options} {video}"))?;
+        editor.run_line(&format!("publish {video} --id goal")).await?;
+        let export_audio =
+            |frequency| editor.run_ffmpeg(&format!("-y -f lavfi -i sine={frequency}:d=4 {options} {audio}"));
+        export_audio(440)?;
+        let (update, replace) = (format!("update goal --low-rendition {audio}"), format!("replace goal {audio}"));
+        editor.assert_failures(&[(&update, "no video track"), (&replace, "--allow-type-change")]).await;
+        editor.run_line(&format!("{replace} --allow-type-change")).await?;
+        export_audio(880)?;
+        editor.run_line(&replace).await?;
+    }
+    editor.assert_failures(&[("publish video.mov --low-rendition audio.ts", "no video track")]).await;
+    Ok(())
+}
