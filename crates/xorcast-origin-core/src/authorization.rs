@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::{
     FetchAuthorization, FetchId, FetchQuery, FetchRejection, FillGrant, GrantSerial, Hash, OriginRequest, PhoneId,
-    Priority, RequestSerial, Signed, Timestamp,
+    PieceIndex, Priority, RequestSerial, Signed, Timestamp,
 };
 
 use crate::redirect::RedirectKey;
@@ -52,6 +52,8 @@ struct AllowanceKey {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Permission {
     key: AllowanceKey,
+    /// Tells the clips of one phone apart. It is 0 for a fill.
+    clip_key: u64,
     pub priority: Priority,
     pub deadline: Timestamp,
     /// A transfer must start by then.
@@ -59,8 +61,8 @@ pub(crate) struct Permission {
 }
 
 impl Permission {
-    pub fn get_phone(&self) -> PhoneId {
-        self.key.phone
+    pub fn get_redirect_key(&self, last_piece: Option<PieceIndex>) -> RedirectKey {
+        (self.key.phone, self.clip_key, last_piece)
     }
 
     pub fn is_acceptance(&self) -> bool {
@@ -87,7 +89,7 @@ pub(crate) struct AuthorizedFetch {
 
 impl AuthorizedFetch {
     pub fn get_redirect_key(&self) -> RedirectKey {
-        (self.permission.get_phone(), self.query.pieces().last().copied())
+        self.permission.get_redirect_key(self.query.pieces().last().copied())
     }
 }
 
@@ -114,11 +116,17 @@ pub struct VerifiedFill {
 
 impl VerifiedFill {
     /// Returns the terms of an editor's download of a whole clip. It has a fill's priority, and no limit on its amount.
-    pub fn for_download(now: Timestamp) -> Self {
+    pub fn for_download(now: Timestamp, encoding_hash: &Hash) -> Self {
         let key = AllowanceKey { phone: EDITOR_PHONE_ID, id: AllowanceId::Download, is_for_hashes: false };
         let expires_at = now + DOWNLOAD_START_TIMEOUT;
         Self {
-            permission: Permission { key, priority: Priority::Fill, deadline: now, expires_at },
+            permission: Permission {
+                key,
+                clip_key: get_clip_key(encoding_hash),
+                priority: Priority::Fill,
+                deadline: now,
+                expires_at,
+            },
             byte_limit: u64::MAX,
         }
     }
@@ -138,6 +146,10 @@ pub fn verify_request(coordinator_key: &VerifyingKey, phone: PhoneId, request: O
     }
 }
 
+fn get_clip_key(encoding_hash: &Hash) -> u64 {
+    u64::from_le_bytes(*encoding_hash.first_chunk().expect("a hash has 32 bytes"))
+}
+
 fn verify_authorization(
     coordinator_key: &VerifyingKey,
     authorization: &FetchAuthorization,
@@ -150,6 +162,7 @@ fn verify_authorization(
             let grace_period = if grant.priority == Priority::Rescue { GRANT_GRACE_PERIOD } else { Duration::ZERO };
             let permission = Permission {
                 key: AllowanceKey { phone: grant.phone, id: AllowanceId::Grant(grant.serial), is_for_hashes },
+                clip_key: get_clip_key(&grant.encoding_hash),
                 priority: grant.priority,
                 deadline: grant.deadline,
                 expires_at: grant.deadline + grace_period,
@@ -166,6 +179,7 @@ fn verify_authorization(
             let request = acceptance.request;
             let permission = Permission {
                 key: AllowanceKey { phone: request.phone, id: AllowanceId::Acceptance(request.serial), is_for_hashes },
+                clip_key: get_clip_key(&acceptance.encoding_hash),
                 priority: Priority::Rescue,
                 deadline: acceptance.deadline,
                 expires_at: acceptance.deadline + ACCEPTANCE_GRACE_PERIOD,
@@ -177,6 +191,7 @@ fn verify_authorization(
             let request = acceptance.request;
             let permission = Permission {
                 key: AllowanceKey { phone: request.phone, id: AllowanceId::Seek(request.serial), is_for_hashes },
+                clip_key: get_clip_key(&acceptance.encoding_hash),
                 priority: Priority::Playback,
                 // Seeks are served in the order of their arrival.
                 deadline: Timestamp::default(),
@@ -196,7 +211,7 @@ pub fn verify_fill(
     let grant = coordinator_key.verify(grant).ok().filter(|grant| grant.phone == phone);
     let &FillGrant { byte_count, expires_at, .. } = grant.ok_or(FetchRejection::Unauthorized)?;
     let key = AllowanceKey { phone, id: AllowanceId::Fill { expires_at }, is_for_hashes: false };
-    let permission = Permission { key, priority: Priority::Fill, deadline: expires_at, expires_at };
+    let permission = Permission { key, clip_key: 0, priority: Priority::Fill, deadline: expires_at, expires_at };
     Ok(VerifiedFill { permission, byte_limit: byte_count })
 }
 

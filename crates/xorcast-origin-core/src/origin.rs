@@ -211,7 +211,7 @@ impl<S: PieceSource> Origin<S> {
             permission.deadline = now;
         }
         if permission.is_download() {
-            self.redirector.record_fetch(now, connection, (permission.get_phone(), None), &self.lease);
+            self.redirector.record_fetch(now, connection, permission.get_redirect_key(None), &self.lease);
         }
         self.remove_transfer(key);
         if !self.queue.has_capacity(connection, permission.priority) {

@@ -27,8 +27,8 @@ const MAX_LEASE_WAIT: Duration =
 /// A holder that has yielded to a needed origin keeps its phones this long, because a few fetches need no more.
 const YIELD_WAIT: Duration = Duration::from_millis(250);
 
-/// The phone and the last piece of a fetch, which its repetitions keep. An editor's download has no piece.
-pub(crate) type RedirectKey = (PhoneId, Option<PieceIndex>);
+/// The phone, the clip and the last piece of a fetch, which its repetitions keep. An editor's download has no piece.
+pub(crate) type RedirectKey = (PhoneId, u64, Option<PieceIndex>);
 
 #[derive(Default)]
 pub(crate) struct Redirector {

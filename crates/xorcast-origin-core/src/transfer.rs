@@ -82,7 +82,7 @@ impl<C: ClipPieces> Transfer<C> {
     /// Returns `None` for a phone's fill, which does not move the lease.
     pub fn get_redirect_key(&self) -> Option<RedirectKey> {
         let last_piece = self.selection.as_ref().and_then(|selection| selection.query.pieces().last().copied());
-        (!self.is_fill() || self.permission.is_download()).then(|| (self.permission.get_phone(), last_piece))
+        (!self.is_fill() || self.permission.is_download()).then(|| self.permission.get_redirect_key(last_piece))
     }
 
     pub fn is_fill(&self) -> bool {

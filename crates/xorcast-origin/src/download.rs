@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream};
-use axum::extract::{Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -15,15 +15,16 @@ use xorcast_api::Phase;
 use xorcast_net::{Scope, get_timestamp};
 use xorcast_origin_client::protocol::PLAYBACK_HEADER;
 use xorcast_origin_core::VerifiedFill;
-use xorcast_proto::FetchRejection;
+use xorcast_proto::{FetchRejection, Hash};
 
 use crate::context::Context;
 use crate::fill::{FREE_CHUNK_BYTES, HTTP_HEADER_BYTES};
-use crate::http_error::HttpError;
+use crate::http_error::{HttpError, parse_path_hash};
 use crate::pacer::{Command, PacedConnection};
 
 pub async fn pace_download(
     State(context): State<Arc<Context>>,
+    Path(encoding_hash): Path<String>,
     request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
@@ -43,6 +44,7 @@ pub async fn pace_download(
     }
     let mut download = Download {
         context,
+        encoding_hash: parse_path_hash(&encoding_hash)?,
         chunks: body.into_data_stream(),
         buffer: Bytes::new(),
         unsent_bytes: size_bytes - offset.unwrap_or(0),
@@ -68,6 +70,7 @@ fn parse_range_start(headers: &HeaderMap) -> Option<usize> {
 
 struct Download {
     context: Arc<Context>,
+    encoding_hash: Hash,
     chunks: BodyDataStream,
     /// The unread part of the last of `chunks`.
     buffer: Bytes,
@@ -98,7 +101,7 @@ impl Download {
                 let connection = self.context.pacer.open_connection().await;
                 let command = Command::Fill {
                     connection: connection.id,
-                    fill: VerifiedFill::for_download(get_timestamp()),
+                    fill: VerifiedFill::for_download(get_timestamp(), &self.encoding_hash),
                     byte_count: self.unsent_bytes as u64,
                     header_bytes: self.uncharged_header_bytes as u64,
                 };

@@ -98,6 +98,7 @@ impl Delivery {
             ticket_cell: cell,
             geometry,
             deadline: Duration::from_secs(20),
+            control_rtt: Duration::ZERO,
             tolerated_stall: Duration::ZERO,
             origin_count: 1,
             origin_mbit_s: 10_000.0,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use xorcast_proto::timing::ORIGIN_TIMEOUT;
+use xorcast_proto::timing::{ORIGIN_KEEPALIVE_INTERVAL, ORIGIN_TIMEOUT};
 use xorcast_proto::{
     ContentId, FetchAuthorization, FetchId, FetchQuery, Grant, OriginRequest, OriginResponse, PieceIndex, ReplicaIndex,
     Timestamp,
@@ -119,6 +119,7 @@ impl Fetch {
 /// Each method that ends fetches returns them.
 pub(crate) struct Fetcher {
     pub origin_count: usize,
+    pub round_trip: Duration,
     fetches: Vec<Fetch>,
     preferred_origin: OriginIndex,
     last_id: FetchId,
@@ -129,9 +130,10 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(origin_count: usize) -> Self {
+    pub fn new(origin_count: usize, round_trip: Duration) -> Self {
         Self {
             origin_count: origin_count.max(1),
+            round_trip,
             fetches: Vec::new(),
             preferred_origin: 0,
             last_id: 0,
@@ -169,8 +171,10 @@ impl Fetcher {
     /// Makes the fetch wait for the preferred origin, and starts an attempt there unless one can still be answered.
     fn send_fetch(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
         let (origin, failover_timeout) = (self.preferred_origin, self.get_failover_timeout(now));
+        // A queued fetch's first keepalive takes a round trip and one interval. The second interval is for jitter.
+        let first_timeout = ORIGIN_TIMEOUT.max(self.round_trip + 2 * ORIGIN_KEEPALIVE_INTERVAL);
         let fetch = &mut self.fetches[index];
-        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + ORIGIN_TIMEOUT);
+        (fetch.origin, fetch.is_delayed, fetch.timeout_at) = (origin, false, now + first_timeout);
         let is_expired = |attempt: &Attempt| attempt.timed_out_at.is_some_and(|time| now - time >= failover_timeout);
         fetch.cancel_attempts(is_expired, outputs);
         if fetch.attempts.iter().any(|attempt| attempt.origin == origin) {
@@ -205,7 +209,7 @@ impl Fetcher {
                 fetch.failures = None;
             }
             if fetch.is_open_at(origin) {
-                fetch.timeout_at = now + ORIGIN_TIMEOUT;
+                fetch.timeout_at = fetch.timeout_at.max(now + ORIGIN_TIMEOUT);
             }
         }
         let Some(index) = answered_index else {

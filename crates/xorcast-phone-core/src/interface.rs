@@ -29,6 +29,8 @@ pub struct PhoneConfig {
     pub deadline: Duration,
     /// The part of `deadline` that is reserved for stalls of the phone or its radio.
     pub tolerated_stall: Duration,
+    /// The venue's round trip between a phone and a server.
+    pub control_rtt: Duration,
     pub origin_count: usize,
     /// The cap of all origins together.
     pub origin_mbit_s: f64,

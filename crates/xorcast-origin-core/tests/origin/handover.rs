@@ -366,3 +366,17 @@ fn timeouts_of_a_distant_phone_do_not_move_the_lease_from_a_healthy_holder() {
         );
     }
 }
+
+#[test]
+fn download_of_another_clip_does_not_move_the_lease() {
+    let mut cluster = Venue::new(2, 1).cluster;
+    let holders = [1, 2, 3, 3].map(|clip| {
+        let (now, mut outputs) = (cluster.now, Vec::new());
+        let fill = VerifiedFill::for_download(now, &[clip; 32]);
+        cluster.origins[1].handle_fill(now, ConnectionId(now.0), fill, 1000, 100, &mut outputs);
+        cluster.deliver_outputs(FIRST_ORIGIN + 1, outputs);
+        cluster.run_until((now - START).as_millis() as u64 + 100);
+        cluster.list_holders()
+    });
+    assert_eq!(holders, [[0], [0], [0], [1]]);
+}

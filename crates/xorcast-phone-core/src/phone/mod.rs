@@ -57,7 +57,7 @@ pub struct Phone {
 impl Phone {
     pub fn new(config: PhoneConfig, storage: Arc<dyn Storage>) -> Self {
         Self {
-            fetcher: Fetcher::new(config.origin_count),
+            fetcher: Fetcher::new(config.origin_count, config.control_rtt),
             decode_rate: DecodeRate::new(config.decode_mb_s),
             config,
             storage,
@@ -79,6 +79,7 @@ impl Phone {
     pub fn set_venue(&mut self, venue: &VenueParameters, origin_count: usize, origin_key: VerifyingKey) {
         (self.config.deadline, self.config.origin_mbit_s) = (venue.get_deadline(), venue.origin_mbit_s);
         self.config.tolerated_stall = std::time::Duration::from_secs_f64(venue.tolerated_stall_s);
+        self.fetcher.round_trip = venue.control_rtt();
         (self.fetcher.origin_count, self.config.origin_key) = (origin_count, Arc::new(origin_key));
     }
 

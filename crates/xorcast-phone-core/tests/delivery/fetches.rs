@@ -184,3 +184,20 @@ fn phone_presents_the_acceptance_with_its_new_signature() {
     let is_expected = |message: &_| matches!(message, xorcast_proto::PhoneMessage::Resume { acceptance, .. } if *acceptance == expected);
     assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
 }
+
+#[test]
+fn distant_phone_leaves_only_an_origin_whose_first_keepalive_is_overdue() {
+    for control_rtt_ms in [40.0, 300.0, 600.0] {
+        let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 20));
+        let venue = VenueParameters { control_rtt_ms, ..VenueParameters::reference(1) };
+        fixture.start_download(1, &clip);
+        fixture.phone.set_venue(&venue, 2, xorcast_coding::SigningKey::generate().verifying_key());
+        fixture.send_message(0, clip.build_fetch(5, Priority::Rescue, (25..35).collect()));
+        // This keepalive was sent before the fetch arrived.
+        fixture.send_response(0, OriginResponse::Keepalive);
+        fixture.advance_time(venue.control_rtt() + ORIGIN_KEEPALIVE_INTERVAL + Duration::from_millis(100));
+        assert!(fixture.log.fetches.iter().all(|fetch| fetch.origin == 0), "control_rtt_ms is {control_rtt_ms}");
+        fixture.advance_time(Duration::from_millis(200));
+        assert!(fixture.log.fetches.iter().any(|fetch| fetch.origin == 1), "control_rtt_ms is {control_rtt_ms}");
+    }
+}

@@ -355,6 +355,7 @@ impl Fixture {
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: DEADLINE,
+            control_rtt: VenueParameters::reference(1).control_rtt(),
             tolerated_stall: Duration::from_secs_f64(VenueParameters::reference(1).tolerated_stall_s),
             origin_count: 2,
             origin_mbit_s,

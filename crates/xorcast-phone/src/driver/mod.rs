@@ -84,6 +84,7 @@ impl Driver {
             geometry,
             nominal_symbol_bytes: geometry.symbol_bytes,
             deadline: cluster.venue.get_deadline(),
+            control_rtt: cluster.venue.control_rtt(),
             tolerated_stall: std::time::Duration::from_secs_f64(cluster.venue.tolerated_stall_s),
             origin_count: cluster.origins.len(),
             origin_mbit_s: cluster.venue.origin_mbit_s,

@@ -43,6 +43,7 @@ impl Process {
             geometry: context.payload_geometry,
             nominal_symbol_bytes: context.parameters.geometry.symbol_bytes,
             deadline: context.parameters.get_deadline(),
+            control_rtt: context.parameters.control_rtt(),
             tolerated_stall: std::time::Duration::from_secs_f64(context.parameters.tolerated_stall_s),
             origin_count: scenario.origin_count.into(),
             origin_mbit_s: context.parameters.origin_mbit_s,
