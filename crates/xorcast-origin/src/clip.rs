@@ -26,6 +26,7 @@ pub struct StoredClip {
     /// A sparse file with space for each segment's code.
     recovery_file: Mutex<Option<Region>>,
     is_damaged: AtomicBool,
+    is_closed: AtomicBool,
     inventory: Arc<Inventory>,
 }
 
@@ -49,6 +50,7 @@ impl StoredClip {
             load_locks: Default::default(),
             recovery_file: Mutex::default(),
             is_damaged: false.into(),
+            is_closed: false.into(),
             inventory,
         }
     }
@@ -57,10 +59,24 @@ impl StoredClip {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    /// Withdraws this copy from service.
+    /// Returns true once. That caller must call [`Self::close_files`].
+    pub fn mark_closed(&self) -> bool {
+        !self.is_closed.swap(true, Ordering::Relaxed)
+    }
+
+    /// Frees the clip's descriptors. Each later read opens a file.
+    pub fn close_files(&self, store: &Store) {
+        let recovery_file = lock_mutex(&self.recovery_file).clone();
+        recovery_file
+            .iter()
+            .chain([&self.file.pieces])
+            .for_each(|region| store.close_region(&self.encoding_hash, region));
+    }
+
+    /// Withdraws this copy from service, unless `cause` is only the lack of a file descriptor.
     pub fn report_damage(&self, cause: Damage) -> StoreError {
         let error = StoreError::Damaged(self.encoding_hash, cause);
-        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+        if !error.is_file_limit() && !self.is_damaged.swap(true, Ordering::Relaxed) {
             self.inventory.record_damage(self.encoding_hash, &error);
         }
         error
@@ -107,7 +123,12 @@ impl StoredClip {
         let Manifest { geometry, code_piece_count, .. } = self.file.manifest;
         let earlier_count: u32 = self.map.divide_prefix(code_piece_count)[..segment].iter().sum();
         let get_offset = |piece: u32| u64::from(earlier_count + piece) * geometry.piece_bytes();
-        store.allocate_scratch(&mut lock_mutex(&self.recovery_file), get_offset(pieces.start)..get_offset(pieces.end))
+        let range = get_offset(pieces.start)..get_offset(pieces.end);
+        let region = store.allocate_scratch(&mut lock_mutex(&self.recovery_file), range)?;
+        if self.is_closed.load(Ordering::Relaxed) {
+            self.close_files(store);
+        }
+        Ok(region)
     }
 
     /// Appends `byte_count` bytes, which `read` fills from the codeword that has `piece`.

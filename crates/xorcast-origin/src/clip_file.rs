@@ -25,7 +25,7 @@ const CHUNK_BYTES: u64 = 16 << 20;
 #[derive(Clone)]
 pub struct ClipFile {
     pub manifest: Manifest,
-    pieces: Region,
+    pub pieces: Region,
 }
 
 /// Returns a valid manifest whose hashes are zero.

@@ -12,6 +12,7 @@ mod disk_monitor;
 mod download;
 mod egress_log;
 mod fetch;
+mod file_handle;
 mod fill;
 mod http;
 mod http_error;

@@ -30,6 +30,8 @@ const MAX_SHORT_PASSES: usize = 8;
 const MAX_LONG_PASSES: usize = 4;
 /// At the file limit, an open is repeated at this interval until a transfer or a connection has ended.
 const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A fetch that waits for a load holds no clip, but polls for it far more often than this.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(100);
 
 pub struct Library {
     pub store: Store,
@@ -51,6 +53,11 @@ struct Slot {
 }
 
 impl Slot {
+    /// Returns whether the slot has a clip that no transfer or load holds.
+    fn is_idle(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) == 1 && lock_mutex(&self.clip).as_ref().is_some_and(|clip| Arc::strong_count(clip) == 1)
+    }
+
     fn get_intact_clip(&self) -> Option<Arc<StoredClip>> {
         lock_mutex(&self.clip).clone().filter(|clip| !clip.is_damaged())
     }
@@ -83,24 +90,38 @@ impl Library {
     }
 
     /// A slot without a clip displaces no open one, because any phone can name any hash.
-    fn get_slot(&self, encoding_hash: &Hash) -> Arc<Slot> {
+    fn get_slot(self: &Arc<Self>, encoding_hash: &Hash) -> Arc<Slot> {
         let (mut slots, now) = (lock_mutex(&self.slots), Instant::now());
-        if slots.len() > self.max_open_clips && !slots.contains_key(encoding_hash) {
-            let is_open = |slot: &Slot| lock_mutex(&slot.clip).is_some();
-            slots.retain(|_, (_, slot)| is_open(slot) || Arc::strong_count(slot) > 1);
-            let open_slots = slots.iter().filter(|(_, (_, slot))| is_open(slot));
-            let mut uses = Vec::from_iter(open_slots.map(|(&hash, &(used_at, _))| (used_at, hash)));
-            if let Some(excess_count @ 1..) = uses.len().checked_sub(self.max_open_clips) {
-                let (oldest_uses, ..) = uses.select_nth_unstable(excess_count);
-                oldest_uses.iter().for_each(|(_, hash)| _ = slots.remove(hash));
-            }
+        if !slots.contains_key(encoding_hash) {
+            self.evict_clips(&mut slots);
         }
         let (used_at, slot) = slots.entry(*encoding_hash).or_insert_with(|| (now, Arc::default()));
         *used_at = now;
         slot.clone()
     }
 
-    pub fn get_open_clip(&self, encoding_hash: &Hash) -> Option<Arc<StoredClip>> {
+    /// A clip that is still needed keeps its slot and its recovery pieces, and only closes its files.
+    fn evict_clips(self: &Arc<Self>, slots: &mut FxHashMap<Hash, (Instant, Arc<Slot>)>) {
+        if slots.len() <= self.max_open_clips {
+            return;
+        }
+        let is_open = |slot: &Slot| lock_mutex(&slot.clip).is_some();
+        slots.retain(|_, (_, slot)| is_open(slot) || Arc::strong_count(slot) > 1);
+        let open_slots = slots.iter().filter(|(_, (_, slot))| is_open(slot));
+        let mut uses = Vec::from_iter(open_slots.map(|(&hash, &(used_at, _))| (used_at, hash)));
+        let Some(excess_count @ 1..) = uses.len().checked_sub(self.max_open_clips) else { return };
+        for (used_at, hash) in &*uses.select_nth_unstable(excess_count).0 {
+            let (_, slot) = &slots[hash];
+            if slot.is_idle() && used_at.elapsed() > MIN_IDLE_TIME {
+                slots.remove(hash);
+            } else if let Some(clip) = lock_mutex(&slot.clip).clone().filter(|clip| clip.mark_closed()) {
+                let library = self.clone();
+                tokio::task::spawn_blocking(move || clip.close_files(&library.store));
+            }
+        }
+    }
+
+    pub fn get_open_clip(self: &Arc<Self>, encoding_hash: &Hash) -> Option<Arc<StoredClip>> {
         self.get_slot(encoding_hash).get_intact_clip()
     }
 
@@ -184,7 +205,9 @@ impl Library {
             Ok(clip) => clip,
             Err(local_error) => self.copy_clip(encoding_hash).await.ok_or(local_error)?,
         };
-        Ok(slot.offer_clip(clip))
+        let clip = slot.offer_clip(clip);
+        self.evict_clips(&mut lock_mutex(&self.slots));
+        Ok(clip)
     }
 
     /// Makes sure that the store has a file for the clip that is not known to be damaged.
@@ -251,7 +274,7 @@ impl Library {
         })
     }
 
-    /// Waits for a free file descriptor. Transfers keep evicted clips open, so `max_open_clips` does not ensure one.
+    /// Waits for a free file descriptor, which uploads and other servers' connections can have taken.
     async fn open_within_file_limit(self: &Arc<Self>, encoding_hash: Hash) -> Result<ClipFile, StoreError> {
         let mut has_warned = false;
         loop {
@@ -273,11 +296,7 @@ impl Library {
     /// Closes the least recently used clip that no transfer or load holds, and returns whether there was one.
     fn close_idle_clip(&self) -> bool {
         let mut slots = lock_mutex(&self.slots);
-        let is_idle = |slot: &Arc<Slot>| {
-            Arc::strong_count(slot) == 1
-                && lock_mutex(&slot.clip).as_ref().is_some_and(|clip| Arc::strong_count(clip) == 1)
-        };
-        let idle_slots = slots.iter().filter(|(_, (_, slot))| is_idle(slot));
+        let idle_slots = slots.iter().filter(|(_, (_, slot))| slot.is_idle());
         let oldest_use = idle_slots.map(|(&hash, &(used_at, _))| (used_at, hash)).min();
         let closed_slot = oldest_use.and_then(|(_, hash)| slots.remove(&hash));
         drop(slots);
@@ -350,7 +369,6 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "known bug: queued transfers keep the files of evicted clips open")]
     async fn open_files_do_not_grow_with_the_clips_of_queued_transfers() {
         let (directory, geometry) = (tempfile::tempdir().unwrap(), Geometry { symbol_bytes: 1024, stripe_count: 1 });
         let store = Store::open(directory.path(), geometry).unwrap();

@@ -5,14 +5,16 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::file_handle::FileHandle;
 use crate::lock_mutex;
 
 enum Storage {
-    File(File),
+    File(FileHandle),
     Heap { data: Mutex<Vec<u8>>, _permit: OwnedSemaphorePermit },
 }
 
@@ -44,7 +46,7 @@ impl Rows {
 
 impl Region {
     pub fn from_file(file: File) -> Self {
-        Self { storage: Arc::new(Storage::File(file)), offset: 0 }
+        Self { storage: Arc::new(Storage::File(file.into())), offset: 0 }
     }
 
     pub fn allocate_heap(byte_count: usize, permit: OwnedSemaphorePermit) -> Self {
@@ -58,7 +60,7 @@ impl Region {
     /// Makes sure that writes to the first `byte_count` bytes find disk space, if the file system can.
     pub fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
         let Storage::File(file) = &*self.storage else { return Ok(()) };
-        match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), self.offset, byte_count) {
+        match rustix::fs::fallocate(file.open_file()?, rustix::fs::FallocateFlags::empty(), self.offset, byte_count) {
             Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -67,7 +69,7 @@ impl Region {
     pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
         let offset = self.offset + offset;
         match &*self.storage {
-            Storage::File(file) => file.read_exact_at(output, offset),
+            Storage::File(file) => file.open_file()?.read_exact_at(output, offset),
             Storage::Heap { data, .. } => {
                 output.copy_from_slice(&lock_mutex(data)[offset as usize..][..output.len()]);
                 Ok(())
@@ -78,7 +80,7 @@ impl Region {
     pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = self.offset + offset;
         match &*self.storage {
-            Storage::File(file) => file.write_all_at(bytes, offset),
+            Storage::File(file) => file.open_file()?.write_all_at(bytes, offset),
             Storage::Heap { data, .. } => {
                 lock_mutex(data)[offset as usize..][..bytes.len()].copy_from_slice(bytes);
                 Ok(())
@@ -86,12 +88,26 @@ impl Region {
         }
     }
 
+    /// See [`FileHandle::close_file`].
+    pub fn close_file(&self, stored_path: &Path, temporary_directory: &Path) -> io::Result<()> {
+        let Storage::File(file) = &*self.storage else { return Ok(()) };
+        file.close_file(stored_path, temporary_directory)
+    }
+
+    /// While the result exists, reads and writes share one descriptor.
+    fn open_file(&self) -> io::Result<Option<Arc<File>>> {
+        let Storage::File(file) = &*self.storage else { return Ok(None) };
+        file.open_file().map(Some)
+    }
+
     pub fn read_rows(&self, rows: Rows, output: &mut [u8]) -> io::Result<()> {
+        let _file = self.open_file()?;
         let runs = output.chunks_mut(rows.get_run_bytes(output.len()));
         rows.iterate_offsets().zip(runs).try_for_each(|(offset, run)| self.read_bytes(offset, run))
     }
 
     pub fn write_rows(&self, rows: Rows, bytes: &[u8]) -> io::Result<()> {
+        let _file = self.open_file()?;
         let runs = bytes.chunks(rows.get_run_bytes(bytes.len()));
         rows.iterate_offsets().zip(runs).try_for_each(|(offset, run)| self.write_bytes(offset, run))
     }

@@ -129,9 +129,13 @@ impl Store {
         }
     }
 
+    /// The directories can have been deleted while the origin runs.
+    fn create_directories(&self) -> io::Result<()> {
+        [&self.clip_directory, &self.temporary_directory].into_iter().try_for_each(fs::create_dir_all)
+    }
+
     fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
-        // The directories can have been deleted while the origin runs.
-        [&self.clip_directory, &self.temporary_directory].into_iter().try_for_each(fs::create_dir_all)?;
+        self.create_directories()?;
         NamedTempFile::new_in(&self.temporary_directory)
     }
 
@@ -175,6 +179,13 @@ impl Store {
         }
     }
 
+    /// Frees the descriptor of one of the clip's files. `region` stays usable.
+    pub fn close_region(&self, encoding_hash: &Hash, region: &Region) {
+        if let Err(error) = region.close_file(&self.get_clip_path(encoding_hash), &self.temporary_directory) {
+            tracing::debug!(encoding_hash = format_hash(encoding_hash), %error, "an evicted clip's file stays open");
+        }
+    }
+
     /// Returns `None` if the clip has no file.
     pub fn get_stamp(&self, encoding_hash: &Hash) -> Option<FileStamp> {
         let status = fs::metadata(self.get_clip_path(encoding_hash)).ok()?;
@@ -208,7 +219,10 @@ impl Store {
         let mut allocate_on_disk = || {
             let file = match file {
                 Some(file) => file,
-                None => file.insert(Region::from_file(self.create_temporary_file()?.into_file())),
+                None => {
+                    self.create_directories()?;
+                    file.insert(Region::from_file(tempfile::tempfile_in(&self.temporary_directory)?))
+                }
             };
             let region = file.skip_bytes(range.start);
             region.reserve_bytes(byte_count).map(|()| region)

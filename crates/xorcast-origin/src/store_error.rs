@@ -46,6 +46,7 @@ impl StoreError {
 
     /// Returns whether the process or the system has no free file descriptor, which says nothing about the file.
     pub(crate) fn is_file_limit(&self) -> bool {
-        matches!(self, Self::Io { cause, .. } if matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE)))
+        let (Self::Io { cause, .. } | Self::Damaged(_, Damage::Read(cause))) = self else { return false };
+        matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE))
     }
 }
