@@ -364,12 +364,13 @@ impl Library {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use xorcast_net::{ClusterSetup, ServerRole, Topology, build_https_client};
+    use xorcast_origin_core::ClipPieces;
     use xorcast_proto::VenueParameters;
 
     use super::*;
 
-    #[tokio::test]
-    async fn open_files_do_not_grow_with_the_clips_of_queued_transfers() {
+    /// Loads `piece` of 20 clips in a library of 2 open clips. Each clip's bytes are 1.
+    async fn queue_clips(piece: PieceIndex) -> (tempfile::TempDir, Vec<Arc<StoredClip>>) {
         let (directory, geometry) = (tempfile::tempdir().unwrap(), Geometry { symbol_bytes: 1024, stripe_count: 1 });
         let store = Store::open(directory.path(), geometry).unwrap();
         let topology = Topology::allocate_loopback(1, 1, 1).unwrap();
@@ -385,10 +386,41 @@ mod tests {
             draft.clip_hash = xorcast_coding::hash_bytes(&bytes);
             content.write_bytes(0, &bytes).unwrap();
             let file = library.store_clip(draft, content).await.unwrap();
-            queued_clips.push(library.load_pieces(hash_encoding(&file.manifest), &[0], Purpose::Fetch).await.unwrap());
+            queued_clips
+                .push(library.load_pieces(hash_encoding(&file.manifest), &[piece], Purpose::Fetch).await.unwrap());
         }
+        (directory, queued_clips)
+    }
+
+    fn count_open_files(directory: &tempfile::TempDir) -> usize {
         let targets = std::fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|entry| entry.path().read_link());
-        let file_count = targets.filter(|path| path.starts_with(directory.path())).count();
+        targets.filter(|path| path.starts_with(directory.path())).count()
+    }
+
+    #[tokio::test]
+    async fn open_files_do_not_grow_with_the_clips_of_queued_transfers() {
+        let (directory, queued_clips) = queue_clips(0).await;
+        let file_count = count_open_files(&directory);
         assert!(file_count < queued_clips.len(), "known bug: queued transfers keep the files of evicted clips open");
+    }
+
+    #[test]
+    fn recovery_pieces_of_closed_clips_stay_readable_until_their_transfers_end() {
+        // With one blocking thread, an empty task follows those that close files.
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+        let (directory, queued_clips) = runtime.block_on(queue_clips(1));
+        runtime.block_on(runtime.spawn_blocking(|| ())).unwrap();
+        assert_eq!(count_open_files(&directory), 4);
+        for clip in &queued_clips {
+            let (manifest, mut bytes) = (clip.get_manifest(), Vec::new());
+            (0..2).for_each(|piece| clip.append_piece(piece, &mut bytes).unwrap());
+            let content = vec![1; manifest.size_bytes as usize];
+            assert_eq!(bytes, xorcast_coding::Coder::default().encode_pieces(manifest, &content, 0..2));
+            clip.report_damage(std::io::Error::from(rustix::io::Errno::MFILE).into());
+            assert!(!clip.is_damaged());
+        }
+        drop(queued_clips);
+        assert_eq!(std::fs::read_dir(directory.path().join("temporary")).unwrap().count(), 0);
     }
 }
