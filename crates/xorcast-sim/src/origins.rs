@@ -36,6 +36,8 @@ pub(crate) struct Origins<'a> {
     /// Keyed by the clip version, and by whether relays fetched the bytes for placement.
     pub bytes_by_content: FxHashMap<(ContentId, bool), u64>,
     pub fill_bytes: u64,
+    /// The origins that have held the cap lease, in turn.
+    pub lease_holders: Vec<usize>,
     /// `None` after a crash.
     processes: Vec<Option<Origin<MemorySource>>>,
     /// Indexed by replica; `None` while the replica is not ready.
@@ -55,6 +57,7 @@ impl<'a> Origins<'a> {
             bytes_by_second: BTreeMap::new(),
             bytes_by_content: FxHashMap::default(),
             fill_bytes: 0,
+            lease_holders: Vec::new(),
             processes: (0..scenario.origin_count).map(|_| None).collect(),
             voters: (0..scenario.coordinator_count).map(|_| None).collect(),
             fetch_contents: FxHashMap::default(),
@@ -94,6 +97,9 @@ impl<'a> Origins<'a> {
         if window.start >= self.next_report_at {
             self.send_reports(window.start, statuses);
         }
+        let holder =
+            self.processes.iter().position(|process| process.iter().any(|process| process.holds_lease(window.start)));
+        self.lease_holders.extend(holder.filter(|holder| self.lease_holders.last() != Some(holder)));
         let (mut earliest, mut outputs) = (window.start, Vec::new());
         loop {
             let timeouts = self.processes.iter().flatten().map(Origin::next_timeout);

@@ -30,3 +30,18 @@ fn requests_are_refused_or_completed_while_every_origin_is_down_and_served_after
     assert!(count_refusals(6.2..50.0) > 0);
     assert_eq!(count_refusals(51.0..70.0), 0);
 }
+
+#[test]
+fn timeouts_of_distant_phones_do_not_move_the_lease_from_a_healthy_holder() {
+    let handover_counts = [300.0, 350.0, 600.0].map(|control_rtt_ms| {
+        let preset = xorcast_workload::GeneratorOptions::from_preset(xorcast_workload::Preset::Demo);
+        let options = xorcast_workload::GeneratorOptions { control_rtt_ms, unplaced_share: 1.0, demand: 2.0, ..preset };
+        let mut workload = xorcast_workload::generate_workload(&options).unwrap();
+        workload.scenario.origin_count = 2;
+        let workload = workload.apply_scale(xorcast_workload::DEFAULT_SCALE).unwrap();
+        let report = xorcast_sim::simulate_without_files(&workload, &Default::default()).unwrap();
+        assert!(report.has_passed() && report.figures.served_share > 0.0, "{report}");
+        report.statistics["lease_handover_count"].as_u64().unwrap()
+    });
+    assert_eq!(handover_counts, [0; 3]);
+}

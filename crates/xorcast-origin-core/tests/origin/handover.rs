@@ -353,20 +353,6 @@ fn distant_phone_moves_the_lease_only_after_the_time_of_a_connection() {
     assert_eq!((0..20).position(|_| is_lease_moved_by_fetch(cluster, FIRST_PHONE, 1)), Some(11));
 }
 
-/// At this round trip, the holder's first keepalive for a queued fetch arrives with the phone's timeout.
-#[test]
-#[should_panic(expected = "known bug: a distant phone's timeouts move the lease")]
-fn timeouts_of_a_distant_phone_do_not_move_the_lease_from_a_healthy_holder() {
-    let cluster = &mut create_distant_cluster();
-    for elapsed_ms in [2000, 2800, 3600] {
-        cluster.run_until(elapsed_ms);
-        assert!(
-            !is_lease_moved_by_fetch(cluster, FIRST_PHONE, 1),
-            "known bug: a distant phone's timeouts move the lease"
-        );
-    }
-}
-
 #[test]
 fn download_of_another_clip_does_not_move_the_lease() {
     let mut cluster = Venue::new(2, 1).cluster;
