@@ -6,6 +6,7 @@ An independent model tester (recovery) noted that such a part took effect despit
 
 **Cause.** The replica read the query only if it contained `batch_id`.
 
-**Fix.** A query with any parameter of a batch must have all three, or the request gets a 400 that names the missing one.
+**Fix.** Any query must have exactly the three parameters of a batch, or the request gets a 400. The first fix looked for one correct name, so another tester (clients)
+still committed a part in camel case.
 
-**Test.** `repeated_writes::part_without_a_batch_id_is_rejected` failed without the fix.
+**Test.** `repeated_writes::part_without_a_batch_id_is_rejected` and `part_whose_parameters_are_all_misspelled_is_rejected`.

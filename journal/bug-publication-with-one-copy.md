@@ -12,8 +12,7 @@ the warning disappeared when a later file of the batch reached that origin.
 change of the configuration, and then fails before the commit. `--allow-single-copy` accepts one copy. An origin that has missed any
 upload is named in a warning.
 
-**Cost.** While one of two origins is down, publishing needs the option. A client of the HTTP API uploads to the origins itself, and
-decides on the number of copies.
+**Cost.** While one of two origins is down, publishing needs the option. The HTTP API had [the same bug](bug-api-publication-with-one-copy.md).
 
 **Tests.** crates/xorcast-origin/tests/server/copies.rs, and `killed_origin_gets_the_clip_that_was_published_in_its_absence`. Three
 testers' scripts publish while an origin is unreachable or full; copies of them pass the option, and change nothing else.

@@ -39,6 +39,13 @@ pub struct BatchPart {
     pub is_last: bool,
 }
 
+/// Like [`crate::RETENTION_PATH`], but the origin first copies the files that it lacks from the others.
+pub const COPIES_PATH: &str = "/v1/copies";
+/// With several origins, a publication succeeds only if it survives the loss of one.
+pub const MIN_COPY_COUNT: usize = 2;
+/// With the value `true`, a publication or an update needs only one stored copy of each file.
+pub const SINGLE_COPY_HEADER: &str = "xorcast-allow-single-copy";
+
 /// A change to a stored version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -41,7 +41,9 @@ pub struct Segmentation {
 impl Editor {
     /// `token` needs the editor's or the operator's scope.
     pub fn new(config: &ClusterConfig, token: &Token) -> Result<Self, ConfigError> {
-        let (api, publisher) = (ApiClient::for_cluster(config, token)?, Publisher::new(config, token)?);
+        // The publisher counts the copies, so an origin may stop between an upload and its commit.
+        let (api, publisher) =
+            (ApiClient::for_cluster(config, token)?.allow_single_copy(), Publisher::new(config, token)?);
         Ok(Self { api, max_body_bytes: MAX_BODY_BYTES, publisher, geometry: config.venue.geometry })
     }
 

@@ -53,8 +53,8 @@ pub struct Operator {
 impl Operator {
     pub fn new(setup: &ClusterSetup) -> Result<Self> {
         let (config, token) = (&setup.config, setup.issue_token(Scope::Operator));
-        let api = ApiClient::for_cluster(config, &token)?;
         // Workloads publish during their origin faults.
+        let api = ApiClient::for_cluster(config, &token)?.allow_single_copy();
         let publisher = Publisher::new(config, &token)?.allow_single_copy();
         Ok(Self { api, publisher, replica_count: config.coordinators.len() })
     }

@@ -12,7 +12,7 @@ use reqwest::StatusCode;
 use reqwest::header::RANGE;
 use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
-use xorcast_api::Clip;
+use xorcast_api::{Clip, MIN_COPY_COUNT};
 use xorcast_coding::{ManifestError, VerifyingKey, hash_encoding, validate_clip_size, verify_manifest};
 use xorcast_net::{Address, ClusterConfig, ConfigError, ServerRole, Token, build_https_client};
 use xorcast_proto::{Geometry, Hash, Manifest, Playback, Signed};
@@ -27,8 +27,6 @@ const FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 /// While the clip has too few copies, a transfer ends after this many consecutive failed probes; otherwise after one.
 const MAX_FAILED_PROBES: u32 = 4;
-/// With several origins, an upload succeeds only if it survives the loss of one.
-const MIN_COPY_COUNT: usize = 2;
 /// An upload with one copy, or a download without progress, waits this long for an origin that restarts, as each does
 /// in a change of the configuration.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(5);

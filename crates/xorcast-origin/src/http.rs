@@ -40,6 +40,7 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u6
         .route("/v1/clips/{hash}", get_clip.put(upload::put_clip))
         .route("/v1/clips/{hash}/{resource}/{piece_list}", get(fill::get_fill))
         .route(RETENTION_PATH, post(restart_retention).layer(DefaultBodyLimit::max(MAX_HASH_LIST_BYTES)))
+        .route(xorcast_api::COPIES_PATH, post(crate::retained_clips::copy_files))
         .route_layer(from_fn_with_state(context.clone(), abort_at_revocation))
         .route(UPLOAD_CHECK_PATH, get(upload::check_editor))
         .route(STORED_FILES_PATH, get(list_stored_files))

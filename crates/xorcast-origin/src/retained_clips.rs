@@ -16,6 +16,7 @@ use xorcast_origin_client::protocol::send_request;
 use crate::context::Context;
 use crate::http_error::HttpError;
 use crate::run_blocking;
+use crate::store::MIN_FREE_BYTES;
 use crate::surveyor::Survey;
 
 pub const STORED_FILES_PATH: &str = "/v1/stored-files";
@@ -72,6 +73,25 @@ pub async fn restart_retention(
         Ok(Json(encoding_hashes))
     })
     .await
+}
+
+/// A replica calls it for a publication whose files have too few copies. Returns the stored ones of `encoding_hashes`.
+pub async fn copy_files(
+    State(context): State<Arc<Context>>,
+    headers: HeaderMap,
+    Json(encoding_hashes): Json<Vec<String>>,
+) -> Result<Json<Vec<String>>, HttpError> {
+    context.access.authenticate_request(&headers)?.require_scope(Scope::Origin)?;
+    let (library, hashes) =
+        (context.library.clone(), Vec::from_iter(encoding_hashes.iter().filter_map(|text| parse_hash(text))));
+    // The task outlasts the replica's timeout. The response omits each file whose copy has failed.
+    _ = tokio::spawn(async move {
+        for hash in hashes {
+            _ = library.repair_clip(hash, MIN_FREE_BYTES).await;
+        }
+    })
+    .await;
+    restart_retention(State(context), headers, Json(encoding_hashes)).await
 }
 
 pub async fn copy_retained_clips(context: Arc<Context>, http_client: reqwest::Client, peers: Vec<Address>) {

@@ -30,7 +30,7 @@ const FORMAT_VERSION: u32 = 2;
 /// Limit on the data that stays in memory because the disk is full.
 const MAX_HEAP_CACHE_KIB: usize = 4 << 20;
 /// The disk counts as full if it cannot take a file of this size.
-const MIN_FREE_BYTES: u64 = 1 << 20;
+pub const MIN_FREE_BYTES: u64 = 1 << 20;
 
 /// Changes whenever a file is written or replaced.
 #[derive(Clone, Copy, PartialEq, Eq)]

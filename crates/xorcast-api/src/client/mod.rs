@@ -66,6 +66,7 @@ pub struct ApiClient {
     probe_timeout_s: Arc<AtomicU64>,
     retry_timeout: Duration,
     wait_timeout: Duration,
+    allows_single_copy: bool,
     report_wait: Arc<dyn Fn(&str) + Send + Sync>,
 }
 
@@ -80,6 +81,7 @@ impl ApiClient {
             probe_timeout_s: Arc::new(MIN_PROBE_TIMEOUT.as_secs().into()),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             wait_timeout: DEFAULT_WAIT_TIMEOUT,
+            allows_single_copy: false,
             report_wait: Arc::new(|_| ()),
         }
     }
@@ -98,6 +100,11 @@ impl ApiClient {
     /// Sets for how long a change is repeated while it is not safe (default: 120 s). `report_wait` gets each reason.
     pub fn with_wait_timeout(self, wait_timeout: Duration, report_wait: impl Fn(&str) + Send + Sync + 'static) -> Self {
         Self { wait_timeout, report_wait: Arc::new(report_wait), ..self }
+    }
+
+    /// For a caller that has counted the copies of its uploads, or accepts one. The replicas then do not count them.
+    pub fn allow_single_copy(self) -> Self {
+        Self { allows_single_copy: true, ..self }
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
@@ -122,7 +129,9 @@ impl ApiClient {
         let (start_time, key) = (Instant::now(), hex::encode(xorcast_net::generate_random_bytes::<16>()));
         let add_body = |request: RequestBuilder| match method.is_safe() {
             true => add_body(request),
-            false => add_body(request).header(IDEMPOTENCY_KEY_HEADER, &key),
+            false => add_body(request)
+                .header(IDEMPOTENCY_KEY_HEADER, &key)
+                .header(crate::SINGLE_COPY_HEADER, self.allows_single_copy.to_string()),
         };
         loop {
             match self.send_to_any_replica(&method, path, &add_body).await {

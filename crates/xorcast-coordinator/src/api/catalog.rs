@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::Uri;
-use xorcast_api::{BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, Publication};
+use axum::http::{HeaderMap, Uri};
+use xorcast_api::{BatchPart, Clip, ClipDetails, ClipUpdate, Forecast, Publication, SINGLE_COPY_HEADER};
 use xorcast_coding::{hash_encoding, verify_manifest};
 use xorcast_control::{Command, Response, validate_command};
 use xorcast_proto::{ContentId, MAX_CLIP_COUNT, Manifest, Playback, Signed};
@@ -37,24 +37,26 @@ pub async fn publish_clips(
     State(context): ContextState,
     committer: Committer,
     uri: Uri,
+    headers: HeaderMap,
     Json(BoundedList(publications)): ClipList<Publication>,
 ) -> JsonResult<Vec<Clip>> {
     for Publication { clip_id, manifest, details, .. } in &publications {
         check_manifests(&context, clip_id, Some(manifest), details).await?;
     }
-    commit_versions(&context, committer, &uri, Command::Publish(publications)).await
+    commit_versions(&context, committer, &uri, &headers, Command::Publish(publications)).await
 }
 
 pub async fn update_clips(
     State(context): ContextState,
     committer: Committer,
     uri: Uri,
+    headers: HeaderMap,
     Json(BoundedList(updates)): ClipList<ClipUpdate>,
 ) -> JsonResult<Vec<Clip>> {
     for ClipUpdate { clip_id, manifest, details, .. } in &updates {
         check_manifests(&context, clip_id, manifest.as_ref(), details).await?;
     }
-    commit_versions(&context, committer, &uri, Command::UpdateClips(updates)).await
+    commit_versions(&context, committer, &uri, &headers, Command::UpdateClips(updates)).await
 }
 
 pub async fn take_down_clips(
@@ -76,10 +78,9 @@ pub async fn set_forecast(
     committer.commit_command(Command::SetForecast(forecast)).await.map(|_| Json(()))
 }
 
-/// The query of `uri` must be a [`BatchPart`] if it has any of its fields.
+/// Any query must be a [`BatchPart`], because a misspelled part would be committed at once.
 fn parse_batch_part(uri: &Uri) -> Result<Option<BatchPart>, HttpError> {
-    if !uri.query().is_some_and(|query| ["batch_id", "part_index", "is_last"].iter().any(|&name| query.contains(name)))
-    {
+    if uri.query().is_none_or(str::is_empty) {
         return Ok(None);
     }
     let Query(part) = Query::try_from_uri(uri).map_err(|error| HttpError::new(error.status(), error.body_text()))?;
@@ -90,6 +91,7 @@ async fn commit_versions(
     context: &Context,
     mut committer: Committer,
     uri: &Uri,
+    headers: &HeaderMap,
     command: Command,
 ) -> JsonResult<Vec<Clip>> {
     let batch_part = parse_batch_part(uri)?;
@@ -99,7 +101,8 @@ async fn commit_versions(
         // The commit reports a missing part.
         let last_part = batch_part.filter(|part| part.is_last && part.part_index > 0);
         let batch = last_part.and_then(|part| context.venue.read_state().merge_batch(part, &command).ok());
-        require_stored_files(context, batch.as_ref().unwrap_or(&command)).await?;
+        let allows_single_copy = headers.get(SINGLE_COPY_HEADER).is_some_and(|value| value == "true");
+        require_stored_files(context, batch.as_ref().unwrap_or(&command), allows_single_copy).await?;
     }
     let Response::Clips(clips) = committer.commit_command(command).await? else {
         unreachable!("the response to an API write of Publish or UpdateClips is Clips or Rejected");

@@ -1,50 +1,95 @@
-//! Keeps a manifest out of the catalog if its file has been deleted or lost since the upload.
+//! Keeps a manifest out of the catalog if its file has been deleted or lost since the upload, or has too few copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use xorcast_api::{ClipDetails, RETENTION_PATH};
+use xorcast_api::{COPIES_PATH, ClipDetails, MIN_COPY_COUNT, RETENTION_PATH, SINGLE_COPY_HEADER};
 use xorcast_coding::{format_hash, hash_encoding};
 use xorcast_control::Command;
-use xorcast_net::{Claims, Scope, ServerRole, Token, build_https_client};
+use xorcast_net::{Address, Claims, Scope, ServerRole, Token, build_https_client};
 use xorcast_proto::{Manifest, Signed};
 
 use super::error::HttpError;
 use crate::context::Context;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The origins continue to copy afterwards.
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Restarts the retention time of the files that `command` adds to the catalog, and fails if every origin lacks one.
-/// An origin that does not answer can have it.
-pub async fn require_stored_files(context: &Context, command: &Command) -> Result<(), HttpError> {
-    let mut unconfirmed = list_new_files(context, command);
+/// An origin that does not answer can have it. Unless `allows_single_copy`, two of several origins must confirm a copy.
+pub async fn require_stored_files(
+    context: &Context,
+    command: &Command,
+    allows_single_copy: bool,
+) -> Result<(), HttpError> {
+    let files = list_new_files(context, command);
     let config = context.get_committed_config().map_err(HttpError::for_unavailable_service)?;
     let token = Token::issue(Claims::new(Scope::Origin, TOKEN_LIFETIME), &context.secrets.token_key);
     let client =
         build_https_client(&config, ServerRole::Origin, Some(&token)).map_err(HttpError::for_unavailable_service)?;
-    let hashes = Vec::from_iter(unconfirmed.keys());
-    let requests = config.origins.iter().filter(|_| !hashes.is_empty()).map(|origin| {
-        let request = client.post(origin.http_address.format_url(RETENTION_PATH)).json(&hashes);
-        // The task outlasts this function, so that a slower origin restarts its retention times too.
-        tokio::spawn(async move {
-            request.timeout(RESPONSE_TIMEOUT).send().await?.error_for_status()?.json::<Vec<String>>().await
-        })
-    });
-    let mut responses = FuturesUnordered::from_iter(requests);
-    while let Some((_, clip_id)) = unconfirmed.first_key_value() {
-        match responses.next().await {
-            Some(Ok(Ok(stored_hashes))) => stored_hashes.iter().for_each(|hash| _ = unconfirmed.remove(hash)),
-            Some(_) => break,
-            None => {
-                let message = format!("clip {clip_id:?}: no origin has the file of its manifest; upload it again");
-                return Err(HttpError::new(StatusCode::CONFLICT, message));
-            }
-        }
+    let min_copy_count = if allows_single_copy { 1 } else { MIN_COPY_COUNT.min(config.origins.len()) };
+    let addresses = Vec::from_iter(config.origins.iter().map(|origin| &origin.http_address));
+    let mut survey = CopySurvey {
+        client,
+        min_copy_count,
+        holders: files.keys().map(|hash| (hash.clone(), BTreeSet::new())).collect(),
+    };
+    let responders = survey.ask_origins(&addresses, RETENTION_PATH, RESPONSE_TIMEOUT).await;
+    if let Some((hash, _)) = survey.holders.iter().find(|(_, holders)| holders.is_empty())
+        && responders.len() == addresses.len()
+    {
+        let message = format!("clip {:?}: no origin has the file of its manifest; upload it again", files[hash]);
+        return Err(HttpError::new(StatusCode::CONFLICT, message));
     }
-    Ok(())
+    if min_copy_count == 1 {
+        return Ok(());
+    }
+    survey.ask_origins(&responders, COPIES_PATH, COPY_TIMEOUT).await;
+    let Some((hash, holders)) = survey.holders.first_key_value() else { return Ok(()) };
+    let message = format!(
+        "clip {:?}: {} of the {min_copy_count} required origins have confirmed a copy of its file; \
+        repeat the request, or add the header `{SINGLE_COPY_HEADER}: true`",
+        files[hash],
+        holders.len()
+    );
+    Err(HttpError::new(StatusCode::SERVICE_UNAVAILABLE, message))
+}
+
+struct CopySurvey<'a> {
+    client: reqwest::Client,
+    min_copy_count: usize,
+    /// The origins that have confirmed each file, until it has `min_copy_count`.
+    holders: BTreeMap<String, BTreeSet<&'a Address>>,
+}
+
+impl<'a> CopySurvey<'a> {
+    /// Returns the origins that have answered, as soon as every file has enough copies.
+    async fn ask_origins(&mut self, addresses: &[&'a Address], path: &str, timeout: Duration) -> Vec<&'a Address> {
+        let (mut responses, mut responders) = (FuturesUnordered::new(), Vec::new());
+        for &address in addresses.iter().filter(|_| !self.holders.is_empty()) {
+            let request = self.client.post(address.format_url(path)).json(&Vec::from_iter(self.holders.keys()));
+            // The task outlasts this function, so that a slower origin restarts its retention times too.
+            let task = tokio::spawn(async move {
+                request.timeout(timeout).send().await?.error_for_status()?.json::<Vec<String>>().await
+            });
+            responses.push(async move { (address, task.await) });
+        }
+        while !self.holders.is_empty()
+            && let Some((address, response)) = responses.next().await
+        {
+            let Ok(Ok(stored_hashes)) = response else { continue };
+            for hash in stored_hashes {
+                self.holders.entry(hash).and_modify(|holders| _ = holders.insert(address));
+            }
+            self.holders.retain(|_, holders| holders.len() < self.min_copy_count);
+            responders.push(address);
+        }
+        responders
+    }
 }
 
 /// Maps the encoding hash of each file that its clip does not have yet to the clip's ID.

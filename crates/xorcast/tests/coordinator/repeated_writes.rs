@@ -181,3 +181,14 @@ async fn part_without_a_batch_id_is_rejected() -> Result<()> {
     assert_eq!(cluster.operator.api.list_clips().await?.len(), CLIP_COUNT);
     Ok(())
 }
+
+#[tokio::test]
+async fn part_whose_parameters_are_all_misspelled_is_rejected() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (config, token) = (&cluster.setup.config, cluster.setup.issue_token(Scope::Operator));
+    let url = config.coordinators[0].api_address.format_url("/v1/clips?batchId=7&partIndex=0&isLast=false");
+    let request = build_https_client(config, ServerRole::Coordinator, Some(&token))?.post(url);
+    assert_eq!(request.json(&[create_stored_publication(&cluster, CLIP_COUNT)]).send().await?.status(), 400);
+    assert_eq!(cluster.operator.api.list_clips().await?.len(), CLIP_COUNT);
+    Ok(())
+}

@@ -125,3 +125,37 @@ async fn batch_is_not_published_if_no_origin_has_the_file_of_a_staged_part() -> 
     assert_eq!(api.publish_part(last_part, &last).await?.len(), 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn api_confirms_a_publication_only_with_two_copies_unless_one_is_allowed() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let options = ClusterOptions { origin_count: 2, ..ClusterOptions::new(XORCAST, VenueParameters::reference(50)) };
+    let mut cluster = LocalCluster::start(options).await?;
+    let (mut config, token) = (cluster.setup.config.clone(), cluster.setup.issue_token(xorcast_net::Scope::Editor));
+    let api = xorcast_api::ApiClient::for_cluster(&config, &token)?;
+    config.origins.truncate(1);
+    let publisher = xorcast_origin_client::Publisher::new(&config, &token)?;
+    let upload_to_first_origin = async |byte: u8| {
+        let manifest =
+            publisher.upload_clip(&xorcast_origin_client::ClipContent::Bytes(vec![byte; 200_000].into()), None).await?;
+        let (clip_id, details) = (byte.to_string(), Default::default());
+        anyhow::Ok([xorcast_api::Publication {
+            clip_id,
+            manifest,
+            details,
+            forecast_weight: None,
+            expected_version: None,
+        }])
+    };
+    let clip = api.publish_clips(&upload_to_first_origin(1).await?).await?.remove(0);
+    let directory = cluster.get_data_directory(NodeId::Origin(1)).join("clips");
+    assert!(directory.join(xorcast_coding::format_hash(&clip.encoding_hash)).exists());
+
+    cluster.kill_node(NodeId::Origin(1)).await;
+    let publications = upload_to_first_origin(2).await?;
+    let error = api.clone().with_retry_timeout(Duration::ZERO).publish_clips(&publications).await.unwrap_err();
+    assert!(error.to_string().contains("1 of the 2 required origins"), "{error}");
+    assert_eq!(api.list_clips().await?.len(), 1);
+    api.allow_single_copy().publish_clips(&publications).await?;
+    Ok(())
+}
