@@ -4,7 +4,7 @@
 //! An origin that is cut off, alone or with a stale replica, therefore falls back to grants and the cap.
 //! A revocation is final. The origin stores it, so that the replicas get it back after a restore from a backup.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,11 +12,12 @@ use axum::http::{HeaderMap, StatusCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, watch};
 use xorcast_api::{ApiClient, OriginPolicy, Phase};
-use xorcast_net::{Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp, replace_file};
+use xorcast_net::{Claims, ClusterConfig, Scope, TokenCache, TokenError, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::http_error::HttpError;
 use crate::lock_mutex;
+use crate::state_file::StateFile;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica's answer counts toward the majority for this long after the request.
@@ -27,8 +28,7 @@ const REVOCATIONS_FILE: &str = "revoked-tokens";
 pub struct AccessControl {
     config: Arc<ClusterConfig>,
     policy: Mutex<PolicyState>,
-    /// The lock orders the writes of the file.
-    revocations_path: Mutex<PathBuf>,
+    revocations_file: StateFile,
     verified_tokens: TokenCache,
     revocation_signal: Notify,
     unconfirmed_restore_time: watch::Sender<Option<Timestamp>>,
@@ -60,7 +60,7 @@ impl AccessControl {
         Self {
             config,
             policy,
-            revocations_path: Mutex::new(path),
+            revocations_file: StateFile::new(path),
             verified_tokens: TokenCache::default(),
             revocation_signal: Notify::new(),
             unconfirmed_restore_time: watch::Sender::new(None),
@@ -72,11 +72,9 @@ impl AccessControl {
     }
 
     fn save_revocations(&self) {
-        let path = lock_mutex(&self.revocations_path);
-        let text: String = self.list_revoked_token_ids().iter().map(|token_id| format!("{token_id}\n")).collect();
-        if let Err(error) = replace_file(&path, &text, 0o644) {
-            tracing::error!(%error, "cannot store the revocations");
-        }
+        self.revocations_file.save_text("the revocations", || {
+            self.list_revoked_token_ids().iter().map(|token_id| format!("{token_id}\n")).collect()
+        });
     }
 
     /// Returns the phase, or `None` without recent answers from a majority.
@@ -138,6 +136,10 @@ impl AccessControl {
                     }
                 }
                 Err(error) => tracing::debug!(replica_index, %error, "cannot read the origin policy"),
+            }
+            if self.revocations_file.take_retry() {
+                let access = self.clone();
+                tokio::task::spawn_blocking(move || access.save_revocations());
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

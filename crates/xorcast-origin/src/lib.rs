@@ -27,6 +27,7 @@ mod pacer;
 mod region;
 mod retained_clips;
 mod server;
+mod state_file;
 mod store;
 mod store_error;
 mod stripes;

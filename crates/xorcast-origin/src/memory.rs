@@ -3,14 +3,14 @@
 //! A restored cluster sends a new record only after it has read this one, and the new one lists the files that the
 //! restore has dropped. So those files are referenced throughout, and the garbage collector keeps them.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use xorcast_api::{ApiClient, CatalogRecord, CatalogRecordQuery, ORIGIN_REPORT_INTERVAL};
-use xorcast_net::replace_file;
 use xorcast_proto::Hash;
 
+use crate::state_file::StateFile;
 use crate::{lock_mutex, run_blocking};
 
 const RECORD_FILE: &str = "catalog-record.json";
@@ -23,8 +23,7 @@ struct StoredRecord<R> {
 
 pub struct CatalogMemory {
     cluster_id: String,
-    /// The lock orders the writes of the file.
-    path: Mutex<PathBuf>,
+    file: StateFile,
     record: Mutex<Arc<CatalogRecord>>,
 }
 
@@ -34,7 +33,7 @@ impl CatalogMemory {
         let path = data_directory.join(RECORD_FILE);
         let stored = serde_json::from_slice::<StoredRecord<_>>(&std::fs::read(&path).unwrap_or_default()).ok();
         let record = stored.filter(|stored| stored.cluster_id == cluster_id).map(|stored| stored.record);
-        Self { cluster_id, path: Mutex::new(path), record: Mutex::new(Arc::new(record.unwrap_or_default())) }
+        Self { cluster_id, file: StateFile::new(path), record: Mutex::new(Arc::new(record.unwrap_or_default())) }
     }
 
     pub fn get_record(&self) -> Arc<CatalogRecord> {
@@ -59,6 +58,10 @@ impl CatalogMemory {
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%error, "cannot read the catalog record"),
             }
+            if self.file.take_retry() {
+                let memory = self.clone();
+                run_blocking(move || memory.save_record()).await;
+            }
             // The replica delays the response to a write until a query has its revision, so one follows at once.
             is_acknowledging = !is_acknowledging && self.get_record().revision > revision;
             if !is_acknowledging {
@@ -74,10 +77,10 @@ impl CatalogMemory {
     }
 
     fn save_record(&self) {
-        let (path, record) = (lock_mutex(&self.path), self.get_record());
-        let text = serde_json::to_string(&StoredRecord { cluster_id: self.cluster_id.clone(), record: &*record });
-        if let Err(error) = replace_file(&path, &text.expect("a record is representable in JSON"), 0o644) {
-            tracing::error!(%error, "cannot store the catalog record");
-        }
+        self.file.save_text("the catalog record", || {
+            let (cluster_id, record) = (self.cluster_id.clone(), self.get_record());
+            serde_json::to_string(&StoredRecord { cluster_id, record: &*record })
+                .expect("a record is representable in JSON")
+        });
     }
 }
