@@ -120,7 +120,7 @@ impl VenueState {
             }
             Some(part) if part.is_last => self.apply_batch(base_revision, part, command),
             Some(part) => {
-                self.staged_parts.stage_part(part, self.config.revision, command);
+                self.staged_parts.stage_part(part, self.config.revision, command)?;
                 return Ok(Response::Clips(Vec::new()));
             }
         };

@@ -27,13 +27,22 @@ pub(super) struct StagedParts(VecDeque<StagedPart>);
 
 impl StagedParts {
     /// `command` must be `Publish`, `UpdateClips` or `SetForecast`.
-    pub(super) fn stage_part(&mut self, part: BatchPart, config_revision: u64, command: &Command) {
+    /// Fails if its batch alone exceeds a limit, because sending all parts again would not help.
+    pub(super) fn stage_part(
+        &mut self,
+        part: BatchPart,
+        config_revision: u64,
+        command: &Command,
+    ) -> Result<(), CommandError> {
         let BatchPart { batch_id, part_index, .. } = part;
+        let others = self.0.iter().filter(|other| other.batch_id == batch_id && other.part_index != part_index);
+        check_catalog_limits(others.map(|other| &*other.command).chain([command]))?;
         self.0.retain(|other| (other.batch_id, other.part_index) != (batch_id, part_index));
         self.0.push_back(StagedPart { batch_id, part_index, config_revision, command: Arc::new(command.clone()) });
         while self.exceeds_limits() {
             self.0.pop_front();
         }
+        Ok(())
     }
 
     /// Returns one command with the clips of all parts, in their order.
@@ -78,13 +87,19 @@ impl StagedParts {
     }
 
     fn exceeds_limits(&self) -> bool {
-        let details = Vec::from_iter(self.0.iter().flat_map(|part| list_details(&part.command)));
-        let poster_bytes: usize =
-            details.iter().flat_map(|details| &details.poster).map(|poster| poster.data.len()).sum();
         let weight_count: usize = self.0.iter().map(|part| get_weights(&part.command).len()).sum();
-        details.len().max(self.0.len()) > MAX_CLIP_COUNT
-            || poster_bytes > MAX_TOTAL_POSTER_BYTES
+        self.0.len() > MAX_CLIP_COUNT
             || weight_count > MAX_STAGED_WEIGHT_COUNT
+            || check_catalog_limits(self.0.iter().map(|part| &*part.command)).is_err()
+    }
+}
+
+fn check_catalog_limits<'a>(commands: impl Iterator<Item = &'a Command>) -> Result<(), CommandError> {
+    let details = Vec::from_iter(commands.flat_map(list_details));
+    match details.iter().flat_map(|details| &details.poster).map(|poster| poster.data.len()).sum() {
+        _ if details.len() > MAX_CLIP_COUNT => Err(CommandError::CatalogFull(details.len())),
+        poster_bytes if poster_bytes > MAX_TOTAL_POSTER_BYTES => Err(CommandError::PostersTooLarge(poster_bytes)),
+        _ => Ok(()),
     }
 }
 

@@ -163,3 +163,22 @@ fn response_describes_the_clips_as_of_the_commit() {
     let Response::Clips(clips) = response else { panic!("expected the clips, got {response:?}") };
     assert_eq!((clips[0].title.as_deref(), clips[0].forecast_weight), (Some("first"), 3.0));
 }
+
+#[test]
+fn part_that_takes_its_own_batch_beyond_a_limit_is_rejected_with_that_limit() {
+    let poster = xorcast_api::Poster { media_type: xorcast_proto::MediaType::Png, data: vec![0; 60_000].into() };
+    for (clip_count, poster, expected) in [
+        (400, Some(poster), CommandError::PostersTooLarge(48_000_000)),
+        (6000, None, CommandError::CatalogFull(12_000)),
+    ] {
+        let (mut state, mut publication) = (VenueState::default(), create_publication("", 1, None));
+        publication.details.poster = poster;
+        let responses = [0, 0, 1].map(|part_index| {
+            let create_clip = |index| Publication { clip_id: format!("{part_index}-{index}"), ..publication.clone() };
+            let batch_part = Some(xorcast_api::BatchPart { batch_id: 1, part_index, is_last: false });
+            let command = Command::Publish((0..clip_count).map(create_clip).collect());
+            state.apply(&create_write(&state, WriteConditions { batch_part, ..Default::default() }, command))
+        });
+        assert_eq!(responses, [Response::Clips(Vec::new()), Response::Clips(Vec::new()), Response::Rejected(expected)]);
+    }
+}
