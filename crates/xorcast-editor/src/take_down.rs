@@ -12,19 +12,22 @@ impl Editor {
     /// Takes down `clip_ids`, and then the clips that only their playlists name. Returns the IDs of both.
     pub async fn take_down_clips(&self, clip_ids: &[String]) -> Result<Vec<String>, EditorError> {
         let catalog = self.api.list_clips().await?;
+        let known_ids = BTreeSet::from_iter(self.api.list_known_clip_ids().await?);
         self.api.take_down_clips(clip_ids).await?;
         let is_lone_playlist = |clip: &&Clip| clip.media_type == MediaType::HlsPlaylist && clip.duration_s.is_none();
         if !catalog.iter().filter(is_lone_playlist).any(|clip| clip_ids.contains(&clip.clip_id)) {
             return Ok(clip_ids.to_vec());
         }
-        let known_ids: BTreeSet<_> = catalog.iter().map(|clip| clip.clip_id.as_str()).collect();
+        let stored_ids: BTreeSet<_> = catalog.iter().map(|clip| clip.clip_id.as_str()).collect();
         let mut members = BTreeMap::new();
         for clip in catalog.iter().filter(is_lone_playlist) {
             let file = self.download_clip(clip).await.map_err(|cause| EditorError::FilesRemain(Box::new(cause)))?;
             let Ok(playlist) = PlaylistFile::read(file.path()) else { continue };
             let find_clip = |uri: &String| {
                 let name = resolve_uri(&clip.clip_id, uri).ok()?;
-                known_ids.get(name.as_str()).or_else(|| known_ids.get(name.rsplit_once('.')?.0)).copied()
+                stored_ids
+                    .get(if known_ids.contains(&name) { name.as_str() } else { name.rsplit_once('.')?.0 })
+                    .copied()
             };
             members.insert(clip.clip_id.as_str(), playlist.list_uris().into_iter().filter_map(find_clip).collect());
         }

@@ -331,3 +331,27 @@ async fn segmentation_keeps_a_low_rendition_that_replaced_the_listed_one() -> Re
     assert_eq!(segmentation.clips.len(), 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn taken_down_segment_of_a_lone_playlist_names_no_other_clip() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let files = [
+        ("list", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\ngoal.ts\n"),
+        ("goal.ts", "segment"),
+        ("goal", "other"),
+    ];
+    let create_clip = |(id, text): (&str, &'static str)| ClipContent {
+        clip_id: id.into(),
+        content: text.into(),
+        forecast_weight: 1.0,
+    };
+    editor.cluster.operator.publish_clips(files.map(create_clip)).await?;
+    let details = xorcast_api::ClipDetails { media_type: Some(MediaType::HlsPlaylist), ..Default::default() };
+    let update = xorcast_api::ClipUpdate { clip_id: "list".into(), version: 1, manifest: None, details };
+    editor.cluster.operator.api.update_clips(&[update]).await?;
+    editor.run_line("take-down goal.ts").await?;
+    editor.run_line("take-down list").await?;
+    assert_eq!(editor.list_clips().await?, json!({"goal": [1, 5, 1.0]}));
+    Ok(())
+}
