@@ -96,7 +96,7 @@ impl Clip {
             version: 1,
             rendition: Default::default(),
             encoding_hash: hash_encoding(&self.manifest.payload),
-            deadline: Timestamp(1),
+            deadline: Timestamp(1) + DEADLINE,
             has_peering: true,
         };
         let offer_piece_count = 2 * source_piece_count;
