@@ -16,6 +16,8 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Shared {
     pub(super) config: Arc<ControlConfig>,
     pub(super) cell: CellId,
+    /// When the replica started. A correction of its clock restarts it.
+    pub(super) started_at: Timestamp,
     pub(super) counters: CellCounters,
     pub(super) load_control: LoadControl,
     pub(super) last_proposal_serial: u64,

@@ -1,5 +1,5 @@
 //! Replaces an acceptance that has expired, or whose key has been retired, while its phone was suspended or offline,
-//! or whose deadline a correction of the servers' clocks has left in the future.
+//! or whose deadline a correction of the servers' clocks has made wrong.
 //!
 //! A retired key can have leaked, so its signature counts only for a request that the replicated state has admitted and
 //! that its phone has not closed. The planner postpones the request if it would delay others.
@@ -17,6 +17,9 @@ const MAX_DEADLINE_ERROR: Duration = Duration::from_millis(500);
 /// Returns `acceptance`, or a new one that it also sends to `phone`, if the deadline is later than the phone's
 /// `time_left`. The servers' clocks have then been set back, and the planner and the origins would serve it last.
 ///
+/// The same holds for an earlier deadline after the clocks have been set forward. A delayed `Resume` also has too much
+/// `time_left`, so that time counts from the replica's start, which no message can precede.
+///
 /// A false `time_left` moves the request's allowances ahead of other requests, as a false deficit near the deadline does.
 pub(super) fn correct_deadline(
     context: &mut Context,
@@ -25,7 +28,11 @@ pub(super) fn correct_deadline(
     time_left: Duration,
 ) -> Signed<Acceptance> {
     let config = &context.shared.config;
-    if (acceptance.payload.deadline - context.now).saturating_sub(time_left) <= MAX_DEADLINE_ERROR
+    let is_too_late = (acceptance.payload.deadline - context.now).saturating_sub(time_left) > MAX_DEADLINE_ERROR;
+    let is_too_early = !time_left.is_zero()
+        && time_left <= config.parameters.get_deadline() + ACCEPTANCE_GRACE_PERIOD
+        && context.shared.started_at + time_left - acceptance.payload.deadline > MAX_DEADLINE_ERROR;
+    if !(is_too_late || is_too_early)
         || acceptance.payload.request.phone != phone
         || config.verifying_key.verify(&acceptance).is_err()
     {

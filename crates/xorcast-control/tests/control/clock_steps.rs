@@ -1,4 +1,4 @@
-//! The servers' clocks are corrected backwards, and every replica restarts.
+//! The servers' clocks are corrected, and every replica restarts.
 
 use std::time::Duration;
 
@@ -82,13 +82,41 @@ fn resumed_request_keeps_the_time_that_its_phone_has_left() {
             0,
             PhoneMessage::Resume { acceptance, progress, was_suspended: false, time_left: TIME_LEFT },
         );
-        cluster.advance_ms(50);
-        let deadlines = cluster.phones[0].inbox.iter().filter_map(|message| match message {
-            CoordinatorMessage::Rescheduled(acceptance) => Some(acceptance.payload.deadline),
-            _ => None,
-        });
-        let errors: Vec<_> = deadlines.map(|deadline| deadline.seconds_since(expected).abs()).collect();
-        assert!(errors.len() == usize::from(is_stepped) && errors.iter().all(|&error_s| error_s <= 0.05), "{errors:?}");
-        assert_eq!(cluster.count_planned_requests(0, 0), 1);
+        assert_corrected_deadline(&mut cluster, is_stepped, expected);
     }
+}
+
+/// Without a step, the same `Resume` has been delayed by 5 s.
+#[test]
+fn only_a_forward_step_moves_the_deadline_to_the_time_that_the_phone_has_left() {
+    const TIME_LEFT: Duration = Duration::from_secs(19);
+    for step_s in [0, 30, 3600] {
+        let mut cluster = Cluster::start();
+        cluster.send_request(0, 1, "clip-20");
+        cluster.advance_ms(3000);
+        let acceptance = Box::new(cluster.phones[0].acceptances.remove(0));
+        if step_s > 0 {
+            cluster.now += Duration::from_secs(step_s);
+            cluster.nodes = (0..3).map(|index| cluster.create_node(index)).collect();
+            (0..3).for_each(|replica| cluster.connect_all_phones(replica));
+        }
+        cluster.advance_ms(3000);
+        let (progress, expected) = (create_progress(&acceptance), cluster.now + TIME_LEFT);
+        cluster.send_to_planner(
+            0,
+            PhoneMessage::Resume { acceptance, progress, was_suspended: false, time_left: TIME_LEFT },
+        );
+        assert_corrected_deadline(&mut cluster, step_s > 0, expected);
+    }
+}
+
+fn assert_corrected_deadline(cluster: &mut Cluster, is_stepped: bool, expected: Timestamp) {
+    cluster.advance_ms(50);
+    let deadlines = cluster.phones[0].inbox.iter().filter_map(|message| match message {
+        CoordinatorMessage::Rescheduled(acceptance) => Some(acceptance.payload.deadline),
+        _ => None,
+    });
+    let errors: Vec<_> = deadlines.map(|deadline| deadline.seconds_since(expected).abs()).collect();
+    assert!(errors.len() == usize::from(is_stepped) && errors.iter().all(|&error_s| error_s <= 0.05), "{errors:?}");
+    assert_eq!(cluster.count_planned_requests(0, 0), 1);
 }

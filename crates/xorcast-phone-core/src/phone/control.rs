@@ -11,6 +11,9 @@ use xorcast_proto::{
 use super::Phone;
 use crate::Output;
 
+/// Limit on the difference between the rates of a phone's and a replica's clock.
+const MAX_CLOCK_DRIFT: f64 = 0.001;
+
 /// A request has been waiting for a reply of the planner.
 #[derive(Clone, Copy)]
 struct Silence {
@@ -29,6 +32,8 @@ pub(super) struct PlannerLink {
     connected_replicas: Vec<ReplicaIndex>,
     /// The highest epoch seen for the phone's cell.
     epoch: Option<Epoch>,
+    /// The planner's time in its last `Announce`, and the phone's time when it arrived.
+    announcement_times: Option<(Timestamp, Timestamp)>,
     pub progress_pace: ProgressPace,
     silence: Option<Silence>,
     recent_closes: Vec<RecentClose>,
@@ -41,6 +46,12 @@ impl PlannerLink {
 
     pub fn get_planner(&self) -> Option<ReplicaIndex> {
         self.epoch.map(|epoch| epoch.replica)
+    }
+
+    /// Returns the latest time on the phone's clock that can correspond to `time`, a future time of the planner.
+    pub fn convert_planner_time(&self, now: Timestamp, time: Timestamp) -> Option<Timestamp> {
+        let (sent_at, received_at) = self.announcement_times?;
+        Some(received_at + (time - sent_at) + (now - received_at).mul_f64(MAX_CLOCK_DRIFT))
     }
 
     /// Returns whether `replica` is connected; otherwise the message is dropped.
@@ -151,6 +162,7 @@ impl Phone {
                 if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
                     return;
                 }
+                self.link.announcement_times = Some((sent_at, now));
             }
             CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),
             CoordinatorMessage::Rescheduled(acceptance) => self.handle_rescheduled(now, replica, acceptance, outputs),

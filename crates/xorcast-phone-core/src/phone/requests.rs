@@ -351,6 +351,9 @@ impl Phone {
         let request = &mut self.accepted_requests[index];
         let (content, delay) = (request.content, acceptance.payload.deadline - request.acceptance.payload.deadline);
         if !delay.is_zero() {
+            // A forward correction of the servers' clocks adds to `delay`, and gives the request no time.
+            let latest_deadline = self.link.convert_planner_time(now, acceptance.payload.deadline);
+            let delay = latest_deadline.map_or(delay, |latest| delay.min(latest - request.deadline));
             (request.acceptance, request.is_final_fetch_due) = (acceptance, false);
             request.deadline += delay;
             request.final_fetch_at += delay;

@@ -205,3 +205,17 @@ fn former_planner_postpones_no_request() {
     let is_expected = |message: &_| matches!(message, PhoneMessage::Resume { time_left, .. } if *time_left == DEADLINE);
     assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
 }
+
+#[test]
+fn forward_step_of_the_servers_clocks_is_no_postponement() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.start_download(1, &clip);
+    let (replica, sent_at) = (NEXT_EPOCH.replica, Timestamp(3_600_000_000));
+    fixture.send_message(replica.0, CoordinatorMessage::Announce { cell: CELL, epoch: NEXT_EPOCH, sent_at });
+    let mut corrected = Box::new(clip.build_accepted(1).acceptance);
+    corrected.payload.deadline = sent_at + DEADLINE;
+    fixture.send_message(replica.0, CoordinatorMessage::Rescheduled(corrected.clone()));
+    fixture.apply_input(|phone, now, outputs| phone.handle_replica_connected(now, replica, outputs));
+    let is_expected = |message: &_| matches!(message, PhoneMessage::Resume { acceptance, time_left, .. } if *acceptance == corrected && *time_left == DEADLINE);
+    assert!(fixture.log.messages.iter().any(|(_, message)| is_expected(message)));
+}
