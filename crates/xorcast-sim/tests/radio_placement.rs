@@ -225,3 +225,13 @@ fn last_missing_pieces_outlast_long_bursts_of_losses() {
     assert!(results.get_placement_time_s() < 15.0, "{} s", results.get_placement_time_s());
     results.assert_full_caches(0..120);
 }
+
+#[test]
+fn highlight_is_fetched_once_although_the_cell_loses_every_frame_for_40_s() {
+    let mut workload = build_highlight_workload();
+    let set_loss = |loss| EventKind::BusLoss { cell: None, loss };
+    add_events(&mut workload, [(PUBLISH_TIME_S, set_loss(1.0)), (PUBLISH_TIME_S + 40.0, set_loss(0.05))]);
+    let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+    assert!(results.origin_copy_count <= 2.0, "{} copies", results.origin_copy_count);
+    results.assert_full_caches(0..120);
+}

@@ -31,7 +31,10 @@ const SENDER_PIECE_LIMIT: usize = 64;
 pub(super) enum Outcome {
     /// No phone lacks a piece, or the version has left the allocation.
     Finished,
+    /// Some pieces have arrived, so the senders of the others are suspect.
     Stalled,
+    /// No piece has arrived, so the radio may be losing every frame.
+    Undelivered { missing_count: usize },
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +53,9 @@ pub(super) struct Broadcast {
     is_missing: Vec<bool>,
     /// The sum over the answers of this pass, and that of the previous pass.
     missing_counts: [usize; 2],
+    has_delivered: bool,
+    /// The outcome of the previous broadcast of `content`.
+    previous_outcome: Option<Outcome>,
     pass_count: u32,
     stalled_pass_count: u32,
     queue: VecDeque<(PhoneId, Vec<PieceIndex>)>,
@@ -57,7 +63,7 @@ pub(super) struct Broadcast {
 }
 
 impl Broadcast {
-    pub fn new(content: ContentId, priority: f64) -> Self {
+    pub fn new(content: ContentId, priority: f64, previous_outcome: Option<Outcome>) -> Self {
         Self {
             content,
             priority,
@@ -65,6 +71,8 @@ impl Broadcast {
             unanswered_phones: FxHashSet::default(),
             is_missing: Vec::new(),
             missing_counts: [0; 2],
+            has_delivered: false,
+            previous_outcome,
             pass_count: 0,
             stalled_pass_count: 0,
             queue: VecDeque::new(),
@@ -122,10 +130,15 @@ impl Broadcast {
                 let [missing_count, previous_count] = self.missing_counts;
                 self.stalled_pass_count = if missing_count == previous_count { self.stalled_pass_count + 1 } else { 0 };
                 self.pass_count += 1;
+                self.has_delivered |= missing_count < previous_count;
                 if missing_count == 0 {
                     return Some(Outcome::Finished);
                 } else if self.stalled_pass_count == MAX_STALLED_PASSES || self.pass_count > MAX_PASSES {
-                    return Some(Outcome::Stalled);
+                    return Some(if self.has_delivered {
+                        Outcome::Stalled
+                    } else {
+                        Outcome::Undelivered { missing_count }
+                    });
                 }
                 self.assign_senders(context, sharers, &layout, relays);
                 if self.stalled_pass_count > 0 {
@@ -177,6 +190,11 @@ impl Broadcast {
         // A piece whose holders have all reached `piece_limit` waits for the next pass.
         postponed_pieces.into_iter().for_each(|piece| self.is_missing[usize::from(piece)] = false);
         let absent_pieces = (0..=PieceIndex::MAX).zip(&self.is_missing).filter(|&(_, &is_missing)| is_missing);
-        relays.fetch_pieces(context, self.content, &Vec::from_iter(absent_pieces.map(|(piece, _)| piece)), sharers);
+        let mut absent_pieces = Vec::from_iter(absent_pieces.map(|(piece, _)| piece));
+        // Until the answers change, one piece of a new relay tests whether the radio or the relays have failed.
+        if self.previous_outcome == Some(Outcome::Undelivered { missing_count: self.missing_counts[0] }) {
+            absent_pieces.truncate(usize::from(self.pass_count == 1));
+        }
+        relays.fetch_pieces(context, self.content, &absent_pieces, sharers);
     }
 }

@@ -41,6 +41,7 @@ const BACKOFF_RANGE: (Duration, Duration) = (Duration::from_millis(500), Duratio
 struct Backoff {
     delay: Duration,
     ends_at: Timestamp,
+    outcome: Outcome,
 }
 
 pub(super) struct FillScheduler {
@@ -168,7 +169,8 @@ impl FillScheduler {
         match candidates.max_by(|left, right| left.0.total_cmp(&right.0)) {
             Some((priority, content)) => {
                 let index = self.broadcasts.partition_point(|broadcast| broadcast.priority >= priority);
-                self.broadcasts.insert(index, Broadcast::new(content, priority));
+                let previous_outcome = self.backoffs.get(&content).map(|backoff| backoff.outcome);
+                self.broadcasts.insert(index, Broadcast::new(content, priority, previous_outcome));
             }
             None => self.next_selection_at = now + SELECTION_INTERVAL,
         }
@@ -179,9 +181,9 @@ impl FillScheduler {
         broadcasts.retain_mut(|broadcast| {
             let Some(outcome) = broadcast.advance_stage(context, sharers, demands, relays, pacer) else { return true };
             let content = broadcast.content;
-            relays.release_content(content, outcome == Outcome::Stalled);
+            relays.release_content(content, outcome);
             let delay = backoffs.get(&content).map_or(BACKOFF_RANGE.0, |last| (last.delay * 2).min(BACKOFF_RANGE.1));
-            backoffs.insert(content, Backoff { delay, ends_at: context.now + delay });
+            backoffs.insert(content, Backoff { delay, ends_at: context.now + delay, outcome });
             *next_selection_at = context.now;
             false
         });

@@ -9,6 +9,7 @@ use xorcast_proto::{
     ContentId, CoordinatorMessage, FILL_RELAY_PIECES, Grant, GrantSerial, PhoneId, PieceIndex, Priority, Timestamp,
 };
 
+use super::broadcast::Outcome;
 use super::sharers::Sharers;
 use crate::cell::context::Context;
 
@@ -85,11 +86,18 @@ impl Relays {
         self.0.iter_mut().filter(|(_, relay)| relay.content == content).map(claim_relay_pieces).collect()
     }
 
-    /// Ends the use of the relays of `content`. With `is_suspect`, they may not hold what they have reported.
-    pub fn release_content(&mut self, content: ContentId, is_suspect: bool) {
+    /// Ends the use of the relays of `content`, and forgets those that may not hold what they have reported.
+    /// If nothing has arrived, that is only the one that is cheapest to replace.
+    pub fn release_content(&mut self, content: ContentId, outcome: Outcome) {
+        let used_relays = self.0.iter().filter(|(_, relay)| relay.content == content && relay.is_in_use);
+        if matches!(outcome, Outcome::Undelivered { .. })
+            && let Some((&phone, _)) = used_relays.min_by_key(|(_, relay)| relay.pieces.len())
+        {
+            self.0.remove(&phone);
+        }
         self.0.retain(|_, relay| {
             relay.is_in_use &= relay.content != content;
-            relay.content != content || !is_suspect
+            relay.content != content || outcome != Outcome::Stalled
         });
     }
 
