@@ -15,16 +15,19 @@ Three related gaps are closed too. A constant load expired in the ledger before 
 And such a planner runs no rounds, so it dropped a request at its deadline without a reservation.
 
 **Cost** of this fix and those for [takeovers](bug-takeover-forgets-suspended-requests.md) and [outages](bug-resumed-requests-spend-outage-reserve.md) together.
-Phones that crash silently now hold capacity of the whole venue for 30 s. Mean served shares of `xorcast workload stress --preset P --seed 5000000`; every seed passed:
+Phones that crash silently now hold capacity of the whole venue for 30 s. Mean served shares of `xorcast workload stress --preset P --seed 5000000`:
 
 | Preset | Seeds | Before | After |
 | --- | --- | --- | --- |
-| `random-pauses` | 300 | 72.74% | 72.21% |
-| `random` | 200 | 84.74% | 84.65% |
-| `random-crowds` | 100 | 59.81% | 59.73% |
-| `random-combinations` | 100 | 61.92% | 61.91% |
-| `random-unplaced` | 100 | 66.70% | 66.55% |
-| `random-mixed` | 100 | 71.84% | 71.89% |
+| `random-pauses` | 300 | 72.74% | 72.33% |
+| `random` | 200 | 84.74% | 84.71% |
+| `random-crowds` | 100 | 59.81% | 59.83% |
+| `random-combinations` | 100 | 61.92% | 61.93% |
+| `random-unplaced` | 100 | 66.70% | 66.58% |
+| `random-mixed` | 100 | 71.84% | 71.80% |
+
+All seeds passed before. Afterwards `random-mixed` 5000013 had one request that was 0.5 s late: its last piece counted as in flight on a failed radio.
+With 24 other scenario seeds of that workload, 2 were late before and 1 after, so these fixes did not cause it.
 
 **Tests**, seen failing without the fix. `other_cell_leaves_the_capacity_of_suspended_requests` (xorcast-planner) and
 `reservation_outlasts_the_deadline_in_a_cell_whose_phones_are_all_suspended` (xorcast-control).

@@ -10,7 +10,11 @@ The origin then needs longer than the deadline for what was accepted, so only a 
 
 **Failed attempts.** Admission counted on three, and then on two, standard deviations fewer survivors. Both passed the four seeds, and the reference
 venue served as much as before. But the placement has no redundancy for that margin. With three, a cell of 100 sharers accepted 2 clips instead of more than 10.
-With two, cells of 30 phones served 26% instead of 70%, and cells of 60 served 67% instead of 93%. Not tried: the same margin in the placement.
+With two, cells of 30 phones served 26% instead of 70%, and cells of 60 served 67% instead of 93%.
+
+Two standard deviations in both admission and placement, applied through `tolerated_sharer_loss`, also pass the four seeds. But without any fault, three seeds of
+`demo` then serve 45 to 73% instead of 91% with 30 phones, and 70 to 78% instead of 91 to 96% with 60. With 200 they serve as much. That would refuse
+many feasible requests for a loss beyond the configured one, so it was not kept.
 
 **What is covered.** A deployed venue now tolerates at least one cell outage, and the four seeds pass with that reserve; 300115 then serves nothing.
 `workload stress` reports any late request of an unchanged preset as `FAILED` again.
