@@ -235,3 +235,15 @@ fn highlight_is_fetched_once_although_the_cell_loses_every_frame_for_40_s() {
     assert!(results.origin_copy_count <= 2.0, "{} copies", results.origin_copy_count);
     results.assert_full_caches(0..120);
 }
+
+/// The leases of a partitioned planner expire, so it concludes that the cell has no sharers.
+#[test]
+fn former_planner_sends_no_phone_to_the_origin() {
+    let mut workload = build_unfinished_workload(WARM_UP_S);
+    let partition =
+        EventKind::CoordinatorPartition { target: ReplicaTarget::Index(0), direction: PartitionDirection::Both };
+    add_events(&mut workload, [(5.0 - WARM_UP_S, partition), (15.0 - WARM_UP_S, EventKind::CoordinatorHeal)]);
+    let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+    assert!(results.origin_copy_count < 8.0, "{} copies", results.origin_copy_count);
+    results.assert_full_caches(0..120);
+}

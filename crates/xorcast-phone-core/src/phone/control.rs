@@ -109,6 +109,12 @@ impl Phone {
         self.link.epoch
     }
 
+    /// Returns whether the driver must drop `message`, because it directs the fill and `replica` is not the planner.
+    /// A partitioned planner loses its sharers, and would send every phone to the origin.
+    pub fn is_stale_fill_command(&self, replica: ReplicaIndex, message: &CoordinatorMessage) -> bool {
+        matches!(message, CoordinatorMessage::Fill(_)) && self.link.get_planner() != Some(replica)
+    }
+
     pub fn get_status(&self) -> PhoneStatus {
         let (cell, has_radio) = (self.get_cell(), self.radio_cell.is_some());
         PhoneStatus {

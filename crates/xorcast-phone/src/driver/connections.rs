@@ -172,6 +172,9 @@ impl super::Driver {
                     }
                 }
                 Ok(message) if Placement::is_placement_message(&message) => {
+                    if self.update_delivery(|delivery, _, _| delivery.is_stale_fill_command(replica, &message)) {
+                        continue;
+                    }
                     if let CoordinatorMessage::Assignment(assignment) = &message {
                         let ranges = &assignment.retired_contents;
                         self.update_delivery(|delivery, _, outputs| delivery.set_retired_contents(ranges, outputs));

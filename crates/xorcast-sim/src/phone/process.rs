@@ -136,6 +136,9 @@ impl PhoneNode {
             return;
         }
         if Placement::is_placement_message(&message) {
+            if self.process.as_ref().is_some_and(|process| process.phone.is_stale_fill_command(replica, &message)) {
+                return;
+            }
             self.placement.machine.handle_message(now, replica, message);
             return self.poll_placement(now, runtime);
         }
