@@ -121,6 +121,25 @@ function reportPlayback(describeStart, signal) {
 }
 
 /**
+ * The playlist of an MPEG-TS clip has its key frames only after the download. A seek therefore loads it again, once.
+ * @param {Promise<void>} download
+ * @param {AbortSignal} signal
+ * @returns {Promise<void>}
+ */
+async function reloadPlaylistAfterSeek(download, signal) {
+  await new Promise((resolve) => video.addEventListener("seeking", resolve, { signal }));
+  await download;
+  if (!signal.aborted) {
+    const { currentTime, paused, playbackRate } = video;
+    video.load();
+    Object.assign(video, { currentTime, playbackRate });
+    if (!paused) {
+      video.play().catch(() => {});
+    }
+  }
+}
+
+/**
  * Makes one request, and plays it from `state.timeS` on. Resolves only at a failure.
  * @param {string} url
  * @param {PlaybackState} state
@@ -143,6 +162,7 @@ async function playStream(url, state, signal) {
   video.addEventListener("error", handleMediaError, { signal });
   const handleEvents = async () => {
     let sizeBytes = 0;
+    const download = /** @type {PromiseWithResolvers<void>} */ (Promise.withResolvers());
     /** @type {(byteCount: number) => string} */
     const formatShare = (byteCount) => `${Math.round((100 * byteCount) / sizeBytes)}%`;
     for await (const event of readEvents(response)) {
@@ -160,6 +180,9 @@ async function playStream(url, state, signal) {
         });
         // A browser plays MPEG-TS only through a playlist.
         video.src = event.url.replace(/clip\.ts$/, "xorcast.m3u8");
+        if (event.url.endsWith("clip.ts")) {
+          reloadPlaylistAfterSeek(download.promise, signal);
+        }
         video.currentTime = state.version === event.version ? state.timeS : 0;
         state.version = event.version;
         // Unlike autoplay, this does not wait for a full buffer. Failures also fire the error event.
@@ -167,6 +190,7 @@ async function playStream(url, state, signal) {
       } else if (event.event === "readable") {
         sourcesLine.textContent = `${formatShare(event.stream_bytes)} verified`;
       } else if (event.event === "completed") {
+        download.resolve();
         const sources = Object.entries(event.sources).filter(([, byteCount]) => byteCount > 0);
         sourcesLine.textContent = sources
           .map(([name, byteCount]) => `${formatShare(byteCount)} from ${SOURCE_NAMES[/** @type {"xor"} */ (name)]}`)

@@ -37,6 +37,8 @@ struct Timeline {
     step_ticks: u64,
     /// Each packet's offset, and its ticks since the first one.
     points: Vec<(u64, u64)>,
+    /// For each key frame, the offset of the last program table before it, and the frame's ticks.
+    seek_points: Vec<(u64, u64)>,
     /// The continuity counters.
     counter: Counter,
     is_last_packet_stuffed: bool,
@@ -74,6 +76,18 @@ pub(crate) fn summarize_packets(file: &mut (impl Read + Seek), size_bytes: u64) 
             .map(Timeline::get_duration),
         has_audio: timelines.values().any(|timeline| !timeline.is_video),
     })
+}
+
+/// Returns the offsets and times from which a player can start, the first being the file's start. Both increase.
+/// The list is empty unless the file has video with marked key frames.
+pub fn list_seek_points(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<Vec<(u64, Duration)>> {
+    let videos = read_timelines(file, size_bytes)?.into_values().filter(|timeline| timeline.is_video);
+    let mut points = videos.max_by_key(|timeline| timeline.points.len()).unwrap_or_default().seek_points;
+    if !points.is_empty() {
+        points.insert(0, (0, 0));
+    }
+    points.dedup_by(|next, previous| next.0 == previous.0 || next.1 == previous.1);
+    Ok(points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect())
 }
 
 /// Only the last packet of a frame has an adaptation field that is longer than its flags require.
@@ -140,6 +154,7 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
     file.seek(SeekFrom::Start(prefix_bytes))?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
     let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), prefix_bytes, [0; Packet::SIZE]);
+    let mut table_offset = 0;
     while offset + Packet::SIZE as u64 <= size_bytes {
         reader.read_exact(&mut bytes[..1])?;
         if !Packet::is_sync_byte(bytes[0]) {
@@ -148,6 +163,9 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
         }
         reader.read_exact(&mut bytes[1..])?;
         let packet = Packet::new(&bytes);
+        if packet.pid() == mpeg2ts_reader::psi::pat::PAT_PID && packet.payload_unit_start_indicator() {
+            table_offset = offset - prefix_bytes;
+        }
         if let Some(payload) = packet.payload_unit_start_indicator().then(|| packet.payload()).flatten()
             && let Some(timestamp) = read_decode_time(payload)
         {
@@ -157,6 +175,9 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
             }
             timeline.is_video = matches!(payload[3], 0xe0..=0xef);
             timeline.add_timestamp(offset, timestamp.value());
+            if packet.adaptation_field().is_some_and(|field| field.random_access_indicator()) {
+                timeline.seek_points.extend(timeline.points.last().map(|&(_, ticks)| (table_offset, ticks)));
+            }
         }
         if let Some(timeline) = timelines.get_mut(&packet.pid().into()).filter(|_| packet.payload().is_some()) {
             timeline.counter.next = (u32::from(packet.continuity_counter().count()) + 1) % COUNTER_MODULUS;

@@ -135,6 +135,40 @@ impl std::fmt::Debug for FileBuffer {
     }
 }
 
+/// Reads a buffer as a file.
+pub(crate) struct BufferReader {
+    buffer: Arc<dyn Buffer>,
+    size_bytes: u64,
+    offset: u64,
+}
+
+impl BufferReader {
+    pub fn new(buffer: Arc<dyn Buffer>, size_bytes: u64) -> Self {
+        Self { buffer, size_bytes, offset: 0 }
+    }
+}
+
+impl io::Read for BufferReader {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.size_bytes.saturating_sub(self.offset).min(output.len() as u64);
+        self.buffer.read_at(self.offset.min(self.size_bytes), &mut output[..byte_count as usize])?;
+        self.offset += byte_count;
+        Ok(byte_count as usize)
+    }
+}
+
+impl io::Seek for BufferReader {
+    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
+        let offset = match position {
+            io::SeekFrom::Start(offset) => Some(offset),
+            io::SeekFrom::End(distance) => self.size_bytes.checked_add_signed(distance),
+            io::SeekFrom::Current(distance) => self.offset.checked_add_signed(distance),
+        };
+        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.offset)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

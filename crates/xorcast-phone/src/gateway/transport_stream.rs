@@ -7,12 +7,15 @@ use futures_util::stream;
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use xorcast_coding::format_hash;
+use xorcast_media::list_seek_points;
 use xorcast_proto::MediaType;
 use xorcast_proto::transport_stream::{self, SIGNATURE_BYTES, find_prefix_bytes};
 
 use super::body::{VersionReader, build_full_body, build_streamed_body};
 use super::hls::{describe_entry, read_range};
 use super::response::{HttpError, Representation, Response, VALID_HEADERS, build_response_head, start_response};
+use crate::buffer::BufferReader;
+use crate::files::run_blocking;
 
 /// The packets of an M2TS file without their prefixes, which no browser accepts.
 pub(super) const PACKETS_NAME: &str = "xorcast.ts";
@@ -20,17 +23,27 @@ const PACKET_BYTES: u64 = transport_stream::PACKET_BYTES as u64;
 /// A player waits for a whole range, so this bounds the startup time.
 const RANGE_DURATION_S: f64 = 0.5;
 
-/// It waits for the clip's first bytes, which tell M2TS from a plain transport stream.
+/// It waits for the clip's first bytes, which tell M2TS from a plain transport stream. Only a complete clip tells where
+/// its key frames are.
 pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -> Result<Response, HttpError> {
     let duration = reader.data.get_duration().ok_or_else(build_no_playlist_error)?;
     if request.method == Method::HEAD {
         return Ok(describe_entry(reader.version));
     }
     let (stride, size_bytes) = (read_stride(&mut reader).await?, reader.version.size_bytes);
-    let playlist = match stride {
-        PACKET_BYTES => format_playlist("clip.ts", size_bytes, duration),
-        _ => format_playlist(PACKETS_NAME, size_bytes / stride * PACKET_BYTES, duration),
+    let (name, end) = match stride {
+        PACKET_BYTES => ("clip.ts", size_bytes),
+        _ => (PACKETS_NAME, size_bytes / stride * PACKET_BYTES),
     };
+    let mut starts = match reader.data.get_buffer().filter(|_| reader.data.is_complete()) {
+        Some(buffer) => run_blocking(move || list_seek_points(&mut BufferReader::new(buffer, size_bytes), size_bytes))
+            .await
+            .map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?,
+        None => Vec::new(),
+    };
+    starts.iter_mut().for_each(|(offset, _)| *offset -= *offset / stride * (stride - PACKET_BYTES));
+    let playlist =
+        format_playlist(name, if starts.is_empty() { estimate_starts(end, duration) } else { starts }, (end, duration));
     let builder = start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str());
     Ok(builder.body(build_full_body(playlist)).expect(VALID_HEADERS))
 }
@@ -67,16 +80,23 @@ async fn read_stride(reader: &mut VersionReader) -> Result<u64, HttpError> {
     Ok(PACKET_BYTES + find_prefix_bytes(&start).unwrap_or(0) as u64)
 }
 
-/// The times assume a constant bit rate. A player uses them only to choose the range at a seek.
-fn format_playlist(name: &str, size_bytes: u64, duration: Duration) -> String {
+/// The times assume a constant bit rate, and the offsets are not those of key frames.
+fn estimate_starts(size_bytes: u64, duration: Duration) -> Vec<(u64, Duration)> {
     let range_count = (duration.as_secs_f64() / RANGE_DURATION_S).ceil().max(1.0) as u64;
     let range_bytes = size_bytes.div_ceil(range_count).next_multiple_of(PACKET_BYTES);
-    let to_seconds = |byte_count: u64| duration.as_secs_f64() * byte_count as f64 / size_bytes as f64;
+    let offsets = (0..size_bytes).step_by(range_bytes as usize);
+    offsets.map(|offset| (offset, duration.mul_f64(offset as f64 / size_bytes as f64))).collect()
+}
+
+/// `starts` has each range's offset and time, and `end` those of the file's end.
+fn format_playlist(name: &str, starts: Vec<(u64, Duration)>, end: (u64, Duration)) -> String {
+    let ranges = starts.iter().zip(starts.iter().skip(1).chain([&end]));
+    let ranges = ranges.map(|(start, end)| (start.0, end.0 - start.0, end.1.saturating_sub(start.1).as_secs_f64()));
     let mut text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n".to_owned();
-    _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", to_seconds(range_bytes).ceil());
-    for offset in (0..size_bytes).step_by(range_bytes as usize) {
-        let byte_count = range_bytes.min(size_bytes - offset);
-        _ = writeln!(text, "#EXTINF:{:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\n{name}", to_seconds(byte_count));
+    let max_duration_s = ranges.clone().map(|(.., duration_s)| duration_s).fold(0.0, f64::max);
+    _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", max_duration_s.ceil());
+    for (offset, byte_count, duration_s) in ranges {
+        _ = writeln!(text, "#EXTINF:{duration_s:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\n{name}");
     }
     text + "#EXT-X-ENDLIST\n"
 }

@@ -43,7 +43,7 @@ impl VersionData {
         self.get_buffer().zip(other.get_buffer()).is_some_and(|(own, other)| Arc::ptr_eq(&own, &other))
     }
 
-    fn get_buffer(&self) -> Option<Arc<dyn Buffer>> {
+    pub fn get_buffer(&self) -> Option<Arc<dyn Buffer>> {
         match self {
             Self::Buffer(buffer, _) => Some(buffer.clone()),
             Self::Request(request) => Some(request.state.borrow().acceptance.as_ref()?.buffer.clone()),
@@ -52,6 +52,10 @@ impl VersionData {
 
     pub fn is_downloading(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_open())
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.is_downloading() && self.get_error().is_none()
     }
 
     pub fn get_error(&self) -> Option<RequestError> {

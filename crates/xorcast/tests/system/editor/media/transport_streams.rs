@@ -60,3 +60,27 @@ async fn playlist_of_an_m2ts_file_has_its_packets_without_their_prefixes() -> Re
     assert!(fetch_bytes(&stream.url).await? == content);
     Ok(())
 }
+
+#[tokio::test]
+async fn playlist_of_a_downloaded_clip_has_one_range_for_each_key_frame() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for name in ["plain.ts", "prefixed.m2ts"] {
+        editor.create_video(name, 7, "-c:v libx264 -force_key_frames 1,5 -sc_threshold 0")?;
+    }
+    editor.run_line("publish plain.ts prefixed.m2ts").await?;
+    let phone = editor.start_phone(0).await?;
+    for clip_id in ["plain", "prefixed"] {
+        let clip = phone.fetch_clip(clip_id, TIMEOUT).await?;
+        let playlist = String::from_utf8(fetch_bytes(&clip.url.replace("clip.ts", "xorcast.m3u8")).await?)?;
+        let durations = Vec::from_iter(playlist.lines().filter_map(|line| line.strip_prefix("#EXTINF:")));
+        assert_eq!(durations, ["1.000000,", "4.000000,", "2.000000,"], "{playlist}");
+        let packets = read_playlist_ranges(&clip.url).await?;
+        assert!(packets == fetch_bytes(&clip.url.replace("clip.ts", "xorcast.ts")).await?);
+        // A player that seeks needs the program table, which has the packet ID 0.
+        for (_, offset) in playlist.lines().filter_map(|line| line.split_once('@')).skip(1) {
+            assert_eq!(packets[offset.parse()?..][..3], [0x47, 0x40, 0]);
+        }
+    }
+    Ok(())
+}
