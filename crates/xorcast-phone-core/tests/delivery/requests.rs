@@ -172,7 +172,20 @@ fn slow_cache_delays_the_decision_only_until_its_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a damaged cache was accepted as a hit")]
+fn late_acceptance_leaves_time_for_the_cache_check() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    fixture.storage.store_pieces(&clip, 0..8);
+    fixture.are_jobs_deferred = true;
+    fixture.request_clip(1);
+    fixture.advance_time(timing::DECISION_TIMEOUT - MICROSECOND);
+    fixture.send_accepted(0, Accepted { admitted_deficit: 0, ..clip.build_accepted(1) });
+    fixture.advance_time(100_000 * MICROSECOND);
+    assert!(fixture.log.events.is_empty());
+    fixture.run_jobs();
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+}
+
+#[test]
 fn slow_and_damaged_cache_is_not_accepted_as_a_hit() {
     let (mut fixture, _) = admit_damaged_cache_hit();
     fixture.advance_time(timing::DECISION_TIMEOUT);
