@@ -168,7 +168,8 @@ fn slow_cache_delays_the_decision_only_until_its_timeout() {
     fixture.advance_time(timing::DECISION_TIMEOUT - MICROSECOND);
     assert!(fixture.log.events.is_empty());
     fixture.advance_time(MICROSECOND);
-    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Refused { reason: RefusalReason::Unavailable, .. })]));
+    assert_eq!(fixture.phone.count_open_requests(), 0);
 }
 
 #[test]

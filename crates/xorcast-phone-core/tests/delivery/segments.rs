@@ -226,3 +226,17 @@ fn slow_jobs_lower_the_reported_rate_and_advance_the_final_fetch() {
     fixture.advance_time(MICROSECOND);
     assert_eq!(fixture.take_fetch().query.pieces().len(), 1600);
 }
+
+#[test]
+fn slow_check_of_an_intact_sample_delays_the_acceptance_only_until_its_timeout() {
+    let (mut fixture, clip) = (Fixture::with_origin_cap(0.0), create_clip());
+    fixture.storage.store_pieces(&clip, 0..44);
+    fixture.are_jobs_deferred = true;
+    fixture.request_clip(1);
+    fixture.send_accepted(0, Accepted { admitted_deficit: 0, ..clip.build_accepted(1) });
+    fixture.run_jobs();
+    fixture.advance_time(xorcast_proto::timing::DECISION_TIMEOUT - MICROSECOND);
+    assert!(fixture.log.events.is_empty());
+    fixture.advance_time(MICROSECOND);
+    assert!(matches!(fixture.log.events[..], [(1, RequestEvent::Accepted(_))]));
+}
