@@ -327,7 +327,7 @@ async fn origin_remembers_a_takedown_and_a_revocation_when_the_command_returns()
             read_memories; grep -v "clip_id.:.foul-$index" memories.json
             xorcast token issue editor > leaked.token 2> issued.txt
             xorcast token revoke --file leaked.token
-            read_memories; grep -w $(cut -d ' ' -f 2 issued.txt) memories.json
+            read_memories; grep -o 'revoked_token_ids[^]]*' memories.json | grep -w $(cut -d ' ' -f 2 issued.txt)
         done
         "#,
     )
