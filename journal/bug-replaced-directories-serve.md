@@ -3,7 +3,7 @@
 State: fixed
 
 It is the part of [a developer's note](bug-rollback-without-origins.md) in which the replicas have evidence. They listed a taken-down clip. A phone that had connected
-by then still played it after an origin had shown the loss.
+by then still answered its `HEAD` after an origin had shown the loss.
 
 **Cause.** A replica only distinguished a current directory from all others, so a copy counted as a reboot. Only a phone's handshake and admission checked for an unconfirmed restore.
 

@@ -9,6 +9,8 @@ An independent model tester (recovery) upgraded, restored the earlier backup wit
 
 **Fix.** The revisions that a history treats as lost begin after the time of the state's last restore.
 
-**Limit.** Copies of 0.3.0's directories that return without `xorcast restore` are a rollback, and count as one. The changelog names the restore as the way back.
+**Limit.** Copies of 0.3.0's directories that return without `xorcast restore` are a rollback, and need a confirmation. A later tester found that `status` then still
+named the opposite changes. The state and the record now have the write revision of their upgrade. If the state's is higher, only the changes made under 0.4.0 are named
+(`second_upgrade_names_only_the_changes_of_the_abandoned_one`).
 
 **Test.** `restoration::record_from_before_a_restore_by_format_version_3_shows_no_loss` is in crates/xorcast-control. The tester's script passes with and without its trigger.

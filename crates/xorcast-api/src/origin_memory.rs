@@ -17,6 +17,14 @@ pub struct RecordedFile {
     pub encoding_hash: Hash,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedToken {
+    pub token: crate::StaffToken,
+    /// The public key that verifies the token.
+    #[serde(with = "hex")]
+    pub signer: [u8; 32],
+}
+
 /// An origin stores the latest record, and deletes none of its files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogRecord {
@@ -25,6 +33,9 @@ pub struct CatalogRecord {
     /// The Raft history of the state.
     #[serde(default)]
     pub history_id: u64,
+    /// The state's last write revision from before its upgrade to format version 4, or zero.
+    #[serde(default)]
+    pub upgrade_revision: u64,
     pub next_content: ContentId,
     /// Every rendition of every current version, with the changes that a restore has undone until the phase is set.
     pub current_files: Vec<RecordedFile>,
@@ -33,6 +44,9 @@ pub struct CatalogRecord {
     /// By clip ID, the revision of the last publication or takedown that the record accounts for.
     #[serde(default)]
     pub clip_revisions: BTreeMap<String, u64>,
+    /// They link each token to its issuer, whose revocation must reach it.
+    #[serde(default)]
+    pub staff_tokens: Vec<RecordedToken>,
 }
 
 /// The answer is a later [`CatalogRecord`], or `null`. After a restore, the replica first reads the origin's memory.

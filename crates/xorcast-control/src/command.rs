@@ -146,6 +146,10 @@ pub enum Command {
         now: Timestamp,
         phones: Vec<(PhoneId, TokenIds)>,
     },
+    /// Outside a match, admits no request that is due before this time, until a `WhileIdle` or a `SetPhase` succeeds.
+    RefuseRequests {
+        deadline_before: Timestamp,
+    },
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

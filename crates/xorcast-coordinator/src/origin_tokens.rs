@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::http::HeaderMap;
-use axum::http::header::AUTHORIZATION;
 use parking_lot::Mutex;
 use xorcast_api::Problem;
-use xorcast_net::{Claims, ClusterConfig, TokenError, authenticate_request, get_timestamp};
+use xorcast_net::{Claims, get_timestamp};
 use xorcast_proto::Timestamp;
 
 use crate::context::Context;
@@ -23,26 +21,11 @@ pub const TOKEN_REMEDY: &str =
 pub struct OriginTokens {
     /// The time and the token of each origin's last report to this replica.
     reports: Mutex<BTreeMap<usize, (Timestamp, Claims)>>,
-    /// By token ID, the `Authorization` header of each token with which an origin has called this replica.
-    headers: Mutex<BTreeMap<u64, HeaderMap>>,
 }
 
 impl OriginTokens {
     pub fn record_report(&self, origin_index: usize, claims: Claims) {
         self.reports.lock().insert(origin_index, (get_timestamp(), claims));
-    }
-
-    pub fn record_request(&self, token_id: u64, headers: &HeaderMap) {
-        let copy_header =
-            || headers.get(AUTHORIZATION).map(|value| (AUTHORIZATION, value.clone())).into_iter().collect();
-        self.headers.lock().entry(token_id).or_insert_with(copy_header);
-    }
-
-    /// Returns whether this replica has seen the token, and `config` lacks the key that has signed it.
-    pub fn is_untrusted(&self, token_id: u64, config: &ClusterConfig) -> bool {
-        let headers = self.headers.lock().get(&token_id).cloned();
-        headers
-            .is_some_and(|headers| matches!(authenticate_request(&headers, config), Err(TokenError::InvalidSignature)))
     }
 
     pub fn get_recent_token_id(&self, origin_index: usize) -> Option<u64> {

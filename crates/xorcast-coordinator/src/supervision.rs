@@ -79,12 +79,7 @@ async fn follow_configs(context: &Context, data_directory: PathBuf) -> Result<()
             continue;
         };
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        tokio::task::spawn_blocking({
-            let (next, data_directory) = (next.clone(), data_directory.clone());
-            move || next.save_latest(&data_directory)
-        })
-        .await
-        .expect("saving does not panic")?;
+        next.save_latest_with_timeout(&data_directory).await?;
         if let Err(reason) =
             current.check_server_addresses(&next, ServerRole::Coordinator, context.peers.own_index.0.into())
         {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use toml::Value;
 use xorcast_coding::{format_hash, hash_bytes};
@@ -12,6 +13,8 @@ use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Su
 
 /// File name of a node's copy within its data directory.
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
+/// A disk that takes longer for that copy counts as stalled.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ClusterConfig {
     /// Returns the hash of the cluster's first coordinator key, in hexadecimal. A rotation does not change it.
@@ -85,8 +88,8 @@ impl ClusterConfig {
         settings
     }
 
-    /// Checks that a running cluster can change from this configuration to `next`.
-    pub fn validate_successor(&self, next: &Self) -> Result<(), InvalidSetting> {
+    /// Checks the settings that all revisions of a cluster share.
+    fn check_fixed_settings(&self, next: &Self) -> Result<(), InvalidSetting> {
         let (cluster_id, next_id) = (self.get_cluster_id(), next.get_cluster_id());
         check_setting(next_id == cluster_id, "trust", "that of another cluster", "that of this cluster")?;
         let [geometry, next_geometry] = [self, next].map(|config| format!("{:?}", config.venue.geometry));
@@ -94,7 +97,12 @@ impl ClusterConfig {
         check_setting(next_geometry == geometry, "venue.geometry", &next_geometry, expected)?;
         let (count, next_count) = (self.coordinators.len(), next.coordinators.len());
         let expected = format_args!("{count}, because the number of replicas is fixed");
-        check_setting(next_count == count, "coordinators", format_args!("a list of {next_count}"), expected)?;
+        check_setting(next_count == count, "coordinators", format_args!("a list of {next_count}"), expected)
+    }
+
+    /// Checks that a running cluster can change from this configuration to `next`.
+    pub fn validate_successor(&self, next: &Self) -> Result<(), InvalidSetting> {
+        self.check_fixed_settings(next)?;
         let (count, next_count) = (self.origins.len(), next.origins.len());
         let expected = format_args!("at least {count}, because an origin can move but not leave");
         check_setting(next_count >= count, "origins", format_args!("a list of {next_count}"), expected)?;
@@ -103,8 +111,9 @@ impl ClusterConfig {
         check_setting(next_count >= count, "venue.cell_count", next_count, expected)
     }
 
+    /// A later revision can have fewer cells or origins, if a restore has lost their addition.
     pub fn is_superseded_by(&self, other: &Self) -> bool {
-        other.revision > self.revision && self.validate_successor(other).is_ok()
+        other.revision > self.revision && self.check_fixed_settings(other).is_ok()
     }
 
     /// Returns the first later revision that a replica reports with other addresses of the replicas.
@@ -130,6 +139,24 @@ impl ClusterConfig {
             .and_then(Result::ok)
             .filter(|copy| self.is_superseded_by(copy))
             .unwrap_or_else(|| self.clone())
+    }
+
+    /// Like [`Self::save_latest`], but leaves the write to the background after `SAVE_TIMEOUT`: a server that kept its
+    /// revision while its disk stalls would hold up the rollout.
+    pub async fn save_latest_with_timeout(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        static SAVE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let (config, directory) = (self.clone(), data_directory.to_owned());
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        // A runtime would wait for its blocking tasks when the server stops.
+        std::thread::spawn(move || {
+            let _guard = SAVE_LOCK.blocking_lock();
+            if let Err(Err(error)) = sender.send(config.load_latest(&directory).save_latest(&directory)) {
+                tracing::error!(%error, "cannot store the configuration");
+            }
+        });
+        tokio::time::timeout(SAVE_TIMEOUT, receiver)
+            .await
+            .map_or(Ok(()), |result| result.expect("saving does not panic"))
     }
 
     /// Stores the copy that [`Self::load_latest`] reads.

@@ -64,6 +64,9 @@ pub struct NodeReport {
     pub is_admission_paused: bool,
     /// The token with which an origin authenticates.
     pub token_id: Option<u64>,
+    /// The key that has signed that token.
+    #[serde(default)]
+    pub token_key: Option<xorcast_coding::VerifyingKey>,
     /// The indexes of the other replicas with which a replica exchanges heartbeats.
     #[serde(default)]
     pub connected_replicas: Vec<usize>,
@@ -94,6 +97,7 @@ impl NodeReport {
             started_at,
             is_admission_paused: false,
             token_id: None,
+            token_key: None,
             connected_replicas: Vec::new(),
             is_origin_alive: Vec::new(),
             applied_log_index: 0,

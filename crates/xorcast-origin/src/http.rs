@@ -27,13 +27,17 @@ const MAX_JSON_BYTES: usize = 1024;
 /// Covers both renditions of a full catalog.
 const MAX_HASH_LIST_BYTES: usize = 2 << 20;
 
-/// `token_id` names the origin's own token.
-pub fn build_router(context: Arc<Context>, origin_index: u8, token_id: Option<u64>) -> Router {
+/// `token` is the origin's own.
+pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net::Token) -> Router {
+    let (token_id, trusted) =
+        (token.read_unverified_claims().ok().map(|claims| claims.id), context.config.trust.token_key);
+    let mut keys = std::iter::once(trusted.without_previous_key()).chain(trusted.get_previous_key());
+    let token_key = keys.find(|key| token.verify(key, get_timestamp()).is_ok());
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
         let report = NodeReport::new(state.config.revision, &state.config, started_at);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
-        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, disk_fault, ..report })
+        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, token_key, disk_fault, ..report })
     };
     let get_clip = get(upload::get_clip).route_layer(from_fn_with_state(context.clone(), pace_download));
     Router::new()

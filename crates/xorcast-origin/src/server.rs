@@ -161,11 +161,7 @@ impl OriginServer {
         tasks.spawn(prepare_clips(context.clone()));
         tasks.spawn(fetch::serve_fetches(context.clone(), fetch_listener, acceptor));
         let ((http_shutdown, shutdown_signal), mut http_task) = (oneshot::channel(), JoinSet::new());
-        let router = http::build_router(
-            context,
-            origin_index as u8,
-            secrets.token.read_unverified_claims().ok().map(|claims| claims.id),
-        );
+        let router = http::build_router(context, origin_index as u8, &secrets.token);
         http_task.spawn(serve_http(http_listener, router, drop, async { _ = shutdown_signal.await }));
         Ok(Self { tasks, http_task, http_shutdown })
     }

@@ -209,3 +209,20 @@ fn buffer_larger_than_the_free_space_is_refused() {
     let error = create_buffer(tempdir().unwrap().path(), 1 << 60).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
 }
+
+/// A directory at the path of the index's second copy fails the commit between the two copies.
+#[test]
+fn failed_compaction_keeps_every_piece_and_its_retry_releases_the_space() {
+    let directory = tempdir().unwrap();
+    let (cache, copy_path) = (create_cache(directory.path(), &[(1, 30), (2, 20)]), directory.path().join("index.copy"));
+    let full_bytes = count_directory_bytes(directory.path());
+    fs::remove_file(&copy_path).and_then(|()| fs::create_dir(&copy_path)).unwrap();
+    cache.evict_pieces(&[(ContentId(1), 0)]).unwrap_err();
+    store_range(&cache, 3, 0..5);
+    assert_eq!((verify_holdings(&cache), cache.has_unused_slots()), ([(2, 20), (3, 5)].into(), true));
+
+    fs::remove_dir(copy_path).unwrap();
+    cache.evict_pieces(&[]).unwrap();
+    assert!(!cache.has_unused_slots() && count_directory_bytes(directory.path()) < full_bytes);
+    assert_eq!(verify_holdings(&open_cache(directory.path())), [(2, 20), (3, 5)].into());
+}

@@ -51,7 +51,7 @@ impl Server<'_> {
             let survey = self.fetch_first_survey(&config).await?;
             let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
             if let Some(next) = survey.find_later_config(&config) {
-                self.adopt_config(&config, &next)?;
+                self.adopt_config(&config, &next).await?;
                 config = next;
             }
             loop {
@@ -99,11 +99,11 @@ impl Server<'_> {
     }
 
     /// Stores `next`, and fails if it has moved this server.
-    fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
+    async fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
         // A failure to create the directory shows in the write.
         _ = std::fs::create_dir_all(self.data_directory);
-        if let Err(error) = next.save_latest(self.data_directory) {
+        if let Err(error) = next.save_latest_with_timeout(self.data_directory).await {
             tracing::error!(%error, "cannot store the configuration");
         }
         config.check_server_addresses(next, self.role, self.index)
@@ -122,7 +122,7 @@ impl Server<'_> {
                 Change::Clock { step_s } => return Ok(Stop::Restart { config: target, clock_step_s: step_s }),
                 Change::Config(next) => target = next,
             }
-            if let Err(reason) = self.adopt_config(running, &target) {
+            if let Err(reason) = self.adopt_config(running, &target).await {
                 tracing::info!("{reason}");
                 return Ok(Stop::Exit);
             }
@@ -143,7 +143,7 @@ impl Server<'_> {
                     return Ok(Change::Config(next));
                 }
                 // A revision that needs no restart can still move a replica.
-                self.adopt_config(config, &next)?;
+                self.adopt_config(config, &next).await?;
                 (surveyor, latest) = (Surveyor::spawn(&next, ServerRole::Coordinator)?, next);
             } else if let Some(step_s) = self.find_clock_step(&survey) {
                 return Ok(Change::Clock { step_s });

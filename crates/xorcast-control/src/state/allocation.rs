@@ -115,12 +115,12 @@ impl VenueState {
             catalog_revision: self.catalog.revision,
             is_top_up,
         };
-        AllocationJob {
-            parameters: parameters.clone(),
-            clips,
-            has_frozen_layouts: self.count_enrolled_phones() > 0,
-            update,
-        }
+        AllocationJob { parameters: parameters.clone(), clips, has_frozen_layouts: self.has_frozen_layouts(), update }
+    }
+
+    /// A restore can have lost the enrolments of phones that have pieces.
+    fn has_frozen_layouts(&self) -> bool {
+        self.count_enrolled_phones() > 0 || self.restoration.skipped_at.0 > 0
     }
 
     pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {
@@ -136,7 +136,7 @@ impl VenueState {
         // The first phone can have enrolled while the optimizer ran.
         if update.base_revision != self.allocation.revision
             || clips.iter().any(evicts_requested_pieces)
-            || (self.count_enrolled_phones() > 0 && clips.iter().any(changes_layout))
+            || (self.has_frozen_layouts() && clips.iter().any(changes_layout))
         {
             return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
         }

@@ -91,6 +91,8 @@ pub struct VenueState {
     attendance: Attendance,
     /// The time of the first [`Command::ReopenRequests`] since the phase became `closed`.
     first_reopening_at: Option<Timestamp>,
+    /// See [`Command::RefuseRequests`].
+    min_admitted_deadline: Timestamp,
 }
 
 impl Default for VenueState {
@@ -120,6 +122,7 @@ impl Default for VenueState {
             restoration: Restoration::default(),
             attendance: Attendance::default(),
             first_reopening_at: None,
+            min_admitted_deadline: Timestamp(0),
         }
     }
 }
@@ -133,6 +136,7 @@ impl VenueState {
         match *command {
             Command::SetPhase(phase) => {
                 self.restoration.lost_changes.clear();
+                self.min_admitted_deadline = Timestamp(0);
                 self.first_reopening_at.take_if(|_| phase != Phase::Closed);
                 if self.phase != Phase::Live {
                     self.first_live_content = self.catalog.next_content;
@@ -160,7 +164,9 @@ impl VenueState {
                     return Err(CommandError::MatchIsLive);
                 }
                 self.limit_retired_versions();
-                return self.catalog.update_clips(updates).map(Response::Published);
+                let versions = self.catalog.update_clips(updates)?;
+                self.remove_repeated_changes();
+                return Ok(Response::Published(versions));
             }
             Command::TakeDown { ref clip_ids } => self.take_down_clips(clip_ids)?,
             Command::SetForecast(ref forecasts) => self.catalog.set_forecast(forecasts)?,
@@ -198,6 +204,11 @@ impl VenueState {
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);
             }
+            Command::RefuseRequests { deadline_before } => {
+                if self.phase != Phase::Live {
+                    self.min_admitted_deadline = deadline_before;
+                }
+            }
             Command::ResumeAdmission { revision } => {
                 self.operations.is_paused_for_rollout &= revision != self.config.revision;
             }
@@ -208,7 +219,10 @@ impl VenueState {
             }
             Command::ReopenRequests { now, ref requests } => self.reopen_requests(now, requests),
             Command::RecordAttendance { now, ref phones } => self.record_attendance(now, phones),
-            Command::CorrectTimes { now, deadline } => self.correct_times(now, deadline),
+            Command::CorrectTimes { now, deadline } => {
+                self.min_admitted_deadline = Timestamp(0);
+                self.correct_times(now, deadline);
+            }
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref conditions, ref command } => {
@@ -231,6 +245,7 @@ impl VenueState {
             None => Response::Refused(RefusalReason::UnknownClip),
             Some(_) if self.phase == Phase::Closed => Response::Refused(RefusalReason::Closed),
             Some(_) if self.operations.is_paused_for_rollout => Response::Refused(RefusalReason::Unavailable),
+            Some(_) if deadline < self.min_admitted_deadline => Response::Refused(RefusalReason::Unavailable),
             Some(current) => {
                 let low_content = self.get_low_rendition(current.content).map(|low| low.content);
                 let is_current = |&content: &ContentId| content == current.content || Some(content) == low_content;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{MAX_TOKEN_LIFETIME_S, Revocation, StaffToken, TokenScope, get_phone_group_id};
+use xorcast_api::{MAX_TOKEN_LIFETIME_S, RecordedToken, Revocation, StaffToken, TokenScope, get_phone_group_id};
 use xorcast_coding::VerifyingKey;
 use xorcast_proto::Timestamp;
 
@@ -24,6 +24,14 @@ pub(super) struct Operations {
 impl Operations {
     pub(super) fn require_confirmation(&mut self, restored_at: Timestamp) {
         (self.restored_at, self.is_restore_unconfirmed) = (restored_at, true);
+    }
+
+    /// The attempts of one request record one ID, and the record must outlast each of their tokens.
+    pub(super) fn insert_token(&mut self, token: &StaffToken, signer: [u8; 32]) {
+        let tokens = &mut self.staff_tokens;
+        if tokens.get(&token.token_id).is_none_or(|(other, _)| other.expires_at_unix_s <= token.expires_at_unix_s) {
+            tokens.insert(token.token_id, (token.clone(), signer));
+        }
     }
 }
 
@@ -63,6 +71,10 @@ impl VenueState {
         tokens
     }
 
+    pub(super) fn list_recorded_tokens(&self) -> Vec<RecordedToken> {
+        self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
+    }
+
     pub(super) fn apply_while_idle(
         &mut self,
         command: &Command,
@@ -75,6 +87,7 @@ impl VenueState {
         }
         let response = self.try_apply(command)?;
         self.operations.is_paused_for_rollout |= pauses_admission;
+        self.min_admitted_deadline = Timestamp(0);
         Ok(response)
     }
 
@@ -82,11 +95,8 @@ impl VenueState {
         if self.revoked_token_ids.contains(&token.issuer_token_id) {
             return Err(CommandError::RevokedIssuer);
         }
+        self.operations.insert_token(token, signer);
         let tokens = &mut self.operations.staff_tokens;
-        // The attempts of one request record one ID, and the record must outlast each of their tokens.
-        if tokens.get(&token.token_id).is_none_or(|(other, _)| other.expires_at_unix_s <= token.expires_at_unix_s) {
-            tokens.insert(token.token_id, (token.clone(), signer));
-        }
         // An expired token still links its issuer to the tokens that it has issued, and phones' are not listed.
         let issuer_ids: BTreeSet<_> = tokens.values().map(|(other, _)| other.issuer_token_id).collect();
         tokens.retain(|id, (other, _)| {

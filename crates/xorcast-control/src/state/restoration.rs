@@ -6,7 +6,7 @@
 //! | Allocation and configuration revisions | phones, servers | the Unix time in seconds |
 //! | Content IDs | phones' caches and listings, origins | past the time since the last skip, and past each origin's |
 //! | Version numbers | phones, apps' URLs | from the next content ID, which no version number exceeds |
-//! | Revocations, clips | origins | merged from each origin's [`CatalogRecord`] and revocations |
+//! | Revocations, staff tokens, clips | origins | merged from each origin's [`CatalogRecord`] and revocations |
 //! | Roles, placement records | phones | phones state them again |
 //!
 //! Any new Raft history can lack writes too, for example after a rollback of all disks. So each skips write revisions,
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{CatalogRecord, RecordedFile};
+use xorcast_api::{CatalogRecord, RecordedFile, RecordedToken};
 use xorcast_proto::{ContentId, Hash, Timestamp};
 
 use super::VenueState;
@@ -55,6 +55,8 @@ pub(super) struct Restoration {
     history_id: u64,
     /// The write revisions that each history has skipped, oldest first, until an origin shows that they were used.
     revision_gaps: Vec<Range<u64>>,
+    /// The last write revision from before format version 4, or zero.
+    upgrade_revision: u64,
     /// Identifies each restore that has been recorded.
     restore_ids: BTreeSet<Timestamp>,
     /// The revisions that the writes can have had which the last restore has lost.
@@ -74,6 +76,10 @@ pub(super) struct Restoration {
 }
 
 impl Restoration {
+    pub(super) fn for_upgrade(upgrade_revision: u64) -> Self {
+        Self { upgrade_revision, ..Self::default() }
+    }
+
     /// Returns when the latest history began, or zero if no write had preceded it.
     pub(super) fn get_history_start_time(&self) -> Timestamp {
         Timestamp(self.revision_gaps.last().filter(|gap| gap.start > 1).map_or(0, |gap| gap.end))
@@ -93,6 +99,17 @@ impl VenueState {
         *revision = self.write_revisions.latest.max(*revision).saturating_add(1);
         self.restoration.lost_changes.remove(clip_id);
         self.restoration.retained_files.remove(clip_id);
+    }
+
+    /// Removes the lost changes whose clips have the lost files again. Another update decides nothing.
+    pub(super) fn remove_repeated_changes(&mut self) {
+        if !self.restoration.lost_changes.is_empty() {
+            let current_files = self.group_current_files();
+            let Restoration { lost_changes, retained_files, .. } = &mut self.restoration;
+            for (clip_id, _) in lost_changes.extract_if(.., |id, (_, hashes)| current_files.get(id) == Some(hashes)) {
+                retained_files.remove(&clip_id);
+            }
+        }
     }
 
     pub fn get_history_id(&self) -> u64 {
@@ -143,10 +160,12 @@ impl VenueState {
         CatalogRecord {
             revision: self.get_write_revision(),
             history_id: self.get_history_id(),
+            upgrade_revision: self.restoration.upgrade_revision,
             next_content: self.catalog.next_content,
             current_files: list_files(&current_files),
             retained_files: list_files(&retained_files),
             clip_revisions: self.restoration.clip_revisions.clone(),
+            staff_tokens: self.list_recorded_tokens(),
         }
     }
 
@@ -199,6 +218,9 @@ impl VenueState {
         }
         self.restoration.merged_origins.insert(origin_index);
         self.revoked_token_ids.extend(revoked_token_ids);
+        for RecordedToken { token, signer } in &record.staff_tokens {
+            self.operations.insert_token(token, *signer);
+        }
         let is_lost_record = self.restoration.lost_revisions.contains(&record.revision);
         // The backup can be from after an earlier restore, which has not read this origin.
         let has_unknown_change = record
@@ -255,28 +277,38 @@ impl VenueState {
         let [recorded_files, retained_files] = [&record.current_files, &record.retained_files]
             .map(|files| group_files(files.iter().map(|file| (file.clip_id.clone(), file.encoding_hash))));
         let is_latest_record = is_lost_record && record.revision > restoration.merged_revision;
+        // An earlier release has continued on copies of the directories from before the record's upgrade.
+        let has_later_legacy_writes =
+            restoration.restore_ids.is_empty() && restoration.upgrade_revision > record.upgrade_revision;
         let groups = [&current_files, &recorded_files, &retained_files];
         let clip_ids = groups.into_iter().flat_map(BTreeMap::keys).chain(record.clip_revisions.keys());
         for clip_id in BTreeSet::from_iter(clip_ids) {
             let order = restoration.compare_clip_revisions(record, clip_id);
+            if has_later_legacy_writes && !record.clip_revisions.contains_key(clip_id) {
+                continue;
+            }
             if order.is_gt() {
                 restoration.clip_revisions.insert(clip_id.clone(), record.clip_revisions[clip_id]);
             }
-            if restoration.decided_clips.contains_key(clip_id) || !(is_lost_record || order.is_gt()) {
+            if restoration.decided_clips.contains_key(clip_id) || order.is_lt() || !(is_lost_record || order.is_gt()) {
                 continue;
             }
             let [current, recorded, retained] = groups.map(|files| files.get(clip_id).cloned().unwrap_or_default());
             for &hash in recorded.union(&retained).filter(|hash| !current.contains(*hash)) {
                 restoration.retained_files.entry(clip_id.clone()).or_default().insert(hash);
             }
-            if order.is_lt() || (order.is_eq() && !is_latest_record) {
+            if order.is_eq() && !is_latest_record {
                 continue;
+            }
+            // A takedown also ends the retention, so a clip with retained files has not been taken down.
+            let is_taken_down = recorded.is_empty() && retained.is_empty();
+            if is_taken_down && order.is_gt() {
+                restoration.retained_files.remove(clip_id);
             }
             let change = match (recorded.is_subset(&current), current.is_empty()) {
                 (false, true) => Some(LostChange::Publication),
                 (false, false) => Some(LostChange::Replacement),
-                // A takedown also ends the retention, so a clip with retained files has not been taken down.
-                (true, false) if recorded.is_empty() && retained.is_empty() => Some(LostChange::Takedown),
+                (true, false) if is_taken_down => Some(LostChange::Takedown),
                 (true, _) => None,
             };
             match change {

@@ -143,3 +143,24 @@ fn standby_commits_a_close() {
     cluster.advance_ms(3000);
     assert_eq!(cluster.state.count_open_requests(), 0);
 }
+
+#[test]
+fn waiting_change_refuses_requests_for_a_limited_time_and_never_in_a_match() {
+    let (mut state, deadline_before) = (xorcast_control::VenueState::default(), xorcast_proto::Timestamp(10));
+    state.apply(&Command::Publish(vec![crate::venue::create_publication("goal", 1, None)]));
+    let mut is_admitted_after = |command, deadline_us| {
+        state.apply(&command);
+        let response = state.apply(&Command::Admit {
+            request: xorcast_proto::RequestId { phone: xorcast_proto::PhoneId(1), serial: Default::default() },
+            clip_id: "goal".into(),
+            content: Some(xorcast_proto::ContentId(0)),
+            deadline: xorcast_proto::Timestamp(deadline_us),
+            booking: None,
+        });
+        response == Response::Admitted
+    };
+    assert!(!is_admitted_after(Command::RefuseRequests { deadline_before }, 9));
+    assert!(is_admitted_after(Command::RefuseRequests { deadline_before }, 10));
+    assert!(is_admitted_after(Command::SetPhase(Phase::Live), 9));
+    assert!(is_admitted_after(Command::RefuseRequests { deadline_before }, 9));
+}

@@ -112,3 +112,68 @@ fn restore_names_the_last_change_of_each_clip_from_the_records_of_two_histories(
         }
     }
 }
+
+#[test]
+fn revocation_reaches_a_token_that_was_issued_after_the_backup() {
+    let (backup, scope) = (VenueState::default(), xorcast_api::TokenScope::Operator);
+    let token =
+        xorcast_api::StaffToken { token_id: 5, scope, issuer_token_id: 9, issued_at_unix_s: 1, expires_at_unix_s: 2 };
+    let mut lost_state = backup.clone();
+    apply_write(&mut lost_state, Command::RecordToken { token, signer: [6; 32] });
+    let mut state = restore_state(&backup, 1, &[&lost_state.build_catalog_record()]);
+    apply_write(&mut state, Command::RevokeToken { token_id: 9, kept_token_ids: vec![], keeps_phone_tokens: false });
+    assert!(state.get_revoked_token_ids().contains(&5));
+}
+
+#[test]
+fn restore_of_a_backup_without_phones_changes_no_layout() {
+    let [first_parameters, parameters] = [1000, 30].map(|phones_per_cell| xorcast_proto::VenueParameters {
+        phones_per_cell,
+        typical_quota_bytes: 5_000_000,
+        ..xorcast_proto::VenueParameters::reference(50)
+    });
+    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(f64::from(index).powf(-1.5)));
+    let mut backup = VenueState::default();
+    apply_write(&mut backup, Command::Publish((1..=20).map(create_clip).collect()));
+    backup.apply(&backup.compute_allocation(&first_parameters));
+    let has_same_layouts = |mut state: VenueState| {
+        take_down_clip(&mut state, "clip-1");
+        assert_eq!(state.apply(&state.compute_allocation(&parameters)), xorcast_control::Response::Done);
+        let layouts = Vec::from_iter(backup.get_allocation().clips.iter().map(|clip| clip.layout));
+        state.get_allocation().clips.iter().all(|clip| layouts.contains(&clip.layout))
+    };
+    assert_eq!([backup.clone(), restore_state(&backup, 1, &[])].map(has_same_layouts), [false, true]);
+}
+
+#[test]
+fn stale_record_in_a_discarded_restore_hides_no_takedown() {
+    let (first_backup, mut second_backup) = (VenueState::default(), VenueState::default());
+    apply_write(&mut second_backup, Command::Publish(vec![create_publication("foul", 1, None)]));
+    let mut lost_state = second_backup.clone();
+    take_down_clip(&mut lost_state, "foul");
+    let (stale_record, last_record) = (second_backup.build_catalog_record(), lost_state.build_catalog_record());
+    for records in [[&stale_record, &last_record], [&last_record, &stale_record]] {
+        let record = restore_state(&first_backup, 1, &records).build_catalog_record();
+        assert_eq!(list_lost_changes(&restore_state(&second_backup, 2, &[&record])), ["foul", "", ""]);
+    }
+}
+
+/// Release 0.3.0 has continued on copies from before the first upgrade, and has taken `foul` down.
+#[test]
+fn second_upgrade_names_only_the_changes_of_the_abandoned_one() {
+    const API_WRITE_VARIANT_INDEX: u32 = 21;
+    let mut first_upgrade = VenueState::default();
+    let publications = [("foul", 1), ("goal", 2)].map(|(clip_id, seed)| create_publication(clip_id, seed, None));
+    first_upgrade.apply(&Command::BeginHistory { history_id: 1, now: get_time(1) });
+    apply_write(&mut first_upgrade, Command::Publish(publications.into()));
+    let mut catalog = first_upgrade.build_catalog_record();
+    catalog.clip_revisions.remove("foul");
+
+    let mut legacy_state = LegacyState::default();
+    legacy_state
+        .replay_command(3, &encode_message(&(API_WRITE_VARIANT_INDEX, 0u64, Command::SetPeering(true))))
+        .unwrap();
+    let mut state = VenueState::from(legacy_state);
+    state.apply(&Command::MergeOriginMemory { now: get_time(2), origin_index: 0, revoked_token_ids: vec![], catalog });
+    assert_eq!(list_lost_changes(&state), ["", "", "goal"]);
+}

@@ -55,9 +55,6 @@ pub async fn check_access(
         Permission::Operate | Permission::Export => claims.require_scope(Scope::Operator),
         Permission::ServeOrigin => claims.require_scope(Scope::Origin),
     }?;
-    if permission == Permission::ServeOrigin {
-        context.origin_tokens.record_request(claims.id, request.headers());
-    }
     // The client chooses when its body ends, so the checks that count come after it.
     if !request.method().is_safe() {
         let body = receive_body(&mut request, claims.id, || check_validity(&context, &claims)).await?;

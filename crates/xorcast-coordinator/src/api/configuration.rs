@@ -1,29 +1,32 @@
 //! The handlers that change the cluster configuration and replace signatures.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
 use xorcast_api::Phase;
+use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
     ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
-    build_client_tls, find_untrusted_server,
+    build_client_tls, find_untrusted_server, get_timestamp,
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
 use super::body::{BoundedList, MAX_LIST_LENGTH};
 use super::committer::Committer;
 use super::error::HttpError;
-use super::handler::{ContextState, JsonResult, fetch_survey, query_state};
+use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::context::Context;
 use crate::origin_tokens::TOKEN_REMEDY;
 use crate::restore::check_manifests;
 
+/// A change that waits for open requests refuses new ones for this long, which covers the client's next attempt.
+const REFUSAL_DURATION: Duration = RESTART_TIMEOUT.saturating_mul(2);
 /// A page of manifests ends at this many stripe hashes, which take about 8 MB in JSON and 2 MB in the log.
 const MAX_PAGE_HASH_COUNT: usize = 1 << 16;
 /// The other fields of a manifest take as many bytes as this many hashes.
@@ -70,6 +73,7 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
 
     committer.conditions.phase = Some(phase);
     let survey = fetch_stable_survey(&current).await?;
+    check_lost_retirement(&survey, &next)?;
     let mut needs_idle_cluster = match survey.find_change_condition(&current, &next, phase == Phase::Live) {
         ChangeCondition::None => false,
         ChangeCondition::NoOpenRequest => true,
@@ -87,10 +91,14 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
         let first_unchecked_content = context.venue.read_state().get_next_content();
         committer.conditions.manifest_key = Some((first_unchecked_content, next.trust.origin_key));
         check_trust(context.clone(), &current, next.clone()).await?;
-        check_origin_tokens(&context, &survey, &next)?;
+        check_origin_tokens(&survey, &next)?;
     }
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
+    if needs_idle_cluster && phase == Phase::Placement && context.venue.read_state().count_open_requests() > 0 {
+        let deadline_before = get_timestamp() + context.config.venue.get_deadline() + REFUSAL_DURATION;
+        wait_for_commit(context.proposer.commit_command(&Command::RefuseRequests { deadline_before })).await?;
+    }
     match needs_idle_cluster {
         true => committer.commit_while_idle(command, true).await?,
         false => committer.commit_command(command).await?,
@@ -112,6 +120,30 @@ async fn fetch_stable_survey(config: &ClusterConfig) -> Result<ClusterSurvey, Ht
 
 fn get_committed_config(context: &Context) -> Result<Arc<ClusterConfig>, HttpError> {
     context.get_committed_config().map_err(HttpError::for_unavailable_service)
+}
+
+fn is_key_trusted(key: VerifyingKey, trusted: VerifyingKey) -> bool {
+    key == trusted.without_previous_key() || Some(key) == trusted.get_previous_key()
+}
+
+/// Fails if `config` trusts keys that an origin knows as retired, as it can after a restore.
+pub fn check_lost_retirement(survey: &ClusterSurvey, config: &ClusterConfig) -> Result<(), HttpError> {
+    for (index, sample) in survey.origins.list_samples() {
+        if sample
+            .config
+            .trust
+            .retired_coordinator_keys
+            .iter()
+            .any(|&key| is_key_trusted(key, config.trust.coordinator_key))
+        {
+            let cause = format!(
+                "origin {index} remembers a `xorcast keys retire` that the restore has undone; restore a later backup, \
+                 or run `xorcast config pull` and repeat `xorcast keys retire`"
+            );
+            return Err(HttpError::new(StatusCode::CONFLICT, cause));
+        }
+    }
+    Ok(())
 }
 
 /// A running server that has not answered can have the keys that a change drops.
@@ -143,9 +175,9 @@ fn check_previous_acceptances(context: &Context, survey: &ClusterSurvey) -> Resu
 }
 
 /// An origin with new certificates can still have a token that a replica signed with the previous key.
-fn check_origin_tokens(context: &Context, survey: &ClusterSurvey, next: &ClusterConfig) -> Result<(), HttpError> {
-    let is_untrusted = |token_id| context.origin_tokens.is_untrusted(token_id, next);
-    match survey.origins.list_samples().find(|(_, sample)| sample.report.token_id.is_some_and(is_untrusted)) {
+fn check_origin_tokens(survey: &ClusterSurvey, next: &ClusterConfig) -> Result<(), HttpError> {
+    let is_untrusted = |key| !is_key_trusted(key, next.trust.token_key);
+    match survey.origins.list_samples().find(|(_, sample)| sample.report.token_key.is_some_and(is_untrusted)) {
         Some((index, _)) => Err(HttpError::new(
             StatusCode::CONFLICT,
             format!("origin {index} runs with a token whose key the new `trust` does not accept; put {TOKEN_REMEDY}"),

@@ -78,6 +78,7 @@ pub async fn issue_token(
         let token = StaffToken { token_id, scope, issuer_token_id: caller.id, issued_at_unix_s, expires_at_unix_s };
         let signer = context.secrets.token_key.verifying_key().to_bytes();
         committer.commit_command(Command::RecordToken { token, signer }).await?;
+        wait_for_origin_memory(&context, None).await;
     }
     let token = Token::issue(claims, &context.secrets.token_key).as_str().to_owned();
     Ok(Json(IssuedToken { token, token_id, expires_at_unix_s, ticket_cell }))

@@ -14,7 +14,7 @@ use super::types::LogId;
 
 /// A directory from before this many histories is set aside, although its log may be compatible.
 const MAX_ANCESTOR_COUNT: usize = 16;
-const DEFAULT_HISTORY_ID: u64 = 0;
+pub const DEFAULT_HISTORY_ID: u64 = 0;
 
 /// The default is the history of a directory from before format version 4.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct History {
     /// The ID of the last history, among this one and its ancestors, that continued a log after a majority of the
     /// directories had been replaced, or zero. Only an origin can tell whether that history lacks writes.
     pub replacement_id: u64,
+    /// The [`Lineage::upgrade_id`] of each directory with which the cluster has left the default history.
+    pub upgrade_ids: Vec<u64>,
 }
 
 impl History {
@@ -39,7 +41,7 @@ impl History {
     pub fn create_successor(&self, id: u64, last_log_id: LogId, replica_log_ids: &[LogId]) -> Self {
         let log_ids = if self.id == DEFAULT_HISTORY_ID { replica_log_ids } else { &[last_log_id] };
         let ancestors = log_ids.iter().map(|&log_id| (self.id, log_id)).chain(self.ancestors.iter().copied());
-        Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect(), replacement_id: self.replacement_id }
+        Self { id, ancestors: ancestors.take(MAX_ANCESTOR_COUNT).collect(), ..self.clone() }
     }
 
     /// Returns whether a log of `other` that ends at `last_log_id` has committed nothing that this history lacks.
@@ -99,4 +101,15 @@ pub struct Lineage {
     pub incarnations: Incarnations,
     /// The directory is new, a copy or rolled back, and has not caught up since.
     pub is_replaced: bool,
+    /// A random number that a directory from before format version 4 gets at its first start.
+    pub upgrade_id: Option<u64>,
+}
+
+impl Lineage {
+    /// Returns whether the directory is from before format version 4, and has not taken part in the upgrade to `history`.
+    /// A restore can then have abandoned it, even if its log ends at the same ID as that of a participant.
+    pub fn has_missed_upgrade(&self, history: &History) -> bool {
+        let is_behind = self.history.id == DEFAULT_HISTORY_ID && history.id != DEFAULT_HISTORY_ID;
+        is_behind && self.upgrade_id.is_some_and(|id| !history.upgrade_ids.contains(&id))
+    }
 }

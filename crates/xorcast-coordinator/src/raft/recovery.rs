@@ -27,7 +27,7 @@ use tokio::time::sleep;
 use xorcast_api::OriginMemory;
 use xorcast_net::get_timestamp;
 
-use super::lineage::{History, Incarnations};
+use super::lineage::{DEFAULT_HISTORY_ID, History, Incarnations};
 use super::network::Request;
 use super::node::RaftNode;
 use super::recovery_plan::{
@@ -108,6 +108,9 @@ impl<A: Application> RaftNode<A> {
             Some(RecoveryPlan::Create { source: HistorySource::Log(log_id), .. }) => {
                 let log_ids = Vec::from_iter(positions.iter().filter_map(|position| position.log.last_log_id));
                 let mut history = own_position.lineage.history.create_successor(new_id, *log_id, &log_ids);
+                if own_position.lineage.history.id == DEFAULT_HISTORY_ID {
+                    history.upgrade_ids = positions.iter().filter_map(|position| position.lineage.upgrade_id).collect();
+                }
                 if can_abandon_history {
                     history.replacement_id = new_id;
                 }

@@ -38,7 +38,9 @@ impl ReplicaPosition {
     /// Returns whether the replica's vote, log and marker count in `history`.
     pub fn belongs_to(&self, history: &History) -> bool {
         let own_history = &self.lineage.history;
-        self.log.last_log_id.map_or(own_history.id == history.id, |log_id| history.contains_log(own_history, log_id))
+        self.log.last_log_id.map_or(own_history.id == history.id, |log_id| {
+            history.contains_log(own_history, log_id) && !self.lineage.has_missed_upgrade(history)
+        })
     }
 
     fn get_backup_log_id(&self) -> Option<LogId> {
@@ -214,6 +216,21 @@ mod tests {
             let legacy = History::default();
             assert_eq!([60, 88, 90, 91].map(|index| is_member(&legacy, index)), [false, true, true, false]);
             assert!(is_member(&upgraded, 89));
+        }
+    }
+
+    #[test]
+    fn log_from_before_format_version_4_with_the_last_id_of_a_participant_does_not_belong() {
+        let log_id = create_log_id(3, 90);
+        let mut upgraded = History::default().create_successor(5000, log_id, &[log_id; 3]);
+        upgraded.upgrade_ids = vec![1, 2, 3];
+        for history in [&upgraded, &upgraded.create_successor(6000, create_log_id(5001, 200), &[])] {
+            let is_member = |upgrade_id| {
+                let mut position = create_position(&History::default(), log_id);
+                position.lineage.upgrade_id = Some(upgrade_id);
+                position.belongs_to(history)
+            };
+            assert_eq!([3, 4].map(is_member), [true, false]);
         }
     }
 

@@ -12,6 +12,8 @@ use super::common::{Peering, Phone};
 use super::{version2 as old, version3};
 use crate::state::catalog::{Catalog, ClipEntry, VersionEntry};
 use crate::state::phones::{PhoneEntry, PhoneTable};
+use crate::state::restoration::Restoration;
+use crate::state::write_revisions::WriteRevisions;
 use crate::state::{OpenRequest, VenueState};
 use crate::{ClipVersion, StoredConfig};
 
@@ -23,6 +25,8 @@ fn transcode_value<T: DeserializeOwned>(value: impl Serialize) -> T {
 pub fn convert_state(version3::State { base: state, arrivals, totals, operations }: version3::State) -> VenueState {
     let mut origin_ledger = OriginLedger::default();
     state.loads.into_values().for_each(|load| origin_ledger.record_load(convert_load(load)));
+    // The empty list is the encoding of the empty map `rejected_targets`.
+    let write_revisions: WriteRevisions = transcode_value((state.write_revisions, Vec::<()>::new()));
     VenueState {
         phase: transcode_value(state.phase),
         first_live_content: ContentId(state.first_live_content),
@@ -44,15 +48,15 @@ pub fn convert_state(version3::State { base: state, arrivals, totals, operations
         arrivals: transcode_value(arrivals),
         placement_revision: state.placement_changes.revision,
         changed_phones: transcode_value(state.placement_changes.phones),
-        // The empty list is the encoding of the empty map `rejected_targets`.
-        write_revisions: transcode_value((state.write_revisions, Vec::<()>::new())),
+        restoration: Restoration::for_upgrade(write_revisions.latest),
+        write_revisions,
         applied_writes: Default::default(),
         staged_parts: Default::default(),
         config: StoredConfig { revision: state.config_revision, text: state.config_text },
         totals: transcode_value((totals, Timestamp::default())),
         origin_health: transcode_value(state.origin_health),
         operations: transcode_value(operations),
-        restoration: Default::default(),
+        min_admitted_deadline: Timestamp(0),
     }
 }
 

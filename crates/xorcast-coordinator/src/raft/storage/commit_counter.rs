@@ -23,13 +23,14 @@ const ORPHAN_LIFETIME: Duration = Duration::from_secs(3600);
 
 pub struct CommitCounter {
     file: File,
+    /// The stored count at the start, also if it is outdated, or zero.
+    pub min_count: u64,
 }
 
 impl CommitCounter {
     /// Also returns the stored count, unless the file is new or another user has opened the data directory since its last change.
     pub fn open(data_directory: &Path) -> io::Result<(Self, Option<u64>)> {
-        let directory = std::env::var_os(DIRECTORY_VARIABLE).map_or_else(|| DEFAULT_DIRECTORY.into(), PathBuf::from);
-        Self::open_for_user(&directory, data_directory, rustix::process::geteuid().as_raw())
+        Self::open_for_user(&get_runtime_directory(), data_directory, rustix::process::geteuid().as_raw())
     }
 
     fn open_for_user(directory: &Path, data_directory: &Path, user_id: u32) -> io::Result<(Self, Option<u64>)> {
@@ -56,7 +57,8 @@ impl CommitCounter {
                     && entry.metadata().and_then(|other| other.modified()).is_ok_and(|time| time >= modified_at)
             };
             let is_outdated = list_files(directory, &prefix).any(is_later);
-            Ok((Self { file }, count.filter(|&count| count != u64::MAX && !is_outdated)))
+            let count = count.filter(|&count| count != u64::MAX);
+            Ok((Self { file, min_count: count.unwrap_or_default() }, count.filter(|_| !is_outdated)))
         };
         open_file().map_err(super::format::describe_error("open", &path))
     }
@@ -64,6 +66,10 @@ impl CommitCounter {
     pub fn set_count(&self, count: u64) -> io::Result<()> {
         self.file.write_all_at(&count.to_le_bytes(), 0)
     }
+}
+
+fn get_runtime_directory() -> PathBuf {
+    std::env::var_os(DIRECTORY_VARIABLE).map_or_else(|| DEFAULT_DIRECTORY.into(), PathBuf::from)
 }
 
 /// Removing a counter is always safe: its replica then waits for all others at its next start.
@@ -87,6 +93,30 @@ fn list_files(directory: &Path, prefix: &str) -> impl Iterator<Item = fs::DirEnt
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn directory_that_is_moved_back_after_a_restore_by_another_user_is_not_current() {
+        use super::super::database::{ClusterIdentity, LogDatabase, Mutation};
+        let root = tempfile::tempdir().unwrap();
+        let [directory, earlier, later] = ["replica", "earlier", "later"].map(|name| root.path().join(name));
+        let run_replica = |commit_count| {
+            let identity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
+            let (mut database, content) = LogDatabase::open(&directory, identity).unwrap();
+            (0..commit_count).for_each(|_| database.commit_mutations(vec![Mutation::SetCurrent(true)]).unwrap());
+            content.is_current
+        };
+        run_replica(5);
+        fs::rename(&directory, &earlier).unwrap();
+        fs::create_dir(&directory).unwrap();
+        CommitCounter::open_for_user(&get_runtime_directory(), &directory, u32::MAX).unwrap();
+        // File times have the resolution of the kernel's tick.
+        std::thread::sleep(Duration::from_millis(30));
+        run_replica(1);
+        fs::rename(&directory, later).unwrap();
+        fs::rename(earlier, &directory).unwrap();
+        assert!(!run_replica(0));
+    }
 
     #[test]
     fn another_user_invalidates_the_count_for_one_start() {

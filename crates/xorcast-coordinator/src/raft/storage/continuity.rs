@@ -60,13 +60,14 @@ impl ContinuityTracker {
         let is_copy = stored.fingerprint.as_ref().is_some_and(|stored| {
             stored.database_inode != database_inode || (has_marker && stored.marker_change_time != marker_change_time)
         });
-        let is_replaced = stored.commit_count == 0 || is_copy || commit_count.flatten() > Some(stored.commit_count);
+        let min_count = commit_counter.as_ref().map_or(0, |counter| counter.min_count);
+        let is_replaced = stored.commit_count == 0 || is_copy || min_count > stored.commit_count;
         let has_all_commits = commit_count.flatten().is_some_and(|count| count <= stored.commit_count);
         if !has_all_commits || stored.fingerprint != actual_fingerprint {
             stored.fingerprint = None;
         }
         // The count never decreases, so it stays ahead of every other directory that has been at this path.
-        stored.commit_count = stored.commit_count.max(commit_count.flatten().unwrap_or_default());
+        stored.commit_count = stored.commit_count.max(min_count);
         Ok(Self { continuity: stored, actual_fingerprint, commit_counter, is_replaced })
     }
 

@@ -115,6 +115,9 @@ impl LogDatabase {
         };
         // The next transaction overwrites the evidence.
         content.lineage.is_replaced |= continuity.is_replaced;
+        if format_version < 4 {
+            content.lineage.upgrade_id = Some(u64::from_le_bytes(xorcast_net::generate_random_bytes()));
+        }
         write_value(&mut metadata, LINEAGE_KEY, &content.lineage)?;
         let mut entry_table = transaction.open_table(ENTRY_TABLE)?;
         for row in entry_table.iter()? {

@@ -3,6 +3,7 @@
 mod access;
 mod attendance;
 mod histories;
+mod lost_operations;
 #[cfg(target_os = "linux")]
 mod moves;
 mod renewal;

@@ -54,7 +54,7 @@ async fn connected_phone_serves_no_clip_after_an_origin_has_shown_a_rollback() {
         start_phone --config hosts/app/cluster.toml; wait_for_listing foul; watch_clip foul --retry 20
         start_server origin-1
         wait_for_status 'undone the takedowns of "foul"'
-        expect_error 503 watch_clip foul
+        expect_error 503 watch_clip foul; expect_error 503 watch_clip foul --head
         confirm_restore live; watch_clip foul --retry 20
         "#,
     )

@@ -112,3 +112,26 @@ async fn keys_of_a_large_catalog_are_retired() {
     let replica_url = config.coordinators[0].api_address.format_url("");
     crate::shell::run_script(directory.path(), &format!("replica_url={replica_url}\n{}\n{script}", super::FUNCTIONS));
 }
+
+/// The first phone's request stays open while that phone is paused.
+#[tokio::test]
+async fn change_that_waits_for_open_requests_refuses_new_ones() {
+    run_cluster_script(
+        r#"
+        sed -i 's/^origin_mbit_s = .*/origin_mbit_s = 0.4/; s/^tolerated_moving_share = .*/tolerated_moving_share = 0.0/' cluster.toml
+        start_cluster
+        head -c 200000 /dev/urandom > save.bin; xorcast clip publish save.bin
+        xorcast token issue phone --phone-id 2 > second.token
+        phone=second start_phone --quota-bytes 0 --no-radio
+        start_phone --quota-bytes 0 --no-radio
+        watch_clip save --retry 20 & request_pid=$!
+        wait_for_status 'Open requests: +1'; kill -STOP $phone_pid
+        xorcast config set bus_loss=0.06 2> progress.txt & command_pid=$!
+        wait_until 'grep "waiting for the open requests" progress.txt'
+        phone=second expect_error 503 watch_clip goal
+        kill -CONT $phone_pid; wait $request_pid; wait $command_pid
+        phone=second watch_clip goal --retry 20
+        "#,
+    )
+    .await;
+}

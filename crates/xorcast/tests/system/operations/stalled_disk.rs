@@ -41,3 +41,32 @@ END
     )
     .await;
 }
+
+/// A preloaded library blocks the flush of a server's configuration while the file `stall` exists.
+#[tokio::test]
+async fn servers_with_stalled_disks_hold_up_no_rollout() {
+    run_cluster_script(
+        r#"
+        cat > stall.c << 'END'
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    while (access("stall", F_OK) == 0) usleep(10000);
+    return syscall(SYS_fsync, file);
+}
+END
+        cc -shared -fPIC -o stall.so stall.c
+        start_replica 0; start_replica 1; LD_PRELOAD=$PWD/stall.so start_replica 2
+        start_origin 0; LD_PRELOAD=$PWD/stall.so start_origin 1
+        wait_for_servers; publish_clip goal
+        xorcast token issue phone --phone-id 1 > phone.token
+        touch stall
+        xorcast config set origin_mbit_s=12000 --timeout 60s
+        xorcast phase live; start_phone --quota-bytes 0 --no-radio
+        watch_clip goal --retry 20
+        rm stall
+        wait_until '[[ $(xorcast status | grep -Ec "^(replica|origin) . +[0-9.]+ +1$") == 5 ]]'
+        "#,
+    )
+    .await;
+}

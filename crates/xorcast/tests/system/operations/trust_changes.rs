@@ -134,3 +134,41 @@ async fn keys_are_not_retired_while_an_origin_has_a_token_of_the_previous_key() 
     )
     .await;
 }
+
+/// In its own file, origin 0 has replicas' addresses at which nothing listens.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn keys_are_not_retired_while_an_origin_that_reaches_no_replica_has_a_token_of_the_previous_key() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast keys rotate
+        for server in ${servers[@]}; do install_files $server; done
+        sed -i "s/^token = .*/token = \"$(xorcast token issue origin)\"/" hosts/origin-0/secrets/origin.toml
+        sed -i '/^api_address/s/127.0.0.1/127.0.0.2/' hosts/origin-0/cluster.toml
+        for server in ${servers[@]}; do kill -KILL ${pids[$server]}; wait ${pids[$server]} || true; start_server $server; done
+        for url in ${replica_urls[@]} ${origin_urls[1]}; do wait_until "call_api $url/readyz"; done
+        wait_until "call_api ${origin_urls[0]}/healthz"
+        expect_error 'origin 0 runs with a token whose key' xorcast keys retire
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn attempts_of_one_token_request_are_listed_once_and_revoked_together() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        for index in 0 1; do
+            call_api --retry 20 -H 'Idempotency-Key: 1' -H 'Content-Type: application/json' -d '{"scope":"editor","lifetime_s":600}' \
+                ${replica_urls[index]}/v1/tokens | grep -Po '"token":"\K[^"]+' > $index.token
+            xorcast clip list --token-file $index.token
+        done
+        [[ $(xorcast token list | grep -c editor) == 1 ]]
+        xorcast token revoke --file 1.token
+        for index in 0 1; do expect_error 'has been revoked' xorcast clip list --token-file $index.token; done
+        "#,
+    )
+    .await;
+}

@@ -1,0 +1,60 @@
+//! Restores that lose a change of the configuration, of the keys or of a clip's renditions.
+
+use super::restores::run_restore_script;
+
+#[tokio::test]
+async fn origins_that_remember_a_lost_cell_follow_the_next_revision() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup; xorcast config add-cell
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=500
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_servers
+        xorcast config set origin_mbit_s=600 --timeout 60s
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn only_the_update_that_repeats_a_lost_one_ends_its_problem() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        head -c 5000 goal.bin > low.bin; xorcast clip update goal --low-rendition low.bin
+        wait_for_record 'encoding_hash.*encoding_hash'
+        restore_cluster 0 venue.backup; wait_for_status 'undone the replacements of "goal"'
+        xorcast token recover > secrets/operator.token
+        xorcast clip update goal --title Goal; check_catalogs goal
+        xorcast status | grep 'undone the replacements of "goal"'
+        xorcast clip update goal --low-rendition low.bin
+        for index in 0 1 2; do read_catalog $index; done
+        if xorcast status | grep undone; then false; fi
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn restore_that_has_lost_a_retirement_is_confirmed_only_after_its_repetition() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast keys rotate
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; wait_for_servers; done
+        xorcast keys retire
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup
+        for index in 0 1; do start_server origin-$index; wait_until "call_api ${origin_urls[index]}/readyz"; done
+        expect_error 'remembers a `xorcast keys retire`' confirm_restore live
+        xorcast config pull --token-file recovery.token
+        expect_error 'remembers a `xorcast keys retire`' xorcast config set origin_mbit_s=500 --token-file recovery.token
+        xorcast keys retire --token-file recovery.token
+        confirm_restore live; check_catalogs goal
+        expect_error 'not issued by this cluster' xorcast clip list --token-file hosts/app/secrets/operator.token
+        "#,
+    )
+    .await;
+}
