@@ -106,7 +106,7 @@ fn list_commands() -> Vec<Command> {
             command: Box::new(Command::SetPeering(false)),
         },
         Command::RecordRequests { replica: ReplicaIndex(1), now: deadline, reports: list_reports() },
-        Command::RecordToken { token, signer: [6; 32] },
+        Command::RecordToken { token: token.clone(), signer: [6; 32] },
         Command::RevokeToken { token_id: 9, kept_token_ids: vec![8], keeps_phone_tokens: false },
         Command::Restore { restored_at: deadline, now: deadline },
         Command::BeginHistory { history_id: 5, now: deadline },
@@ -117,13 +117,19 @@ fn list_commands() -> Vec<Command> {
             catalog: xorcast_api::CatalogRecord {
                 revision: 9,
                 history_id: 4,
+                upgrade_revision: 2,
                 next_content: ContentId(8),
                 current_files: vec![xorcast_api::RecordedFile { clip_id: "c".into(), encoding_hash: [4; 32] }],
                 retained_files: Vec::new(),
                 clip_revisions: [("c".into(), 9)].into(),
+                staff_tokens: vec![xorcast_api::RecordedToken {
+                    token: xorcast_api::StaffToken { token_id: 6, ..token },
+                    signer: [6; 32],
+                }],
             },
         },
         Command::ConfirmRestore,
+        Command::RefuseRequests { deadline_before: deadline },
         Command::ResumeAdmission { revision: 0 },
         Command::RecordLoad(CellLoad { cell: CellId(2), ..load }),
         Command::SetOriginHealth(vec![xorcast_control::OriginHealth {
