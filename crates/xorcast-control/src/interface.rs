@@ -108,7 +108,9 @@ pub struct OwnershipView {
     /// Among the other reachable replicas that plan the cell, the one with the highest epoch.
     /// One that has phones takes precedence over one that has none.
     pub peer_planner: Option<PlannerSummary>,
-    /// Heartbeats are delayed or the peer planner's replica is overloaded, so late replies to phones do not show that a planner has failed.
+    /// The peer planner's replica is overloaded, so late replies to phones do not show that the planner has failed.
+    pub is_overloaded: bool,
+    /// The heartbeats of the peer planner's replica are delayed, or without one, those of any replica.
     pub is_congested: bool,
 }
 

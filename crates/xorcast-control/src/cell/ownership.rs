@@ -34,6 +34,8 @@ const MINORITY_REPORT_DURATION: Duration = Duration::from_millis(400);
 const MINORITY_CLAIM_INTERVAL: Duration = Duration::from_secs(30);
 /// A planner that phones answer is only slow, or fails only some of them. They must report it for this long.
 const SLOW_PLANNER_REPORT_DURATION: Duration = Duration::from_secs(1);
+/// During congestion, phones must report a planner for this long, and no phone may answer it.
+const CONGESTED_REPORT_DURATION: Duration = Duration::from_millis(1500);
 /// After a stall of the network, reports arrive together with the planner's answers. Its heartbeat gets this long.
 const HEARTBEAT_DELAY: Duration = REPLICA_HEARTBEAT_INTERVAL.saturating_mul(3);
 /// The least time between a claim and a further one that phones cause.
@@ -162,7 +164,7 @@ impl Ownership {
         if previous.peer_planner.is_some_and(|planner| !planner.is_leaving) {
             self.peer_lost_at = now;
         }
-        if previous.is_congested {
+        if previous.is_congested || previous.is_overloaded {
             self.congestion_ignored_until = now + self.stagger_delay;
         }
         if !previous.is_preferred {
@@ -238,11 +240,10 @@ impl Ownership {
                 return Some(self.resign_cell(now));
             }
         }
-        let is_congested = self.view.is_congested || now < self.congestion_ignored_until;
         // The other phones would get no orders. They have not noticed that a partition ended their connections.
         let is_incomplete = phone_count > 0 && 2 * phone_count < self.peer_phone_count;
         let stagger_delay = self.stagger_delay + if is_incomplete { self.last_stagger_delay } else { Duration::ZERO };
-        if self.view.is_available && !is_congested && self.accept_unresponsive_reports(now, stagger_delay) {
+        if self.view.is_available && self.accept_unresponsive_reports(now, stagger_delay) {
             return Some(self.claim_cell(now));
         }
         if self.own_epoch.is_some() || !self.view.is_preferred {
@@ -261,7 +262,13 @@ impl Ownership {
 
     fn accept_unresponsive_reports(&mut self, now: Timestamp, stagger_delay: Duration) -> bool {
         let intervals = self.unresponsive_reports.intervals.values();
+        let OwnershipView { is_congested, is_overloaded, .. } = self.view;
+        if is_overloaded || (!is_congested && now < self.congestion_ignored_until) {
+            return false;
+        }
         let (min_duration, min_age) = match self.view.peer_planner {
+            Some(planner) if planner.is_answered && is_congested => return false,
+            _ if is_congested => (CONGESTED_REPORT_DURATION, Duration::ZERO),
             Some(planner) if planner.is_answered => (SLOW_PLANNER_REPORT_DURATION, Duration::ZERO),
             Some(_) => (Duration::ZERO, HEARTBEAT_DELAY),
             None => (Duration::ZERO, Duration::ZERO),

@@ -50,7 +50,8 @@ pub(super) struct FailureDetector {
     heartbeats: BTreeMap<ReplicaIndex, Heartbeat>,
     eligible_since: Option<Timestamp>,
     leader_lost_since: Option<Timestamp>,
-    congested_until: Timestamp,
+    /// For each peer whose heartbeats have been delayed.
+    congested_until: BTreeMap<ReplicaIndex, Timestamp>,
     pub(super) overloaded_until: Timestamp,
     starved_until: Timestamp,
     /// Acknowledgments from before this time expired while a majority's did not. A longer timeout does not renew them.
@@ -72,7 +73,7 @@ impl FailureDetector {
             heartbeats: BTreeMap::new(),
             eligible_since: None,
             leader_lost_since: None,
-            congested_until: now,
+            congested_until: BTreeMap::new(),
             overloaded_until: now,
             starved_until: now,
             expired_before: Timestamp::default(),
@@ -121,7 +122,7 @@ impl FailureDetector {
                 time.is_some_and(|time| (age..CONGESTED_TIMEOUT).contains(&(now - time)))
             };
             if acknowledged > previous && (is_older(previous, REPLICA_TIMEOUT) || is_older(acknowledged, LATE_AGE)) {
-                self.congested_until = now + CONGESTION_MEMORY;
+                self.congested_until.insert(sender, now + CONGESTION_MEMORY);
             }
             self.update_views(now, outputs);
         }
@@ -163,11 +164,16 @@ impl FailureDetector {
         self.expired_before.max(now - if self.is_congested(now) { CONGESTED_TIMEOUT } else { REPLICA_TIMEOUT })
     }
 
+    fn list_delayed_peers(&self, now: Timestamp) -> impl Iterator<Item = ReplicaIndex> {
+        self.congested_until.iter().filter(move |&(_, &until)| now < until).map(|(&peer, _)| peer)
+    }
+
     fn is_congested(&self, now: Timestamp) -> bool {
         let ages = self.heartbeats.values().filter_map(|peer| Some(now - peer.acknowledged?));
         let late_count = ages.clone().filter(|age| (LATE_AGE..CONGESTED_TIMEOUT).contains(age)).count();
         // A replica that reaches nobody has no majority, so only its phones' reports can make it claim a cell.
-        now < self.congested_until || (late_count >= 2 && ages.min().is_some_and(|age| age < REPLICA_TIMEOUT))
+        self.list_delayed_peers(now).next().is_some()
+            || (late_count >= 2 && ages.min().is_some_and(|age| age < REPLICA_TIMEOUT))
     }
 
     fn reaches_leader(&self, now: Timestamp) -> bool {
@@ -213,15 +219,18 @@ impl FailureDetector {
             let cell = CellId(index as u32);
             let mut predecessors = list_successors(cell, replica_count).take_while(|&replica| replica != own_index);
             let peer_planners = self.list_reachable_peers(now).filter_map(|peer| peer.planners.get(&cell).copied());
+            let peer_planner = peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch));
             let view = OwnershipView {
                 is_preferred: is_settled && !predecessors.any(|replica| self.is_peer_eligible(now, replica)),
                 is_available,
                 // Until a delayed heartbeat arrives, several late peers can also all have failed.
-                is_congested: now < self.congested_until
-                    || self
-                        .list_reachable_peers(now)
-                        .any(|peer| peer.is_overloaded && peer.planners.contains_key(&cell)),
-                peer_planner: peer_planners.max_by_key(|planner| (planner.phone_count > 0, planner.epoch)),
+                is_congested: self
+                    .list_delayed_peers(now)
+                    .any(|peer| peer_planner.is_none_or(|planner| planner.epoch.replica == peer)),
+                is_overloaded: self
+                    .list_reachable_peers(now)
+                    .any(|peer| peer.is_overloaded && peer.planners.contains_key(&cell)),
+                peer_planner,
             };
             if std::mem::replace(&mut self.views[index], view) != view {
                 outputs.push(Output::Cell { cell, input: CellInput::Ownership(view) });

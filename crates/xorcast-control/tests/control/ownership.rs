@@ -419,3 +419,37 @@ fn phones_check_once_the_connections_that_a_replica_has_lost_although_heartbeats
         assert_eq!(phone.inbox.iter().filter(|&message| *message == notice).count(), expected_count, "phone {index}");
     }
 }
+
+/// The replicas at the ends of `links` then assume congestion for 4 s.
+fn delay_heartbeats(cluster: &mut Cluster, links: &[(usize, usize)]) {
+    cluster.cut_links.extend(links.iter().flat_map(|&(first, second)| [(first, second), (second, first)]));
+    cluster.advance_ms(400);
+    cluster.cut_links.clear();
+    // A planner that reappears is exempt from reports for `PLANNER_TIMEOUT`.
+    cluster.advance_ms(700);
+}
+
+#[test]
+fn slow_link_of_a_third_replica_delays_no_takeover() {
+    let mut cluster = Cluster::start();
+    delay_heartbeats(&mut cluster, &[(0, 2), (1, 2)]);
+    report_unresponsive(&mut cluster, 3, 400);
+    assert_eq!(cluster.list_planners(0), [1]);
+}
+
+#[test]
+fn congestion_protects_a_planner_that_no_phone_answers_for_1500_ms() {
+    for (is_answered, expected_planner) in [(true, 0), (false, 1)] {
+        let mut cluster = Cluster::start();
+        delay_heartbeats(&mut cluster, &[(0, 1), (0, 2), (1, 2)]);
+        for elapsed_ms in (0..2000).step_by(200) {
+            assert!(elapsed_ms > 1500 || cluster.list_planners(0) == [0], "takeover after {elapsed_ms} ms");
+            if is_answered {
+                cluster
+                    .send_to_planner(9, PhoneMessage::OrderResult { round: RoundTag(0), outcome: OrderOutcome::Sent });
+            }
+            report_unresponsive(&mut cluster, 3, 200);
+        }
+        assert_eq!(cluster.list_planners(0), [expected_planner]);
+    }
+}
