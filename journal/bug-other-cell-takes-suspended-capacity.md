@@ -26,7 +26,7 @@ Phones that crash silently now hold capacity of the whole venue for 30 s. Mean s
 | `random-unplaced` | 100 | 66.70% | 66.58% |
 | `random-mixed` | 100 | 71.84% | 71.80% |
 
-All seeds passed before. Afterwards `random-mixed` 5000013 had one request that was 0.5 s late: its last piece counted as in flight on a failed radio.
+All seeds passed before. Afterwards `random-mixed` 5000013 had one request that was 0.5 s late, from [another bug](bug-grant-pacing-delays-last-piece.md).
 With 24 other scenario seeds of that workload, 2 were late before and 1 after, so these fixes did not cause it.
 
 **Tests**, seen failing without the fix. `other_cell_leaves_the_capacity_of_suspended_requests` (xorcast-planner) and

@@ -12,7 +12,9 @@ use crate::cell::Cell;
 use crate::open_grants::{OpenGrant, OpenGrants};
 use crate::phones::PhoneSlot;
 use crate::request::{Request, RequestSlot};
-use crate::schedule::{CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OriginWork, PREEMPTIBLE_LIFETIME};
+use crate::schedule::{
+    CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
+};
 use crate::segments::Part;
 use crate::{PlannerOutput, bits};
 
@@ -71,9 +73,12 @@ impl GrantIssuer {
             }
             let due_at =
                 Duration::try_from_secs_f64(work.time_left_s.max(0.0)).map_or(Timestamp(u64::MAX), |time| now + time);
+            // The rate for a few last pieces is too low to make up in time for the minimum size of the previous grant.
+            let max_advance_count =
+                deadline_rate * GRANT_TIME_S + f64::from(work.time_left_s < OUTCOME_TIME_S) * MIN_GRANT_PIECES;
             // The pieces that may be open, and those that count against that limit.
             let (window, used_count) = match work.class {
-                Class::Deadline if self.advance_count > deadline_rate * GRANT_TIME_S => continue,
+                Class::Deadline if self.advance_count > max_advance_count => continue,
                 Class::Deadline => (
                     (work.piece_count / work.time_left_s.max(1.0)).min(deadline_rate),
                     self.open.count_covered(now, cell, work, true),

@@ -100,3 +100,11 @@ fn mover_that_leaves_a_crowd_completes_in_time() {
         "known bug: a mover waits for a saturated origin"
     );
 }
+
+#[test]
+fn pacing_of_earlier_grants_does_not_delay_the_last_piece() {
+    [20, 36, 39, 63, 65, 75, 80, 89].into_par_iter().for_each(|seed| {
+        let workload = load_workload("last-piece-5000013", &[format!("seed={seed}")]);
+        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.6, seed);
+    });
+}
