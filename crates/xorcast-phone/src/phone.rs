@@ -19,7 +19,7 @@ use crate::{
 
 /// A running phone. Dropping it stops the phone.
 pub struct Phone {
-    driver: Arc<Driver>,
+    pub(crate) driver: Arc<Driver>,
     tasks: JoinSet<()>,
 }
 
@@ -99,6 +99,8 @@ impl Phone {
 
     /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.
     pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
+        // An opt-out does not wait for the check of the data directory.
+        self.driver.apply_settings(|settings| settings.has_consent &= has_consent);
         self.change_settings(move |settings| settings.has_consent = has_consent)
     }
 

@@ -49,8 +49,10 @@ impl Settings {
 
 pub(crate) struct SettingsFile {
     path: PathBuf,
-    /// The lock orders the writes.
+    /// No I/O happens under this lock, so that a stalled write cannot block an opt-out.
     file: Mutex<Arc<File>>,
+    /// Orders the writes.
+    write_lock: Mutex<()>,
 }
 
 fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
@@ -65,7 +67,7 @@ fn open_locked_file(path: &Path) -> io::Result<Arc<File>> {
 impl SettingsFile {
     pub fn open(directory: &Path) -> io::Result<(Self, Settings)> {
         let path = directory.join(SETTINGS_FILE);
-        let settings_file = Self { file: Mutex::new(open_locked_file(&path)?), path };
+        let settings_file = Self { file: Mutex::new(open_locked_file(&path)?), write_lock: Mutex::default(), path };
         let settings = FORMAT.load_record(&settings_file.path)?.unwrap_or_default();
         Ok((settings_file, settings))
     }
@@ -90,7 +92,8 @@ impl SettingsFile {
 
     /// Like [`Self::save`] without the sync. The record survives a crash of the process, but not of the system.
     pub fn write_record(&self, get_settings: impl FnOnce() -> Settings) -> io::Result<()> {
-        let file = self.file.lock();
+        let _guard = self.write_lock.lock();
+        let file = self.file.lock().clone();
         file.write_all_at(&FORMAT.encode_record(&get_settings()), 0)
     }
 }

@@ -18,8 +18,9 @@ use crate::request_events::report_request;
 use crate::{Clip, ClipRequest, ClusterConfig, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
-/// When this many events wait for the parent to read, the console stops reading commands.
-const MAX_QUEUED_EVENTS: usize = 256;
+/// While this many events are unread, the errors of invalid commands are dropped, and other events wait in their tasks.
+/// The console never stops reading commands, because the next one can be an opt-out.
+const MAX_QUEUED_EVENTS: usize = 1 << 16;
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// The URL of a `Completed` event is valid for at least this long, and afterwards while the gateway retains the clip.
 const CLIP_RETENTION: Duration = Duration::from_secs(30);
@@ -119,7 +120,7 @@ impl Interpreter<'_> {
         let (mut input, mut line) = (BufReader::with_capacity(1024, input), Vec::new());
         let mut is_continuation = false;
         while (&mut input).take(MAX_LINE_BYTES as u64 + 1).read_until(b'\n', &mut line).await? > 0 {
-            let permit = self.events.clone().reserve_owned().await.map_err(io::Error::other)?;
+            tokio::task::coop::consume_budget().await;
             let result = match line.len() {
                 _ if is_continuation => Ok(()),
                 0..=MAX_LINE_BYTES if line.trim_ascii().is_empty() => Ok(()),
@@ -129,7 +130,7 @@ impl Interpreter<'_> {
                 _ => Err(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")),
             };
             if let Err(message) = result {
-                permit.send(Event::Error { message });
+                _ = self.events.try_send(Event::Error { message });
             }
             is_continuation = !line.ends_with(b"\n");
             line.clear();

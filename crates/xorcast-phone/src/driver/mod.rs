@@ -15,6 +15,7 @@ mod quota;
 mod radio;
 mod replica_sender;
 mod timer;
+mod transmit_queue;
 
 use std::sync::Arc;
 

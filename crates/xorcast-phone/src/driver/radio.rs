@@ -9,6 +9,7 @@ use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioCommand, RadioEvent
 
 use super::Driver;
 use super::configuration::Credentials;
+use super::transmit_queue::TransmitQueue;
 use crate::{PhoneOptions, RadioBackEnd};
 
 impl RadioBackEnd {
@@ -49,6 +50,7 @@ impl Driver {
     ) {
         let (mut updates, mut network_changes) = (self.credentials.subscribe(), self.network_changes.subscribe());
         updates.mark_changed();
+        let mut transmit_queue = TransmitQueue::new(self.clone());
         loop {
             tokio::select! {
                 biased;
@@ -62,12 +64,9 @@ impl Driver {
                 Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
-                Some(command) = commands.recv() => {
-                    if matches!(command, RadioCommand::Transmit { .. }) {
-                        self.write_upload_count();
-                    }
-                    radio.send_command(command);
-                }
+                // A `Purge` precedes the release of the frames that it discards.
+                Some(command) = commands.recv() => transmit_queue.submit_command(command, &radio),
+                () = transmit_queue.wait_for_write() => transmit_queue.release_commands(&radio),
                 events = radio.receive_events() => self.handle_radio_events(&events),
             }
         }
@@ -94,5 +93,86 @@ impl Driver {
             }
         });
         self.pass_radio_events_to_placement(events);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use xorcast_net::{ClusterSetup, Scope, Topology};
+    use xorcast_phone_core::Output;
+    use xorcast_proto::{CellId, ContentId, FrameHeader, RoundTag, Term, VenueParameters};
+    use xorcast_radio::{BusServer, BusServerOptions, FrameBatchBuilder};
+
+    use super::*;
+    use crate::{Phone, SharingLimits};
+
+    const CONTENT: ContentId = ContentId(1);
+    const TIMEOUT: Duration = Duration::from_secs(20);
+
+    fn build_transmit(stripe: u16) -> RadioCommand {
+        let terms = [Term { content: CONTENT, piece: 0 }].into_iter().collect();
+        let mut builder = FrameBatchBuilder::default();
+        builder.push_frame(None, &FrameHeader { round: RoundTag(0), stripe, terms }, &[0; 100]);
+        RadioCommand::Transmit { frames: builder.build(), confirmation: None }
+    }
+
+    async fn receive_stripe(radio: &mut Radio) -> u16 {
+        loop {
+            for event in tokio::time::timeout(TIMEOUT, radio.receive_events()).await.unwrap().iter() {
+                if let RadioEvent::Frame { frame, .. } = event {
+                    return FrameHeader::parse(frame).unwrap().0.stripe;
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
+        let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(50) };
+        let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
+        let (setup, directory) = (ClusterSetup::generate(venue, topology).unwrap(), tempfile::tempdir().unwrap());
+        let [frame_log, sender_log, traffic_log] = [None, None, None];
+        let options =
+            BusServerOptions { index: 0, seed: 0, loss_burst_frames: 1.0, frame_log, sender_log, traffic_log };
+        let server = BusServer::bind(setup.config.clone(), &setup.radio, options).unwrap();
+        tokio::spawn(server.serve(std::future::pending()));
+        let [token, receiver_token] = [1, 2].map(|id| setup.issue_token(Scope::Phone(PhoneId(id))));
+        let mut receiver = Radio::connect_to_bus(&setup.config, receiver_token, CellId(0)).unwrap();
+        receiver.receive_events().await;
+        receiver.send_command(RadioCommand::Subscribe(vec![CONTENT]));
+        receiver.send_command(build_transmit(0));
+        assert_eq!(receive_stripe(&mut receiver).await, 0);
+
+        let options = PhoneOptions::new(setup.config, token, directory.path().into(), CellId(0), 0);
+        let phone = Phone::start(options).await.unwrap();
+        let limits = SharingLimits { upload_budget_bytes: Some(1 << 30), ..Default::default() };
+        tokio::try_join!(phone.set_sharing_limits(limits), phone.set_consent(true)).unwrap();
+        phone.watch_status().wait_for(|status| status.is_sharing).await.unwrap();
+        let transmit_stripe =
+            |stripe| phone.driver.update_delivery(|_, _, outputs| outputs.push(Output::Radio(build_transmit(stripe))));
+
+        let [(start_sender, stall_start), (end_sender, stall_end)] = [(); 2].map(|()| std::sync::mpsc::channel());
+        let storage = phone.driver.storage.clone();
+        let stalled_write = std::thread::spawn(move || {
+            storage.settings_file.write_record(|| {
+                start_sender.send(()).unwrap();
+                stall_end.recv_timeout(TIMEOUT).expect("the stalled write has blocked the phone");
+                Default::default()
+            })
+        });
+        stall_start.recv().unwrap();
+        transmit_stripe(1);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        let save = phone.set_consent(false);
+        assert!(!phone.get_status().is_sharing);
+        _ = end_sender.send(());
+        stalled_write.join().unwrap().unwrap();
+        save.await.unwrap();
+
+        phone.set_consent(true).await.unwrap();
+        transmit_stripe(2);
+        assert_eq!(receive_stripe(&mut receiver).await, 2);
     }
 }
