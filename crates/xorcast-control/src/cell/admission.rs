@@ -159,9 +159,11 @@ impl OpenRequests {
             deadline: request.requested_at + config.parameters.get_deadline(),
             has_peering,
         });
+        // A retirement of keys can have replaced the signature since the proposal.
+        let stored_manifest = context.state.get_version(version.content).map(|stored| stored.manifest.clone());
         let accepted = Accepted {
             acceptance,
-            manifest: version.manifest,
+            manifest: stored_manifest.unwrap_or(version.manifest),
             media_type: version.media_type,
             offer_piece_count,
             admitted_deficit,

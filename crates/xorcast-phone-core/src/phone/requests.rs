@@ -4,9 +4,10 @@
 //! [`CacheCheck`]. If that finds fewer pieces than admitted, the request is admitted again, or refused.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use xorcast_coding::{hash_encoding, verify_manifest};
+use xorcast_coding::{VerifyingKey, hash_encoding, verify_manifest};
 use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, MediaType,
@@ -32,6 +33,8 @@ pub(super) struct UndecidedRequest {
     /// The epoch of the first planner to which the request was sent.
     first_epoch: Option<Epoch>,
     intact_pieces: Option<Box<IntactPieces>>,
+    /// The keys that the phone trusted at `requested_at`. The retirement of one can overtake the acceptance.
+    origin_key: Arc<VerifyingKey>,
 }
 
 impl UndecidedRequest {
@@ -113,6 +116,7 @@ impl Phone {
             requested_at: now,
             first_epoch: None,
             intact_pieces: None,
+            origin_key: self.config.origin_key.clone(),
         };
         self.undecided_requests.push(request);
         self.send_request(now, self.undecided_requests.len() - 1, outputs);
@@ -236,6 +240,7 @@ impl Phone {
         let stalled_time = if was_suspended { now - undecided.requested_at } else { Duration::ZERO };
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
         let timeout_at = undecided.get_timeout().max(now + MIN_CACHE_CHECK_TIME);
+        let origin_key = undecided.origin_key.clone();
         let unconfirmed =
             UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit, timeout_at };
         let request = AcceptedRequest {
@@ -255,7 +260,7 @@ impl Phone {
         self.accepted_requests.push(request);
         if self.find_download(content).is_none()
             && let Err(error) =
-                self.verify_accepted(&accepted).and_then(|()| self.start_download(now, &accepted, outputs))
+                self.verify_accepted(&accepted, &origin_key).and_then(|()| self.start_download(now, &accepted, outputs))
         {
             return self.fail_requests(now, content, error, outputs);
         }
@@ -397,9 +402,10 @@ impl Phone {
         self.link.send_close(now, serial, outputs);
     }
 
-    fn verify_accepted(&self, accepted: &Accepted) -> Result<(), DownloadError> {
+    fn verify_accepted(&self, accepted: &Accepted, key_at_request: &VerifyingKey) -> Result<(), DownloadError> {
         let encoding_hash = &accepted.acceptance.payload.encoding_hash;
-        let actual = verify_manifest(&self.config.origin_key, &accepted.manifest, encoding_hash)?.geometry;
+        let verify_with_key = |key: &VerifyingKey| verify_manifest(key, &accepted.manifest, encoding_hash);
+        let actual = verify_with_key(&self.config.origin_key).or_else(|_| verify_with_key(key_at_request))?.geometry;
         let expected = self.config.geometry;
         if actual == expected { Ok(()) } else { Err(DownloadError::GeometryMismatch { expected, actual }) }
     }

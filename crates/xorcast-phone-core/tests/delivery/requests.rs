@@ -265,3 +265,15 @@ fn changed_tolerated_stall_decides_whether_a_stall_is_a_suspension() {
         assert_eq!(fixture.log.messages.iter().any(reports_suspension), is_suspension);
     }
 }
+
+#[test]
+fn manifest_under_a_retired_key_is_valid_only_for_a_request_from_before_the_retirement() {
+    let (mut fixture, clips) = (Fixture::new(), [Clip::new(1, 4), Clip::new(2, 4)]);
+    fixture.request_clip(1);
+    fixture.phone.set_venue(&VenueParameters::reference(1), 2, xorcast_coding::SigningKey::generate().verifying_key());
+    fixture.request_clip(2);
+    fixture.send_accepted(0, clips[0].build_accepted(1));
+    fixture.send_accepted(0, clips[1].build_accepted(2));
+    assert!(matches!(fixture.get_last_event(1), Some(RequestEvent::Accepted(_))));
+    assert!(matches!(fixture.get_last_event(2), Some(RequestEvent::Failed(DownloadError::InvalidManifest(_)))));
+}
