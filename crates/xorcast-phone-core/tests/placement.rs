@@ -500,3 +500,27 @@ fn fill_that_a_match_has_stopped_continues_after_it_without_a_new_allocation() {
     model.complete_fill();
     assert_eq!(model.stored, model.assigned);
 }
+
+#[test]
+fn phone_that_has_lost_its_cache_downloads_only_with_a_grant_for_its_corrected_record() {
+    let mut model = Model::new(&[(1, 20), (2, 10)], 1.0);
+    model.complete_fill();
+    (model.is_live, model.stored) = (true, BTreeMap::new());
+    model.restart_phone();
+    for _ in 0..100 {
+        model.run_step();
+        let recorded_count: u32 = model.record.values().map(|holding| holding.prefix_length).sum();
+        if let Some((_, CoordinatorMessage::Assignment(assignment))) = model.responses.last_mut() {
+            assignment.fill_grant.as_mut().unwrap().payload.byte_count =
+                2 * u64::from(30 - recorded_count) * PIECE_BYTES;
+        }
+        if let Some(batch) = &model.download {
+            let granted_bytes = batch.fill_grant.as_ref().unwrap().payload.byte_count;
+            assert!(
+                granted_bytes > u64::from(batch.count_pieces()) * PIECE_BYTES,
+                "the grant has {granted_bytes} bytes"
+            );
+        }
+    }
+    assert_eq!(model.stored, model.assigned);
+}

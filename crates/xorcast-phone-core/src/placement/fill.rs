@@ -131,6 +131,12 @@ impl FillPlan {
         self.fill_grant.is_some()
     }
 
+    /// Returns whether the missing pieces leave no room in the fill grant for their signatures.
+    pub fn exceeds_grant(&self, piece_bytes: u64) -> bool {
+        let missing_bytes = self.count_missing_pieces() * piece_bytes;
+        missing_bytes > 0 && self.fill_grant.as_ref().is_some_and(|grant| grant.payload.byte_count <= missing_bytes)
+    }
+
     /// Returns whether the phone lacks only pieces of versions that were published during the live match.
     pub fn has_ended_fill(&self) -> bool {
         !self.lacks_entries && self.list_contents().all(|content| self.is_live_content(content))

@@ -397,8 +397,8 @@ impl Placement {
         if self.plan.announced_revision > assignment.revision {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }
-        self.is_full_report_due |=
-            self.role != Some(assignment.role) || assignment.report_sequence < self.recorded_sequence;
+        let is_first_assignment = self.role != Some(assignment.role);
+        self.is_full_report_due |= is_first_assignment || assignment.report_sequence < self.recorded_sequence;
         (self.role, self.cached_role) = (Some(assignment.role), Some(assignment.role));
         self.revision = assignment.revision;
         // The previous run of this phone can still have its next report in flight.
@@ -408,6 +408,10 @@ impl Placement {
         self.plan = FillPlan::new(&self.config, assignment, &mut self.inventory, &mut self.evictions);
         let has_retracted_pieces = self.inventory.count_pieces() < self.inventory.count_stored_pieces();
         self.is_repair_due = self.plan.omits_pieces || (self.plan.is_live() && has_retracted_pieces);
+        // The grant covers only what the record lacks. The full report corrects that record before the next enrolment.
+        if is_first_assignment && self.plan.exceeds_grant(self.config.piece_bytes) {
+            self.request_assignment(now);
+        }
         if self.plan.lacks_entries {
             self.schedule_enrolment(now, MAX_ENROLMENT_DELAY);
         }
