@@ -35,7 +35,7 @@ use super::recovery_plan::{
     raise_history_id, select_history_id, select_plan,
 };
 use super::restore_marker::RestoreMarker;
-use super::storage::{Raft, StateMachine, has_snapshot, set_state_aside};
+use super::storage::{Raft, StateMachine, has_snapshot, remove_empty_log, set_state_aside};
 use super::types::{Application, Entry, LogId, Vote};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -77,8 +77,8 @@ fn check_first_start(positions: &[ReplicaPosition], memories: &[OriginMemory]) -
         return Ok(());
     };
     Err(io::Error::other(format!(
-        "no replica has state, but {evidence}. Restart the replicas on their data directories, or run `xorcast restore`. \
-         To begin an empty cluster, set `revision = 0` for every replica, and start the replicas while no origin runs"
+        "no replica has state, but {evidence}. Restart the replicas on their data directories, or run `xorcast restore` \
+         for this one. To begin an empty cluster, set `revision = 0` for every replica, and start the replicas while no origin runs"
     )))
 }
 
@@ -97,7 +97,12 @@ impl<A: Application> RaftNode<A> {
         let can_abandon_history = poll.can_abandon_history();
         let Poll { positions, plan } = poll;
         if let Some(RecoveryPlan::Create { source: HistorySource::Empty, .. }) = plan {
-            check_first_start(&positions, &memories)?;
+            check_first_start(&positions, &memories).inspect_err(|_| {
+                // `xorcast restore` requires an empty directory. The plan can have ignored a log, which must stay.
+                if self.log_store.get_position().last_log_id.is_none() {
+                    _ = remove_empty_log(&self.directory);
+                }
+            })?;
         }
         let own_position = self.get_position();
         let remembered_id = memories.iter().map(|memory| memory.catalog.history_id).max().unwrap_or_default();

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use xorcast_api::ApiError;
 use xorcast_net::{Address, ClusterConfig, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
@@ -103,10 +104,11 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
                 .take(1)
                 .for_each(|radio| radio.cells.end = new_count);
         }
-        let (config, text) = change.commit_config(config).await?;
-        if adds_cell {
+        let result = change.commit_config(config).await;
+        if adds_cell && !is_addition_unfinished(&change, result.as_ref().err(), new_count).await {
             fs::remove_file(&pending_path)?;
         }
+        let (config, text) = result?;
         change.print_result(&config, text)
     })?
 }
@@ -122,6 +124,15 @@ fn record_cell_addition(pending_path: &Path, cell_count: u32) -> anyhow::Result<
     }
     replace_file(pending_path, &format!("{}\n", cell_count + 1), 0o644)?;
     Ok(cell_count + 1)
+}
+
+/// Returns whether an `add-cell` that has failed with `error` may have committed `cell_count`.
+async fn is_addition_unfinished(change: &ConfigChange<'_>, error: Option<&anyhow::Error>, cell_count: u32) -> bool {
+    let Some(error) = error else { return false };
+    let lacks_cell =
+        |text: String| ClusterConfig::parse(&text).is_ok_and(|config| config.venue.cell_count < cell_count);
+    matches!(error.downcast_ref(), Some(ApiError::Unavailable { .. }))
+        || !change.client.get_config().await.is_ok_and(lacks_cell)
 }
 
 fn set_parameter(config: &mut ClusterConfig, setting: &str) -> anyhow::Result<()> {

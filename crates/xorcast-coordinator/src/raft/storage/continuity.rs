@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::commit_counter::CommitCounter;
 use super::format::DATABASE_FILE;
 
-const MARKER_FILE: &str = "start-marker";
+pub(super) const MARKER_FILE: &str = "start-marker";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

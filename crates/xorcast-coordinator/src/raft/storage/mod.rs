@@ -37,3 +37,10 @@ pub use state_machine::{Raft, ResponseSlot, StateMachine, restore_application};
 pub fn has_replica_state(directory: &std::path::Path) -> bool {
     [format::DATABASE_FILE, pending_backup::PENDING_BACKUP_FILE].iter().any(|name| directory.join(name).exists())
 }
+
+/// Removes the files that [`LogStore::open`] creates. The log must be empty, and the replica must exit next.
+pub fn remove_empty_log(directory: &std::path::Path) -> std::io::Result<()> {
+    [format::DATABASE_FILE, continuity::MARKER_FILE]
+        .iter()
+        .try_for_each(|name| std::fs::remove_file(directory.join(name)))
+}

@@ -124,6 +124,43 @@ async fn rotation_that_discards_the_operators_key_can_be_repeated() {
 }
 
 #[tokio::test]
+async fn refused_cell_addition_does_not_count_as_unfinished() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        xorcast phase live
+        stop_process ${replica_pids[2]}
+        expect_error 'status 409' xorcast config add-cell
+        xorcast phase closed
+        start_replica 2; wait_for_replica 2
+        xorcast config set cell_count=4
+        xorcast config add-cell
+        grep -x 'cell_count = 5' cluster.toml
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn backup_can_be_restored_into_the_directory_of_a_refused_empty_start() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        xorcast config add-cell
+        xorcast backup venue.backup
+        for index in 0 1 2; do stop_process ${replica_pids[index]}; done
+        for index in 1 2; do start_replica $index --data-directory empty-$index; done
+        expect_error 'xorcast restore' timeout 30 xorcast coordinator --index 0 --data-directory empty-0
+        xorcast restore venue.backup --data-directory empty-0
+        start_replica 0 --data-directory empty-0; wait_for_replica 0
+        xorcast token recover > recovery.token
+        xorcast clip list --token-file recovery.token | grep goal
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn replicas_whose_directories_are_all_absent_begin_no_empty_cluster() {
     run_cluster_script(
         r#"
