@@ -295,6 +295,12 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Delays the links between the replicas until [`Self::heal_partitions`].
+    pub fn delay_replica_links(&self, one_way_delay: Duration) -> Result<()> {
+        self.network.as_ref().context("`enable_partitions` is not set")?.delay_replica_links(one_way_delay);
+        Ok(())
+    }
+
     pub fn heal_partitions(&self) {
         self.network.iter().for_each(ProxyNetwork::heal_partitions);
     }

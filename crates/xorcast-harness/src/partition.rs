@@ -21,6 +21,8 @@ struct Partitions {
     blocked_directions: [Option<PartitionDirection>; MAX_COORDINATORS],
     /// Limit on each connection toward the replica.
     inbound_bytes_per_second: [Option<u32>; MAX_COORDINATORS],
+    /// The pause before each chunk between two replicas is relayed.
+    replica_link_delay: Option<Duration>,
 }
 
 /// A direction of a link. Each end is a replica's index, or `None` for a phone or an origin.
@@ -81,6 +83,10 @@ impl ProxyNetwork {
         self.partitions.send_modify(|partitions| partitions.inbound_bytes_per_second[replica] = Some(bytes_per_second));
     }
 
+    pub fn delay_replica_links(&self, one_way_delay: Duration) {
+        self.partitions.send_modify(|partitions| partitions.replica_link_delay = Some(one_way_delay));
+    }
+
     pub fn heal_partitions(&self) {
         self.partitions.send_replace(Partitions::default());
     }
@@ -128,6 +134,10 @@ async fn relay_bytes(
         let rate = link.destination.and_then(|replica| partitions.borrow().inbound_bytes_per_second[replica]);
         if let Some(bytes_per_second) = rate {
             tokio::time::sleep(Duration::from_secs(buffer.len() as u64) / bytes_per_second).await;
+        }
+        let delay = link.source.and(link.destination).and(partitions.borrow().replica_link_delay);
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
         }
         writer.write_all(&buffer).await?;
     }

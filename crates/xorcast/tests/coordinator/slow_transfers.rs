@@ -9,6 +9,7 @@ use tokio::task::JoinSet;
 use xorcast_api::ApiClient;
 use xorcast_harness::{LocalCluster, NodeId, ProcessKind, wait_until};
 use xorcast_net::{Scope, accept_connection, delay_stream, reserve_loopback_address};
+use xorcast_proto::timing::COMMIT_TIMEOUT;
 
 use crate::intercepting_proxy::InterceptingProxy;
 use crate::{EXECUTABLE, TIMEOUT, connect_to_replica, find_leader, start_cluster};
@@ -79,6 +80,21 @@ async fn commands_succeed_at_a_round_trip_of_one_second() -> Result<()> {
         assert!(output.status.success(), "{output:?}");
     }
     Ok(())
+}
+
+/// See journal/bug-slow-replica-links-refuse-requests.md. A commit needs about three round trips.
+#[tokio::test]
+#[should_panic(expected = "commits have exceeded")]
+async fn follower_commits_in_time_at_a_round_trip_above_the_lease() {
+    let cluster = start_cluster(3).await.unwrap();
+    let follower = connect_to_replica(&cluster, (find_leader(&cluster).await.unwrap() + 1) % 3).unwrap();
+    cluster.delay_replica_links(Duration::from_millis(225)).unwrap();
+    let mut late_count = 0;
+    for _ in 0..12 {
+        let result = tokio::time::timeout(COMMIT_TIMEOUT, follower.list_clips()).await;
+        late_count += u32::from(!matches!(result, Ok(Ok(_))));
+        assert!(late_count < 3, "{late_count} commits have exceeded {COMMIT_TIMEOUT:?}");
+    }
 }
 
 #[tokio::test]
