@@ -7,28 +7,18 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
-- [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
-- [A directory from a time of fast clocks can displace a later restore](bug-future-history-displaces-restore.md)
-- [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
-- [A requester of a new clip that changed its cell waited for a saturated origin](bug-mover-waits-for-saturated-origin.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
-- [An origin's open files grow with the different clips in its queue](bug-origin-queued-clip-files.md)
-- [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
-- [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
-- [A request's last piece waited in a playback fetch at a saturated origin](bug-playback-fetch-delays-rescue.md)
-- [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
-- [After a rollback of all replicas, the old state is served while the origins are down](bug-rollback-without-origins.md)
-- [A second restore does not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
+- [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
-- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 
 ## Fixed
 
+- [The HTTP API confirmed a publication with one copy](bug-api-publication-with-one-copy.md)
+- [Audio in a video's container replaced a video](bug-audio-file-replaces-video.md)
 - [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
 - [A backup could stop every replica, and an interrupted restore left a half-written directory](bug-backup-stops-replicas.md)
 - [The last part of a batch committed earlier parts whose files no origin had](bug-batch-commits-lost-file.md)
@@ -45,8 +35,11 @@ The testers' scripts that these files mention are not in the repository.
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
+- [A CSV row changed another clip than that of its exact ID](bug-csv-exact-id.md)
 - [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
+- [With mixed decimal marks, a weight of 4,000 became 4](bug-csv-mixed-decimal-marks.md)
 - [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
+- [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
 - [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)
 - [A running phone never downloaded damaged pieces again](bug-damaged-pieces-not-repaired.md)
@@ -59,28 +52,42 @@ The testers' scripts that these files mention are not in the repository.
 - [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
 - [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
+- [Editors' downloads of different clips moved the cap lease](bug-editor-downloads-move-lease.md)
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
+- [Replicas whose files were at revision 0 began an empty cluster beside running origins](bug-empty-cluster-ignores-origins.md)
 - [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
 - [One replica with a fast clock stopped a restored cluster, and froze the placement after the next restore](bug-fast-replica-stops-restore.md)
 - [A file that changed during `publish` was committed corrupt](bug-file-changed-after-check.md)
+- [An origin refused the fill of a phone that had lost pieces](bug-fill-grant-for-stale-record.md)
 - [A small cell refused requests for arrivals that could not come](bug-forecast-exceeds-phones.md)
 - [The API committed a foreign certificate authority](bug-foreign-authority-committed.md)
+- [A former planner sent a cell's fills to the origin](bug-former-planner-orders-origin-fill.md)
 - [A former planner postponed a request by 80 s](bug-former-planner-postpones.md)
+- [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
+- [A forward step of the servers' clocks made the open requests late](bug-forward-clock-step-delays-requests.md)
+- [A directory from a time of fast clocks displaced a later restore](bug-future-history-displaces-restore.md)
 - [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
+- [The pacing of grants withheld a request's last piece](bug-grant-pacing-delays-last-piece.md)
+- [`HEAD /clips/{id}/index.m3u8` downloaded and pinned the clip](bug-head-below-clip-id-downloads.md)
 - [`HEAD` for a segment downloaded the whole HLS clip](bug-head-downloads-hls-clip.md)
 - [After a partition, a standby lacked exactly the sharers' connections](bug-healed-standby-without-sharers.md)
 - [A backup or directory from before a restore erased writes, or made a replica diverge](bug-histories-mix.md)
+- [A served read of `/clips/{id}/index.m3u8` counted two refusals](bug-hls-path-counts-refusals.md)
 - [An HLS video with still pictures could not replace a version](bug-hls-stills-taken-for-truncation.md)
+- [After an outage of 16 s, idle phones stayed disconnected for up to a minute](bug-idle-phones-stay-disconnected.md)
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
 - [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
+- [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
 - [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
+- [A cell that lost every frame fetched a new clip again and again](bug-lossy-cell-refetches-new-clip.md)
+- [Origins that remembered a lost `add-cell` followed no later configuration](bug-lost-cell-blocks-rollouts.md)
 - [`clip segment` left low renditions unsegmented](bug-low-rendition-not-segmented.md)
 - [After an upgrade, an unchanged low rendition with a start offset was refused](bug-low-rendition-start-offset.md)
 - [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
@@ -88,6 +95,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
 - [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
 - [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
+- [A requester of a new clip that changed its cell waited for a saturated origin](bug-mover-waits-for-saturated-origin.md)
 - [Movers of a crowd were late in cells that had not fetched their clip](bug-movers-of-a-crowd.md)
 - [An MP4 file that was cut at its first fragment replaced a complete one](bug-mp4-cut-at-first-fragment.md)
 - [An MP4 file that was cut between fragments replaced a complete one](bug-mp4-cut-between-fragments.md)
@@ -95,6 +103,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
 - [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
 - [Moving the only replica started an empty cluster](bug-only-replica-move.md)
+- [An opt-out waited for the console's output, or for a stalled disk](bug-opt-out-waits-for-output-or-disk.md)
 - [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
 - [Origins served earlier editor tokens while a restore was unconfirmed](bug-origin-editor-before-confirmation.md)
 - [An editor's download was outside the cap](bug-origin-editor-download-cap.md)
@@ -102,53 +111,73 @@ The testers' scripts that these files mention are not in the repository.
 - [An origin ran out of file descriptors, and accepted requests were late](bug-origin-file-limit.md)
 - [A healthy origin stood by while requests hung](bug-origin-lease-ignores-phones.md)
 - [A request whose version no origin held never ended](bug-origin-lost-version.md)
+- [An origin whose disk was briefly full never stored a revocation or a takedown](bug-origin-memory-write-not-repeated.md)
 - [With the origin down, fans and operators were told that the cell was overloaded](bug-origin-outage-reported-as-overload.md)
+- [An origin's open files grew with the different clips in its queue](bug-origin-queued-clip-files.md)
 - [An origin that had repaired its deleted store could not restart](bug-origin-repaired-store.md)
 - [An origin kept sending to a revoked phone](bug-origin-revoked-transfer.md)
 - [Requests for unknown hashes closed open clips](bug-origin-slot-eviction.md)
 - [Origins deleted a published clip against a stale catalog](bug-origin-stale-collection.md)
 - [The origins' token expired unannounced, and accepted requests hung](bug-origin-token-expiry.md)
 - [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
+- [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
 - [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
+- [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
+- [A batch beyond the catalog's limits was told to send its parts again](bug-oversized-batch-error.md)
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
+- [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
 - [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
+- [A request's last piece waited in a playback fetch at a saturated origin](bug-playback-fetch-delays-rescue.md)
+- [A playlist without its extension was published alone, and its takedown removed other videos](bug-playlist-without-extension.md)
 - [Posters exceeded the quota](bug-posters-exceed-quota.md)
 - [A shared cache could serve fills without a token](bug-public-fill-responses.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
 - [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
+- [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
+- [`restore` refused the directory of a replica that had advised it](bug-refused-start-blocks-restore.md)
 - [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
+- [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
+- [Replicas on earlier copies of their directories served the old state while the origins were down](bug-replaced-directories-serve.md)
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
 - [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
+- [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bug-restore-changes-layouts.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
 - [A restore revived takedowns unnoticed, and origins then deleted the later clips](bug-restore-drops-later-clips.md)
 - [A restore did not name a publication that was confirmed just before the loss](bug-restore-misses-last-publication.md)
 - [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
 - [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
+- [A backup from before `keys retire` made the retired tokens valid again](bug-restore-revives-retired-keys.md)
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
 - [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
+- [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
 - [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
+- [`keys retire` invalidated the token of an origin that had not reached the replica](bug-retire-misses-silent-origin.md)
 - [A retired key still got acceptances renewed](bug-retired-key-renews.md)
+- [A request failed with an invalid manifest signature during `keys retire`](bug-retirement-overtakes-acceptance.md)
 - [Each retry of a slow write added another copy of it to the log](bug-retry-copies-write.md)
 - [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
+- [After a restore, a revocation spared the staff tokens that had been issued since the backup](bug-revocation-misses-later-tokens.md)
 - [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
 - [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)
 - [A revoked token still wrote, if it had sent its headers first](bug-revoked-token-writes.md)
 - [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
 - [A rollback revived a token that an origin listed as revoked](bug-rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
+- [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
+- [A second restore did not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
@@ -162,11 +191,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
 - [Two origins with slow links traded the cap lease](bug-slow-origins-trade-lease.md)
 - [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
+- [A replica's slow link blocked every takeover that phones asked for](bug-slow-standby-blocks-takeover.md)
 - [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
 - [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
+- [A discarded restore hid a lost takedown that one origin had missed](bug-stale-record-hides-takedown.md)
 - [A restarted phone took its assignment and its catalog from a stale replica](bug-stale-replica-rolls-back-phone.md)
 - [A new planner gave away the capacity of a stalled phone's request](bug-stall-at-takeover.md)
 - [A cache hit was late after a tolerated stall](bug-stalled-cache-hit.md)
+- [With one stalled disk, a change of the configuration refused all requests indefinitely](bug-stalled-disk-pauses-admission.md)
 - [A stalled origin disk hung `clip publish`](bug-stalled-origin-disk.md)
 - [A replica with a stalled disk kept its cells and refused their requests](bug-stalled-replica-disk.md)
 - [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
@@ -175,13 +207,18 @@ The testers' scripts that these files mention are not in the repository.
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
+- [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
+- [A seek in an MPEG-TS clip hung, or played from up to 22 s later](bug-transport-stream-seek.md)
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
 - [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
 - [A revocation or a retirement took an unreachable origin for a stopped one](bug-unreachable-server-counts-as-stopped.md)
 - [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
+- [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
+- [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
+- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
 - [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)

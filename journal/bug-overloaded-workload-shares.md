@@ -2,7 +2,7 @@
 
 State: open
 
-An audit of the tests found lowered floors. Every promise holds in these workloads, and the tests keep the lower floors.
+A model's audit of the tests found lowered floors. Every promise holds in these workloads, and the tests keep the lower floors.
 
 | Workload | Served | First floor |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 State: open
 
-A developer noted it with [the fix for running origins](bug-rollback-serves-phones.md). Until an origin that remembers the loss runs, the cluster lists taken-down clips and
+A model developer noted it with [the fix for running origins](bug-rollback-serves-phones.md). Until an origin that remembers the loss runs, the cluster lists taken-down clips and
 accepts revoked tokens. [The cases that leave evidence](bug-replaced-directories-serve.md) are fixed. Two remain: a rollback below the file system together with a reboot,
 and a rollback of writes that the origin which answers has missed too.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-A developer noted it with [the fix for repeated restores](bug-repeated-restore-hides-takedowns.md). It concerned only changes that no other origin had learned of.
+A model developer noted it with [the fix for repeated restores](bug-repeated-restore-hides-takedowns.md). It concerned only changes that no other origin had learned of.
 
 **Cause.** The first restore gave the running origins a record with a later revision, and the second named the changes of the latest record only. If the second
 backup was from after the first restore, the other record was not compared at all, so its files were not retained either.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-An audit of the promises found it. If a phone's storage is both damaged and that slow, the app hears of an acceptance that counted on the damaged pieces. They
+A model's audit of the promises found it. If a phone's storage is both damaged and that slow, the app hears of an acceptance that counted on the damaged pieces. They
 are discarded and fetched, so the bytes are correct, but no capacity is reserved for them, and the request can be late. That was not reproduced with real
 processes.
 
