@@ -49,8 +49,6 @@ pub(crate) struct Download {
     pub offered_piece_count: u32,
     pub source_bytes: SourceBytes,
     pub cache_check: CacheCheck,
-    /// The first job of the cache check has ended, so a sample of the cache has been read.
-    pub has_checked_sample: bool,
     /// A check has passed its timeout, and none has finished since.
     pub are_hashes_overdue: bool,
     pub auditor: Auditor,
@@ -98,7 +96,6 @@ impl Download {
             manifest,
             source_bytes: SourceBytes::default(),
             cache_check: CacheCheck::FirstSegment,
-            has_checked_sample: false,
             are_hashes_overdue: false,
             auditor: Auditor::default(),
             clip_hasher: None,

@@ -24,7 +24,6 @@ impl Phone {
         }
         let Some(index) = self.downloads.iter().position(|download| download.id == download_id) else { return };
         self.downloads[index].is_job_running = false;
-        self.downloads[index].has_checked_sample = true;
         let outcome = outcome.map_err(DownloadError::from);
         match outcome.and_then(|outcome| self.apply_task_outcome(now, index, outcome, outputs)) {
             Ok(()) => {

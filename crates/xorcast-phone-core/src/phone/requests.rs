@@ -22,8 +22,6 @@ use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
 
 /// A local refusal suggests a retry after one to two times this.
 const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// The cache check has this long after a late acceptance. The app's limit of 3 s leaves it after [`DECISION_TIMEOUT`].
-const MIN_CACHE_CHECK_TIME: Duration = Duration::from_millis(200);
 
 pub(super) struct UndecidedRequest {
     serial: RequestSerial,
@@ -64,12 +62,11 @@ pub(super) struct AcceptedRequest {
 struct UnconfirmedAcceptance {
     request: UndecidedRequest,
     admitted_deficit: u32,
-    timeout_at: Timestamp,
 }
 
 impl AcceptedRequest {
     pub fn get_timeout(&self) -> Timestamp {
-        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.timeout_at);
+        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
         let final_fetch = (!self.is_final_fetch_due).then(|| self.get_final_fetch_start());
         decision.into_iter().chain(final_fetch).fold(self.progress.next_report_at, Timestamp::min)
     }
@@ -190,17 +187,12 @@ impl Phone {
             self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
             self.cancel_request(now, serial, outputs);
         }
-        // The pieces that have been read stand for the cache. A storage that has returned none cannot keep a deadline.
+        // A refusal is no longer possible, so a cache that is slow to read counts as intact.
         let is_expired = |request: &&AcceptedRequest| {
-            request.unconfirmed.as_ref().is_some_and(|unconfirmed| unconfirmed.timeout_at <= now)
+            request.unconfirmed.as_ref().is_some_and(|unconfirmed| unconfirmed.request.get_timeout() <= now)
         };
-        while let Some(&AcceptedRequest { serial, content, .. }) = self.accepted_requests.iter().find(is_expired) {
-            if self.get_download(content).has_checked_sample {
-                self.confirm_requests(now, content, outputs);
-            } else {
-                self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
-                self.cancel_request(now, serial, outputs);
-            }
+        while let Some(request) = self.accepted_requests.iter().find(is_expired) {
+            self.confirm_requests(now, request.content, outputs);
         }
     }
 
@@ -239,10 +231,8 @@ impl Phone {
         let was_suspended = now > undecided.get_timeout();
         let stalled_time = if was_suspended { now - undecided.requested_at } else { Duration::ZERO };
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
-        let timeout_at = undecided.get_timeout().max(now + MIN_CACHE_CHECK_TIME);
         let origin_key = undecided.origin_key.clone();
-        let unconfirmed =
-            UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit, timeout_at };
+        let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
         let request = AcceptedRequest {
             serial,
             content,
