@@ -32,4 +32,4 @@ because it has no capacity for pieces that the bus will probably deliver.
 **Cost.** The origin can send an overdue request's last pieces although the bus delivers them too. With [the fix for movers](bug-mover-waits-for-saturated-origin.md),
 150 stress seeds from 5000000 serve 65.54% instead of 65.69% in `random-unplaced`, and 60.96% instead of 61.07% in `random-crowds`.
 
-**Test.** `queued_playback_fetch_delays_no_rescue` in xorcast-sim fails without the fix.
+**Tests.** `transmissions_on_a_failed_radio_delay_no_rescue` in xorcast-sim fails without the fix. `queued_playback_fetch_delays_no_rescue` has the traced seed, which now passes without it too.

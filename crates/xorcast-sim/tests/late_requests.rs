@@ -108,3 +108,12 @@ fn pacing_of_earlier_grants_does_not_delay_the_last_piece() {
         assert_promises_and_share(&workload, Scheme::Coded, 1, 0.6, seed);
     });
 }
+
+/// Each seed has a late request if ordered transmissions count as supply after the delivery deadline.
+#[test]
+fn transmissions_on_a_failed_radio_delay_no_rescue() {
+    [56, 79, 122, 129, 153, 177].into_par_iter().for_each(|seed| {
+        let workload = load_workload("playback-fetch-4000313", &[format!("seed={seed}")]);
+        assert_promises_and_share(&workload, Scheme::Coded, 1, 0.25, seed);
+    });
+}
