@@ -104,3 +104,35 @@ async fn restore_follows_a_history_from_a_time_of_fast_clocks() {
     "#;
     run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
 }
+
+/// A write that succeeded now could hide the loss from the origins, or reuse a configuration revision.
+#[tokio::test]
+async fn earlier_directories_accept_no_write_until_one_origin_has_answered() {
+    run_restore_script(
+        r#"
+        publish_clip foul; publish_clip lineup; xorcast token issue editor > leaked.token; check_catalogs foul lineup
+        kill_replicas 0 1 2
+        for index in 0 1 2; do cp -r $(get_directory $index) earlier-$index; done
+        start_replicas 0 1 2; wait_for_servers
+        xorcast config set origin_mbit_s=500 | grep -x 'The configuration is at revision [0-9]*.' > lost.txt
+        xorcast token revoke --file leaked.token; xorcast clip take-down foul; publish_clip goal; wait_for_record goal
+        kill_replicas 0 1 2
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        for index in 0 1 2; do rm -r $(get_directory $index); mv earlier-$index $(get_directory $index); done
+        start_replicas 0 1 2; cp hosts/app/cluster.toml .
+        wait_for_status 'until an origin has shown|No origin is running'
+        timeout 5 xorcast clip take-down lineup & takedown_pid=$!
+        if timeout 5 xorcast config set origin_mbit_s=600; then false; fi
+        if wait $takedown_pid; then false; fi
+
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_status 'undone the takedowns of "foul"\.'
+        wait_for_status 'undone the publications of "goal"\.'
+        wait_for_servers; confirm_restore placement; check_catalogs foul lineup
+        expect_error 'has been revoked' xorcast clip list --token-file leaked.token
+        xorcast config set origin_mbit_s=600 | grep -x 'The configuration is at revision [0-9]*.' > later.txt
+        if cmp lost.txt later.txt; then false; fi
+        "#,
+    )
+    .await;
+}
