@@ -41,7 +41,20 @@ The reviewer found that none loosens a limit or changes a seed, but each should 
 | 5706814 | The new test of small cells became an expected failure when its fix was undone. Its replacement with an outage reserve had one seed and no floors; it has three seeds and floors again |
 | 2da295b | One byte of the unreleased format's fixture follows a changed revision |
 | 64d9f02, 22c355d, 056dd6b | An expected failure becomes an exact test; a test gains a case; a test expects a new field |
+| 5f09e43, 3e787ef, 54c2764, 656dc84, 9760c1f | New arguments or fields, an extracted helper, and an added check |
+| 76670db | The harness accepts a single copy, as the API did before |
 | 0d81b82 | `init` writes `tolerated_cell_outages = 1`, so the tutorial and four tests that call it directly run with that default. None asserts a deadline |
+
+## Later replacements
+
+Another independent model reviewer checked these.
+
+| Commit | Outcome |
+| --- | --- |
+| 4cb5342 | Rejected and undone with [its fix](bug-unverified-cache-counts-as-intact.md): it inverted an assertion |
+| 38efdd2 | Three rollback tests use disk images, because copied directories are now detected. A new test keeps their former fault |
+| ba11ba2 | The lease's scripted fetches equalled those of a phone that cannot reach the holder. A simulator test and a phone test replace them |
+| 72acbd1, 38153ec, a736095 | A fixture had an impossible time, an inconsistent deadline, or a record above the cap. No assertion changed |
 
 ## Tests that can fail now and then
 
