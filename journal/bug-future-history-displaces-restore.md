@@ -12,7 +12,7 @@ and selects a higher ID. Independently, a log or backup with a future term does 
 
 **Rejected.** Ignoring all future terms would let one older directory displace such a history while it is the current one.
 
-**Limit.** If no origin runs at the restore, nothing links the two histories. The clocks' order then still decides once that future time has passed, or if most directories return.
+**Limit.** If no origin runs at the restore, nothing links the two histories. [That case is open](bug-future-history-without-origins.md).
 
 **Cost.** An origin whose host does not answer delays such a start by 2 s.
 

@@ -249,6 +249,30 @@ mod tests {
         assert!(is_current, "known bug: a directory from a time of fast clocks displaces a later restore");
     }
 
+    /// A history begins at a clock of 9,000 s. After its correction to 5 s, a backup is restored while no origin runs.
+    /// All replicas reboot at `reboot_time`, and `returned_count` of them start on directories of the first history.
+    fn check_restore_without_origins(returned_count: usize, reboot_time: Timestamp) {
+        let [abandoned, restored] = [9_000_000, select_id([5000; 3], 0)].map(|id| ReplicaPosition {
+            time: reboot_time,
+            ..create_position(&History::new(id), create_log_id(id + 1, 50))
+        });
+        let plan = select_plan(&[vec![restored; 3 - returned_count], vec![abandoned; returned_count]].concat());
+        let is_restored = matches!(plan, RecoveryPlan::Create { creator: 0, .. });
+        assert!(is_restored, "known bug: an abandoned history displaces a restore without origins: {plan:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: an abandoned history displaces a restore without origins")]
+    fn restore_without_origins_is_kept_after_the_time_of_the_fast_clocks_has_passed() {
+        check_restore_without_origins(1, Timestamp(10_000_000_000));
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: an abandoned history displaces a restore without origins")]
+    fn restore_without_origins_is_kept_when_most_directories_from_a_time_of_fast_clocks_return() {
+        check_restore_without_origins(2, Timestamp(6_000_000));
+    }
+
     #[test]
     fn future_log_is_discarded_only_for_a_majority_of_kept_directories_of_an_unrelated_history() {
         let create_position = |history: &History| ReplicaPosition {
