@@ -15,6 +15,7 @@ use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Su
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
 /// A disk that takes longer for that copy counts as stalled.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ClusterConfig {
     /// Returns the hash of the cluster's first coordinator key, in hexadecimal. A rotation does not change it.
@@ -142,16 +143,38 @@ impl ClusterConfig {
     }
 
     /// Like [`Self::save_latest`], but leaves the write to the background after `SAVE_TIMEOUT`: a server that kept its
-    /// revision while its disk stalls would hold up the rollout.
+    /// revision while its disk stalls would hold up the rollout. A write that fails after that timeout is repeated.
     pub async fn save_latest_with_timeout(&self, data_directory: &Path) -> Result<(), ConfigError> {
+        self.save_in_background(data_directory, false).await
+    }
+
+    /// Like [`Self::save_latest_with_timeout`], but creates `data_directory`, and repeats every write that fails.
+    pub async fn save_latest_with_retries(&self, data_directory: &Path) {
+        // The thread logs the error.
+        _ = self.save_in_background(data_directory, true).await;
+    }
+
+    async fn save_in_background(&self, data_directory: &Path, always_retries: bool) -> Result<(), ConfigError> {
         static SAVE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let (config, directory) = (self.clone(), data_directory.to_owned());
+        let save_config = move || {
+            let _guard = SAVE_LOCK.blocking_lock();
+            if always_retries {
+                // A failure to create the directory shows in the write.
+                _ = std::fs::create_dir_all(&directory);
+            }
+            // Another thread can have stored a later revision.
+            config.load_latest(&directory).save_latest(&directory)
+        };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         // A runtime would wait for its blocking tasks when the server stops.
         std::thread::spawn(move || {
-            let _guard = SAVE_LOCK.blocking_lock();
-            if let Err(Err(error)) = sender.send(config.load_latest(&directory).save_latest(&directory)) {
-                tracing::error!(%error, "cannot store the configuration");
+            let result = save_config().inspect_err(|error| tracing::error!(%error, "cannot store the configuration"));
+            let mut is_saved = result.is_ok();
+            let has_timed_out = sender.send(result).is_err();
+            while !is_saved && (always_retries || has_timed_out) {
+                std::thread::sleep(SAVE_RETRY_INTERVAL);
+                is_saved = save_config().is_ok();
             }
         });
         tokio::time::timeout(SAVE_TIMEOUT, receiver)

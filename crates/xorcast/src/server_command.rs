@@ -101,11 +101,7 @@ impl Server<'_> {
     /// Stores `next`, and fails if it has moved this server.
     async fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        // A failure to create the directory shows in the write.
-        _ = std::fs::create_dir_all(self.data_directory);
-        if let Err(error) = next.save_latest_with_timeout(self.data_directory).await {
-            tracing::error!(%error, "cannot store the configuration");
-        }
+        next.save_latest_with_retries(self.data_directory).await;
         config.check_server_addresses(next, self.role, self.index)
     }
 

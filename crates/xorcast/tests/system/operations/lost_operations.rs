@@ -58,3 +58,25 @@ async fn restore_that_has_lost_a_retirement_is_confirmed_only_after_its_repetiti
     )
     .await;
 }
+
+/// A directory at the file's path makes the write fail.
+#[tokio::test]
+async fn restore_keeps_a_configuration_that_the_origins_first_failed_to_store() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        paths=$(echo hosts/{origin-0/origin-0,origin-1/origin-1}/latest-cluster.toml)
+        mkdir $paths; xorcast config set origin_mbit_s=12000; rmdir $paths
+        for attempt in {1..100}; do ls $paths 2> /dev/null && break; sleep 0.2; done
+        kill_replicas 0 1 2; rm -r hosts/coordinator-?/coordinator-?
+        for index in 0 1; do
+            stop_process ${pids[origin-$index]}; start_server origin-$index
+            wait_until "call_api ${origin_urls[index]}/healthz"
+        done
+        restore_replica 0 venue.backup; start_replicas 0 1 2; confirm_restore placement
+        xorcast config pull --config hosts/app/cluster.toml
+        grep 'origin_mbit_s = 12000' hosts/app/cluster.toml
+        "#,
+    )
+    .await;
+}
