@@ -14,7 +14,8 @@ become silent requests, each with all of its work. A resumption, a committed clo
 **Not used.** Keeping the ledger's rate less that of the resumed requests. A rate is a maximum over deadlines, so the difference is not the missing requests' rate,
 and it cannot tell a suspended request from one that has ended.
 
-**Cost.** The estimate ignores progress, and also counts phones that have crashed or moved ([measurements](bug-other-cell-takes-suspended-capacity.md)).
+**Cost.** The estimate ignores progress, and also counts phones that have crashed silently ([measurements](bug-other-cell-takes-suspended-capacity.md)).
+Its first version [also counted those that had disconnected or moved](bug-takeover-books-dead-requests.md).
 
 **Limits.** The state drops a request 10 to 20 s after its deadline, so a still later takeover reserves nothing for it. A planner that the phone
 has no session with does not find a request that another cell has admitted.

@@ -13,7 +13,7 @@ use crate::request::Request;
 /// After a longer suspension, a request has no reserved capacity, and resumes only if it fits.
 pub const MAX_BRIEF_SUSPENSION: Duration = Duration::from_secs(30);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct SilentRequest {
     id: RequestId,
     content: ContentId,
@@ -22,7 +22,7 @@ struct SilentRequest {
     demands: Vec<Demand>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct SilentRequests(Vec<SilentRequest>);
 
 impl SilentRequests {

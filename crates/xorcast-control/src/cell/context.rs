@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, Timestamp};
 
 use super::load_control::LoadControl;
@@ -18,6 +19,8 @@ pub(super) struct Shared {
     pub(super) cell: CellId,
     /// When the replica started. A correction of its clock restarts it.
     pub(super) started_at: Timestamp,
+    /// The requesters that this replica has seen disconnect or move to another cell, and that have not returned.
+    pub(super) departed_phones: FxHashSet<PhoneId>,
     pub(super) counters: CellCounters,
     pub(super) load_control: LoadControl,
     pub(super) last_proposal_serial: u64,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use xorcast_planner::Planner;
-use xorcast_proto::{PhoneId, Timestamp};
+use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
 use super::context::Context;
 use super::requests::build_request_spec;
@@ -15,13 +15,20 @@ const SECOND_ESTIMATE_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct InheritedRequests {
     /// The requesters that had a session in the cell at the takeover. Another cell may have admitted their requests.
     connected_phones: FxHashSet<PhoneId>,
+    /// The requests that the predecessor's load did not include.
+    released_requests: FxHashSet<RequestId>,
     estimate_count: u8,
     next_estimate_at: Timestamp,
 }
 
 impl InheritedRequests {
     pub(super) fn new(connected_phones: FxHashSet<PhoneId>) -> Self {
-        Self { connected_phones, estimate_count: 0, next_estimate_at: Timestamp(0) }
+        Self {
+            connected_phones,
+            released_requests: FxHashSet::default(),
+            estimate_count: 0,
+            next_estimate_at: Timestamp(0),
+        }
     }
 
     /// Call it only after the warm-up. A phone for which `has_answered` is true resumes its requests.
@@ -36,9 +43,20 @@ impl InheritedRequests {
         }
         (self.estimate_count, self.next_estimate_at) = (self.estimate_count + 1, context.now + SECOND_ESTIMATE_DELAY);
         let requests = context.state.list_open_requests(|phone, booked_cell| {
-            !has_answered(phone) && (booked_cell == Some(context.shared.cell) || self.connected_phones.contains(&phone))
+            !has_answered(phone)
+                && !context.shared.departed_phones.contains(&phone)
+                && (booked_cell == Some(context.shared.cell) || self.connected_phones.contains(&phone))
         });
-        let specs = requests.map(|(id, version, deadline)| build_request_spec(id, version, deadline));
-        planner.reserve_unresumed_requests(context.now, context.state, specs.collect());
+        let mut specs: Vec<_> = requests
+            .filter(|(id, ..)| !self.released_requests.contains(id))
+            .map(|(id, version, deadline)| build_request_spec(id, version, deadline))
+            .collect();
+        specs.sort_by_key(|spec| spec.deadline);
+        // A replica that has restarted cannot tell a suspended phone from one that has left, but the ledger shows their sum.
+        let unconnected_ids: Vec<_> =
+            specs.iter().map(|spec| spec.id).filter(|id| !self.connected_phones.contains(&id.phone)).collect();
+        planner.reserve_unresumed_requests(context.now, context.state, specs);
+        let released_count = planner.release_unbooked_requests(context.now, context.state, &unconnected_ids);
+        self.released_requests.extend(&unconnected_ids[..released_count]);
     }
 }

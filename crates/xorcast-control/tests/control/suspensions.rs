@@ -88,3 +88,41 @@ fn close_in_another_cell_ends_the_reservation() {
     cluster.advance_ms(10_000);
     assert_reservation(&mut cluster, capacity, false);
 }
+
+fn disconnect_phones(cluster: &mut Cluster, phones: Range<usize>) {
+    for (phone, replica) in phones.flat_map(|phone| (0..3).map(move |replica| (phone, replica))) {
+        let session = cluster.nodes[replica].sessions.remove(&phone).unwrap();
+        cluster.close_session(session, replica);
+    }
+}
+
+#[test]
+fn new_planner_reserves_nothing_for_phones_that_have_disconnected() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(4000);
+    pause_replica(&mut cluster, 0);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+/// The planner fails before it can report the disconnections, so the ledger still has their load.
+#[test]
+fn load_of_phones_that_disconnect_at_a_takeover_ends_with_the_stall_reserve() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    pause_replica(&mut cluster, 0);
+    cluster.advance_ms((1000.0 * cluster.parameters.tolerated_stall_s) as u64);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+#[test]
+fn restarted_planner_reserves_nothing_that_its_predecessor_has_released() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    pause_replica(&mut cluster, 0);
+    cluster.nodes[0] = cluster.create_node(0);
+    (SUSPENDED_PHONES.end..cluster.phones.len()).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(20_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+    assert_reservation(&mut cluster, capacity, false);
+}

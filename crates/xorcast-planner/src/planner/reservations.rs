@@ -47,6 +47,12 @@ impl Planner {
         added_phones.into_iter().for_each(|phone| self.remove_phone(phone));
     }
 
+    /// Ends the reservations of the longest prefix of `ids` without which the cell still has the load that the ledger
+    /// records for it. Returns the length of that prefix.
+    pub fn release_unbooked_requests(&mut self, now: Timestamp, view: &dyn PlacementView, ids: &[RequestId]) -> usize {
+        self.admission.release_unbooked_requests(now, view, (&self.cell, &self.clock), ids)
+    }
+
     /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation.
     pub fn abandon_request(&mut self, now: Timestamp, id: RequestId) {
         self.record_silent_requests(now, |request| request.id == id);
