@@ -82,6 +82,11 @@ impl OpenRequests {
 
     /// Admits the requests that arrived during the warm-up, oldest first.
     pub(super) fn admit_held_requests(&mut self, context: &mut Context) {
+        let booked = context.state.list_open_requests(|_, booked_cell| booked_cell == Some(context.shared.cell));
+        let repeated =
+            booked.filter(|(id, ..)| self.pending_requests.get(id).is_some_and(|held| held.proposal.is_none()));
+        let specs = repeated.map(|(id, version, deadline)| build_request_spec(id, version, deadline));
+        self.planner.release_repeated_requests(context.now, context.state, specs.collect());
         let mut held: Vec<_> = self.pending_requests.iter().map(|(&id, request)| (request.requested_at, id)).collect();
         held.sort_unstable();
         held.into_iter().for_each(|(_, id)| self.admit_held_request(context, id));

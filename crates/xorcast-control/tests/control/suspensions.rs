@@ -1,6 +1,7 @@
 //! The requests of suspended phones keep their origin capacity, whichever planner or cell admits the next ones.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use xorcast_control::Command;
 use xorcast_proto::{PhoneId, RequestId, RequestSerial};
@@ -125,4 +126,25 @@ fn restarted_planner_reserves_nothing_that_its_predecessor_has_released() {
     cluster.advance_ms(20_000);
     assert_eq!(cluster.list_planners(0), [0]);
     assert_reservation(&mut cluster, capacity, false);
+}
+
+#[test]
+fn repeated_requests_use_the_capacity_that_the_former_planner_has_booked_for_them() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    let phones = 0..PHONES_PER_CELL / 2;
+    for phone in phones.clone() {
+        SERIALS.for_each(|serial| cluster.send_request(phone, serial, &format!("clip-{}", 30 - serial)));
+    }
+    // The admissions commit in two steps, and the planner stops before it answers.
+    cluster.advance_ms(20);
+    let request_count = phones.len() * SERIALS.count();
+    assert_eq!((cluster.state.count_open_requests(), cluster.list_decisions(0).len()), (request_count, 0));
+    cluster.nodes[0].is_paused = true;
+    let (former_epoch, timeout_at) = (cluster.phones[0].epoch, cluster.now + Duration::from_secs(5));
+    while cluster.phones[phones.clone()].iter().any(|phone| phone.epoch == former_epoch) {
+        assert!(cluster.now < timeout_at, "no takeover within 5 s");
+        cluster.advance_ms(10);
+    }
+    assert_eq!(send_requests(&mut cluster, phones), request_count);
 }

@@ -413,8 +413,12 @@ impl Phone {
         if self.link.get_planner() != Some(replica) {
             return;
         }
-        if self.take_undecided_request(serial).is_some() {
+        if let Some(undecided) = self.take_undecided_request(serial) {
             self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
+            // A former planner can have committed its admission.
+            if undecided.first_epoch != self.get_epoch() {
+                self.link.send_close(now, serial, outputs);
+            }
         } else if let Some(index) = self.find_accepted_request(serial) {
             self.send_resume(now, index, outputs);
         }

@@ -112,6 +112,19 @@ fn close_that_a_crashed_planner_missed_reaches_its_successor() {
 }
 
 #[test]
+fn refused_request_is_closed_if_a_former_planner_can_have_admitted_it() {
+    let mut fixture = Fixture::new();
+    fixture.request_clip(1);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    fixture.request_clip(2);
+    for serial in [1, 2].map(RequestSerial) {
+        let reason = RefusalReason::Overloaded;
+        fixture.send_message(1, CoordinatorMessage::Refused { serial, reason, retry_after: DEADLINE });
+    }
+    assert_eq!([1, 2].map(|serial| fixture.has_sent_close(1, serial)), [true, false]);
+}
+
+#[test]
 fn acceptance_of_a_former_planner_outweighs_any_refusal() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
     let (serial, reason) = (RequestSerial(1), RefusalReason::Overloaded);

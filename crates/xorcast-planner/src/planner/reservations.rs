@@ -53,6 +53,25 @@ impl Planner {
         self.admission.release_unbooked_requests(now, view, (&self.cell, &self.clock), ids)
     }
 
+    /// Frees the inherited load of `specs`, which an earlier planner has booked, and whose phones repeat them as undecided.
+    pub fn release_repeated_requests(&mut self, now: Timestamp, view: &dyn PlacementView, mut specs: Vec<RequestSpec>) {
+        specs.retain(|spec| !self.has_request(spec.id));
+        specs.truncate(MAX_OPEN_REQUESTS.saturating_sub(self.cell.requests.len()));
+        if specs.is_empty() {
+            return;
+        }
+        for spec in &specs {
+            if let Some(phone) = self.cell.phones.find_slot(spec.id.phone) {
+                let slot = self.cell.insert_request(now, view, phone, spec);
+                self.cell.requests[slot].is_resumed = true;
+                self.admission.silent_requests.remove_request(spec.id);
+            }
+        }
+        self.cell.update_estimates(now);
+        self.admission.record_resumed_load(now, view, (&self.cell, &self.clock));
+        self.remove_requests(|request| specs.iter().any(|spec| spec.id == request.id));
+    }
+
     /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation.
     pub fn abandon_request(&mut self, now: Timestamp, id: RequestId) {
         self.record_silent_requests(now, |request| request.id == id);
