@@ -8,7 +8,9 @@ processes.
 
 **Cause.** The decision is due after 2.8 s, and the check of the cache has not finished.
 
-**Why it stays.** A refusal would hit every intact cache that is slow to read, at each retry. A fix must admit the unverified pieces as missing early enough for
-a second decision, which changes the load on the cell. No fix was attempted.
+**Failed attempt.** 41b1dca refused a request whose check had read nothing by then. A reviewer showed that this refuses intact caches, which still have 17 s
+and may only have waited behind another download's jobs. It was undone.
+
+**Left to try.** Admitting the unverified pieces as missing, early enough for a second decision. The phone must then also stop counting them in its progress reports.
 
 **Test.** `slow_and_damaged_cache_is_not_accepted_as_a_hit` in `xorcast-phone-core` is expected to fail.
