@@ -9,7 +9,7 @@ An independent model tester (clients) cut ffmpeg's piped output to 30%. `clip re
 **Fix.** Such a file has an unconfirmed end, like [a fragmented MP4 file](bug-mp4-cut-between-fragments.md), if it ends within an element or over 1 s before its
 stated duration. It gets a warning and the duration of its frames, and cannot replace a longer version.
 
-**Cost.** A complete file of that kind whose last frame is shown for over 1 s is treated alike, until it is remuxed. A cut exactly between two elements of a
+**Cost.** [Some complete files are treated alike](bug-complete-piped-webm-refused.md). A cut exactly between two elements of a
 file without a duration cannot be detected.
 
 **Test.** `file_ends::cut_matroska_file_without_a_segment_size_has_an_unconfirmed_end_and_its_real_duration` in `xorcast-media`.

@@ -174,7 +174,12 @@ impl Row {
 
     /// Rejects a file in which another number, such as `2,5` or `1.200.000`, suggests that `4.000` means 4000.
     fn check_decimal_mark(&self, text: &str) -> Result<(), CsvError> {
-        let is_group = |(head, tail): (&str, &str)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3;
+        let is_group = |(head, tail): (&str, &str)| {
+            head.len() <= 3
+                && !head.starts_with('0')
+                && tail.len() == 3
+                && tail.bytes().all(|byte| byte.is_ascii_digit())
+        };
         for (index, mark) in DECIMAL_MARKS.into_iter().enumerate() {
             let tail = text.split_once(mark).map(|(_, tail)| tail);
             let has_other_mark = tail.is_none() && text.matches(DECIMAL_MARKS[1 - index]).count() == 1;

@@ -144,3 +144,11 @@ fn either_decimal_mark_shows_that_the_other_groups_digits() {
         assert_eq!(read_pair("4000").unwrap()[1].1, 4000.0);
     }
 }
+
+#[test]
+fn percent_sign_and_exponent_are_no_digits_of_a_group() {
+    for (text, expected) in [("6,25%", 0.0625), ("12,5 %", 0.125), ("1,5e3", 1500.0)] {
+        let weights = read_weights(format!("clip_id;weight\nsave;12.5\ngoal;{text}").as_bytes()).unwrap();
+        assert_eq!(weights[1].1, expected, "{text}");
+    }
+}

@@ -29,6 +29,6 @@ pub use draft::{Draft, parse_clock_duration};
 pub use editor::{Editor, Segmentation};
 pub use error::{DraftError, EditorError};
 pub use hls::HlsError;
-pub use selection::{NewClips, Selection, select_new_clips, select_stored_clips};
+pub use selection::{NewClips, Selection, select_new_clips, select_new_clips_with_known_ids, select_stored_clips};
 pub use table::read_forecast;
 pub use truncation::PossibleTruncation;

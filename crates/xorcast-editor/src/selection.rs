@@ -43,11 +43,20 @@ pub struct NewClips {
 
 /// Returns a draft for each clip at or below `paths`, except the posters and low renditions of `selection`.
 pub fn select_new_clips(paths: &[PathBuf], selection: &Selection) -> Result<NewClips, EditorError> {
+    select_new_clips_with_known_ids(paths, Vec::new(), selection)
+}
+
+/// Like [`select_new_clips`], but a CSV row that has exactly one of `known_ids` keeps that ID.
+pub fn select_new_clips_with_known_ids(
+    paths: &[PathBuf],
+    mut known_ids: Vec<String>,
+    selection: &Selection,
+) -> Result<NewClips, EditorError> {
     let selection = &selection.resolve_low_rendition()?;
     let listings = paths.iter().map(|path| list_path(path)).collect::<Result<Vec<_>, _>>()?;
     let listed_ids = listings.iter().flat_map(|listing| &listing.clips).map(|(clip_id, _)| clip_id.clone());
-    let clip_ids = selection.clip_id.clone().map_or_else(|| listed_ids.collect(), |clip_id| vec![clip_id]);
-    let sources = selection.read_sources(&[], &clip_ids)?;
+    known_ids.extend(selection.clip_id.clone().map_or_else(|| listed_ids.collect(), |clip_id| vec![clip_id]));
+    let sources = selection.read_sources(&[], &known_ids)?;
     let described =
         sources.iter().flat_map(|(_, drafts)| drafts).flat_map(|draft| [&draft.poster, &draft.low_rendition]);
     let attachments = described.chain([&selection.poster, &selection.low_rendition]).flatten();

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use mkv_element::io::blocking_impl::{ReadElement, ReadFrom};
 use mkv_element::prelude::{
-    self as element, Block, BlockGroup, Cluster, Element, Header, Info, Segment, SimpleBlock, Timestamp,
-    TimestampScale, TrackEntry, TrackType, Tracks, VInt64, Void,
+    self as element, Block, BlockDuration, BlockGroup, Cluster, DefaultDuration, Element, Header, Info, Segment,
+    SimpleBlock, Timestamp, TimestampScale, TrackEntry, TrackType, Tracks, VInt64, Void,
 };
 use xorcast_proto::{Geometry, MediaType};
 
@@ -18,7 +18,7 @@ use crate::{MAX_DURATION, Media, MediaError, ReadOrder};
 const UNKNOWN_SIZE: u64 = (1 << 56) - 1;
 /// Chromium analyzes about 48 frames of H.264 before it plays, which last this long at 24 per second. WebM needs none.
 const ANALYSIS_DURATION: Duration = Duration::from_secs(2);
-/// A stated duration includes the last frame's display time.
+/// A stated duration includes the last frame's display time, which the file need not state.
 const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
 const VIDEO_TRACK_TYPE: u64 = 1;
 /// A number has at most this many bytes.
@@ -50,6 +50,9 @@ struct Walker<R> {
     cluster_ticks: u64,
     first_block_ticks: Option<u64>,
     last_time: Duration,
+    /// The longest default duration of a frame among the tracks.
+    default_frame_duration: Duration,
+    last_block_duration: Option<Duration>,
 }
 
 /// A file of one frame has no playback.
@@ -73,6 +76,8 @@ pub(crate) fn read_media(
         cluster_ticks: 0,
         first_block_ticks: None,
         last_time: Duration::ZERO,
+        default_frame_duration: Duration::ZERO,
+        last_block_duration: None,
     };
     let mut position = 0;
     while position < walker.end {
@@ -86,7 +91,8 @@ pub(crate) fn read_media(
     let first_ticks = walker.first_block_ticks.ok_or(MatroskaError::NoFrames)?;
     let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
     let stated_duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default();
-    let is_short = stated_duration.saturating_sub(walker.last_time) > DURATION_TOLERANCE;
+    let end_time = walker.last_time + walker.last_block_duration.unwrap_or(walker.default_frame_duration);
+    let is_short = stated_duration.saturating_sub(end_time) > DURATION_TOLERANCE;
     let has_unconfirmed_end = walker.is_live_recording && (position < walker.end || is_short);
     let duration =
         if has_unconfirmed_end && is_short { walker.last_time } else { stated_duration.max(walker.last_time) };
@@ -107,12 +113,24 @@ impl<R: Read + Seek> Walker<R> {
             return Err(MatroskaError::ElementExceedsFile { end, size_bytes: self.end }.into());
         }
         let is_number = *header.size <= MAX_NUMBER_BYTES;
+        if matches!(header.id, BlockGroup::ID | SimpleBlock::ID) {
+            self.last_block_duration = None;
+        }
         match header.id {
             Segment::ID => {
                 (self.end, self.is_live_recording) = (end, is_unsized);
                 return Ok(body_start);
             }
             Info::ID | Cluster::ID | BlockGroup::ID => return Ok(body_start),
+            DefaultDuration::ID if is_number => {
+                let duration_ns = DefaultDuration::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+                self.default_frame_duration = self.default_frame_duration.max(Duration::from_nanos(duration_ns));
+                self.recorded_end = end;
+            }
+            BlockDuration::ID if is_number => {
+                let ticks = BlockDuration::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+                self.last_block_duration = Some(Duration::from_nanos(ticks.saturating_mul(self.tick_ns)));
+            }
             Tracks::ID | TrackEntry::ID => {
                 self.order.record_header(start..end, Duration::ZERO);
                 return Ok(body_start);

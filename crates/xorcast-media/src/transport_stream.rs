@@ -26,6 +26,11 @@ const MAX_TABLE_BYTES: u64 = 8 << 10;
 const M2TS_PACKET_BYTES: usize = M2TS_PREFIX_BYTES + Packet::SIZE;
 const COUNTER_MODULUS: u32 = 16;
 const PES_START_CODE: [u8; 3] = [0, 0, 1];
+/// The length that a PES packet states excludes these bytes.
+const PES_PREFIX_BYTES: usize = 6;
+/// VC-1 and VC-2 video share this stream ID with Blu-ray audio.
+const EXTENDED_STREAM_ID: u8 = 0xfd;
+const VC2_START_CODE: &[u8] = b"BBCD";
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The packets of one elementary stream that have a decode time.
@@ -43,6 +48,11 @@ struct Timeline {
     counter: Counter,
     is_last_packet_stuffed: bool,
     stuffed_packet_count: usize,
+    last_packet_offset: u64,
+    /// The bytes that the last PES packet lacks, if it states its length.
+    missing_pes_bytes: Option<usize>,
+    /// Another elementary stream has had a packet within one of this stream's PES packets.
+    is_interleaved: bool,
 }
 
 impl Timeline {
@@ -53,6 +63,15 @@ impl Timeline {
         }
         self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
         self.last_timestamp = timestamp;
+    }
+
+    /// Returns whether the last PES packet has its stated length, or precedes a whole one of another stream in a file
+    /// whose PES packets are contiguous.
+    fn has_confirmed_end(&self, timelines: &BTreeMap<u16, Self>) -> bool {
+        let has_stated_length = |timeline: &Self| timeline.missing_pes_bytes == Some(0);
+        let ends_later = |other: &&Self| other.last_packet_offset > self.last_packet_offset && other.points.len() > 1;
+        has_stated_length(self)
+            || (!self.is_interleaved && timelines.values().filter(ends_later).any(has_stated_length))
     }
 
     /// The last packet is taken to last as long as the one before.
@@ -121,12 +140,17 @@ pub(crate) fn read_media(
     geometry: Geometry,
 ) -> Result<Media, MediaError> {
     check_last_packet(file, size_bytes)?;
-    let timelines = read_timelines(file, size_bytes)?.into_values();
-    let timeline = timelines.max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or_default();
+    let (timelines, empty) = (read_timelines(file, size_bytes)?, Timeline::default());
+    let timeline =
+        timelines.values().max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or(&empty);
+    let is_last_frame_whole = timeline.is_last_packet_stuffed || timeline.has_confirmed_end(&timelines);
     let (duration, is_audio_only) = (timeline.get_duration(), !timeline.is_video && !timeline.points.is_empty());
     if duration.is_zero() || duration > MAX_DURATION {
+        let is_still_with_audio =
+            is_last_frame_whole && timelines.values().any(|other| !other.get_duration().is_zero());
         // A longer file without a timestamp can be scrambled.
-        let has_no_samples = duration.is_zero() && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);
+        let has_no_samples =
+            duration.is_zero() && !is_still_with_audio && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);
         return Ok(Media { has_no_samples, is_audio_only, ..MediaType::MpegTs.into() });
     }
     let (mut order, mut start) = (ReadOrder::new(size_bytes), 0);
@@ -141,8 +165,7 @@ pub(crate) fn read_media(
     Ok(Media {
         playback: Some(order.build_playback(geometry, duration).0),
         // Some multiplexers pad the payload instead.
-        has_unconfirmed_end: !timeline.is_last_packet_stuffed
-            && 2 * timeline.stuffed_packet_count > timeline.points.len(),
+        has_unconfirmed_end: !is_last_frame_whole && 2 * timeline.stuffed_packet_count > timeline.points.len(),
         is_audio_only,
         ..MediaType::MpegTs.into()
     })
@@ -154,7 +177,7 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
     file.seek(SeekFrom::Start(prefix_bytes))?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
     let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), prefix_bytes, [0; Packet::SIZE]);
-    let mut table_offset = 0;
+    let (mut table_offset, mut previous_pid) = (0, None);
     while offset + Packet::SIZE as u64 <= size_bytes {
         reader.read_exact(&mut bytes[..1])?;
         if !Packet::is_sync_byte(bytes[0]) {
@@ -173,13 +196,22 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
             if timeline.points.is_empty() {
                 timeline.counter.first = packet.continuity_counter().count().into();
             }
-            timeline.is_video = matches!(payload[3], 0xe0..=0xef);
+            timeline.is_video = is_video_pes(payload);
             timeline.add_timestamp(offset, timestamp.value());
             if packet.adaptation_field().is_some_and(|field| field.random_access_indicator()) {
                 timeline.seek_points.extend(timeline.points.last().map(|&(_, ticks)| (table_offset, ticks)));
             }
         }
-        if let Some(timeline) = timelines.get_mut(&packet.pid().into()).filter(|_| packet.payload().is_some()) {
+        if let Some(timeline) = timelines.get_mut(&packet.pid().into())
+            && let Some(payload) = packet.payload()
+        {
+            if packet.payload_unit_start_indicator() {
+                timeline.missing_pes_bytes = read_pes_size(payload);
+            } else {
+                timeline.is_interleaved |= previous_pid != Some(packet.pid());
+            }
+            timeline.missing_pes_bytes = timeline.missing_pes_bytes.and_then(|count| count.checked_sub(payload.len()));
+            (timeline.last_packet_offset, previous_pid) = (offset, Some(packet.pid()));
             timeline.counter.next = (u32::from(packet.continuity_counter().count()) + 1) % COUNTER_MODULUS;
             timeline.is_last_packet_stuffed = has_stuffing(&bytes);
             timeline.stuffed_packet_count += usize::from(timeline.is_last_packet_stuffed);
@@ -189,6 +221,20 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
         offset += Packet::SIZE as u64 + prefix_bytes;
     }
     Ok(timelines)
+}
+
+/// `payload` starts with a PES header that has a timestamp.
+fn is_video_pes(payload: &[u8]) -> bool {
+    let frame = payload.get(9 + usize::from(payload[8])..).unwrap_or_default();
+    let has_video_start_code = frame.starts_with(VC2_START_CODE) || frame.starts_with(&PES_START_CODE);
+    matches!(payload[3], 0xe0..=0xef) || (payload[3] == EXTENDED_STREAM_ID && has_video_start_code)
+}
+
+/// Returns the bytes of the PES packet that starts in `payload`. Video need not state them.
+fn read_pes_size(payload: &[u8]) -> Option<usize> {
+    let &[_, high, low] = payload.strip_prefix(&PES_START_CODE)?.first_chunk()?;
+    let length = usize::from(u16::from_be_bytes([high, low]));
+    (length != 0).then_some(PES_PREFIX_BYTES + length)
 }
 
 fn read_decode_time(payload: &[u8]) -> Option<Timestamp> {

@@ -4,9 +4,7 @@ use super::real_files::run_program;
 use super::*;
 
 fn create_video(name: &str, options: &str) -> Vec<u8> {
-    let directory = tempfile::tempdir().unwrap();
-    run_program("ffmpeg", directory.path(), &format!("-f lavfi -i testsrc2=d=4:s=160x90 -g 25 {options} {name}"));
-    std::fs::read(directory.path().join(name)).unwrap()
+    encode_file(name, &format!("-g 25 {options}"))
 }
 
 #[test]
@@ -105,4 +103,92 @@ fn transport_stream_that_is_cut_between_packets_has_an_unconfirmed_end_or_no_sam
         assert_eq!(probe_end(last_frame_index + 1), (true, false), "{name}");
         assert!(probe_end(5).1, "{name}");
     }
+}
+
+const AUDIO_INPUT: &str = "-f lavfi -i sine=d=4";
+
+/// `options` can start with further inputs.
+fn encode_file(name: &str, options: &str) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    run_program("ffmpeg", directory.path(), &format!("-f lavfi -i testsrc2=d=4:s=160x90 {options} {name}"));
+    std::fs::read(directory.path().join(name)).unwrap()
+}
+
+fn is_video_packet(packet: &[u8]) -> bool {
+    (packet[1] & 0x1f, packet[2]) == (1, 0)
+}
+
+/// Replaces the stuffing of the last video packet with zeros after the frame, which the codec permits.
+fn fill_last_video_packet(mut bytes: Vec<u8>) -> Vec<u8> {
+    let packet = bytes.chunks_mut(188).rfind(|packet| is_video_packet(packet)).unwrap();
+    let field_bytes = if packet[3] & 0x20 == 0 { 0 } else { usize::from(packet[4]) + 1 };
+    packet[3] &= !0x20;
+    packet[4..][..field_bytes].fill(0);
+    packet[4..].rotate_left(field_bytes);
+    let offset = bytes.windows(4).rposition(|code| code == [0, 0, 1, 0xe0]).unwrap() + 4;
+    let pes_bytes = u16::from_be_bytes([bytes[offset], bytes[offset + 1]]);
+    if pes_bytes != 0 {
+        bytes[offset..][..2].copy_from_slice(&(pes_bytes + field_bytes as u16).to_be_bytes());
+    }
+    bytes
+}
+
+#[test]
+fn pes_length_or_later_audio_confirms_a_frame_that_fills_its_last_packet() {
+    for options in ["-omit_video_pes_length 0", AUDIO_INPUT] {
+        let bytes = fill_last_video_packet(encode_file("a.ts", options));
+        assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end, "{options}");
+        let last_index = bytes.chunks(188).rposition(is_video_packet).unwrap();
+        assert!(probe_bytes(&bytes[..last_index * 188]).unwrap().has_unconfirmed_end, "{options}");
+    }
+}
+
+#[test]
+fn later_audio_confirms_no_frame_if_the_multiplexer_interleaves_packets() {
+    let bytes = encode_file("a.ts", AUDIO_INPUT);
+    // Delaying the video by one packet moves each frame's last packet behind the audio that followed it.
+    let mut delayed_packet = None;
+    let packets = bytes.chunks(188);
+    let packets = packets
+        .filter_map(|packet| if is_video_packet(packet) { delayed_packet.replace(packet) } else { Some(packet) });
+    assert!(probe_bytes(&Vec::from_iter(packets).concat()).unwrap().has_unconfirmed_end);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a complete transport stream counts as truncated")]
+fn silent_video_without_pes_lengths_is_complete_if_it_fills_its_last_packet() {
+    let media = probe_bytes(&fill_last_video_packet(encode_file("a.ts", ""))).unwrap();
+    assert!(!media.has_unconfirmed_end, "known bug: a complete transport stream counts as truncated");
+}
+
+#[test]
+fn transport_stream_with_one_picture_and_audio_has_samples() {
+    let media = probe_bytes(&encode_file("a.ts", &format!("{AUDIO_INPUT} -vf trim=end_frame=1 -vsync vfr"))).unwrap();
+    assert_eq!((media.has_no_samples, media.is_audio_only), (false, false));
+}
+
+#[test]
+fn extended_stream_id_can_be_video_or_audio() {
+    let is_audio_only = |name, options: &str| probe_bytes(&encode_file(name, options)).unwrap().is_audio_only;
+    assert!(!is_audio_only("a.ts", "-t 0.2 -c:v vc2 -b:v 5M -strict -1"));
+    assert!(is_audio_only("a.m2ts", &format!("{AUDIO_INPUT} -vn -c:a ac3")));
+}
+
+#[test]
+fn long_last_frame_of_a_matroska_file_is_no_truncation() {
+    let bytes = encode_file("a.mkv", "-vf fps=0.5 -t 4 -g 1 -seekable 0 -cluster_time_limit 1");
+    let media = probe_bytes(&bytes).unwrap();
+    assert_eq!((media.has_unconfirmed_end, media.playback.unwrap().duration), (false, Duration::from_secs(4)));
+    let last_cluster_offset = bytes.windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
+    assert!(probe_bytes(&bytes[..last_cluster_offset]).unwrap().has_unconfirmed_end);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a complete piped recut counts as truncated")]
+fn piped_matroska_recut_that_states_the_duration_of_its_input_is_complete() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("a.mkv"), create_video("a.mkv", "")).unwrap();
+    run_program("ffmpeg", directory.path(), "-i a.mkv -ss 2 -seekable 0 recut.mkv");
+    let media = probe_bytes(&std::fs::read(directory.path().join("recut.mkv")).unwrap()).unwrap();
+    assert!(!media.has_unconfirmed_end, "known bug: a complete piped recut counts as truncated");
 }

@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
-    Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast, select_new_clips,
-    select_stored_clips,
+    Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast,
+    select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
 
@@ -193,7 +193,9 @@ async fn publish_files(
     stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
     let selection = Selection { forecast_weight, duration, ..details.build_selection(clip_id) };
-    let NewClips { drafts, skipped_files, other_weights } = select_new_clips(paths, &selection)?;
+    let known_ids = if selection.table.is_some() { editor.api.list_known_clip_ids().await? } else { Vec::new() };
+    let NewClips { drafts, skipped_files, other_weights } =
+        select_new_clips_with_known_ids(paths, known_ids, &selection)?;
     if !skipped_files.is_empty() {
         eprintln!("warning: these files are in no clip: {skipped_files:?}");
     }

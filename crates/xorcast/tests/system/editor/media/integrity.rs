@@ -303,3 +303,19 @@ async fn audio_in_a_video_container_is_no_rendition_of_a_video() -> Result<()> {
     editor.assert_failures(&[("publish video.mov --low-rendition audio.ts", "no video track")]).await;
     Ok(())
 }
+
+#[tokio::test]
+async fn publication_sets_the_weight_of_the_stored_clip_with_the_exact_id() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.write_file("goal.bin", "goal")?;
+    for clip_id in ["save", "save "] {
+        editor.run_command(&["publish", "goal.bin", "--id", clip_id]).await?;
+    }
+    editor.write_file("clips.csv", "clip_id,forecast_weight\n\"save \",7")?;
+    editor.run_line("publish goal.bin --csv clips.csv").await?;
+    let clips = editor.list_entries().await?;
+    let get_weight = |clip_id: &str| clips.iter().find(|clip| clip.clip_id == clip_id).unwrap().forecast_weight;
+    assert_eq!(["save", "save "].map(get_weight), [1.0, 7.0]);
+    Ok(())
+}
