@@ -9,8 +9,7 @@ An independent model tester (clients) found it on the fan page, in Chromium. A s
 **Fix.** The playlist of a complete clip has one range for each key frame, from the program table before it, with its real time. At the first seek, the fan page
 waits for the download and loads the playlist again.
 
-**Limits.** The manifest has no key frames, so a playlist that is read during the download is still an estimate, and another player must load it again too.
-So is the playlist of a file whose multiplexer does not set the random access indicator.
+**Still open.** [The playlist is an estimate](bug-transport-stream-estimated-playlist.md) during the download, and for a file without random access indicators.
 
 **Cost.** Each read of a complete clip's playlist scans the clip. The phone depends on xorcast-media.
 

@@ -19,7 +19,7 @@ pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
 pub use segment::{SegmentRole, SegmentSummary, check_segment, summarize_segment};
 use signature::Signature;
-pub use transport_stream::list_seek_points;
+pub use transport_stream::{SeekPoints, list_seek_points};
 use xorcast_proto::{Geometry, MediaType, Playback};
 
 /// A tool that writes whole blocks appends fewer zero bytes than this. More are the rest of an unfinished copy.

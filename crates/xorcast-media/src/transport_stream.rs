@@ -44,6 +44,8 @@ struct Timeline {
     points: Vec<(u64, u64)>,
     /// For each key frame, the offset of the last program table before it, and the frame's ticks.
     seek_points: Vec<(u64, u64)>,
+    /// The offsets of the seek points at which the timestamps step backward.
+    restart_offsets: Vec<u64>,
     /// The continuity counters.
     counter: Counter,
     is_last_packet_stuffed: bool,
@@ -56,13 +58,15 @@ struct Timeline {
 }
 
 impl Timeline {
-    fn add_timestamp(&mut self, offset: u64, timestamp: u64) {
+    /// Returns whether `timestamp` precedes the last one.
+    fn add_timestamp(&mut self, offset: u64, timestamp: u64) -> bool {
         let step_ticks = timestamp.wrapping_sub(self.last_timestamp) & Timestamp::MAX.value();
         if step_ticks <= MAX_STEP_TICKS && !self.points.is_empty() {
             self.step_ticks = step_ticks;
         }
         self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
         self.last_timestamp = timestamp;
+        self.points.len() > 1 && step_ticks > Timestamp::MAX.value() / 2
     }
 
     /// Returns whether the last PES packet has its stated length, or precedes a whole one of another stream in a file
@@ -97,16 +101,25 @@ pub(crate) fn summarize_packets(file: &mut (impl Read + Seek), size_bytes: u64) 
     })
 }
 
-/// Returns the offsets and times from which a player can start, the first being the file's start. Both increase.
-/// The list is empty unless the file has video with marked key frames.
-pub fn list_seek_points(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<Vec<(u64, Duration)>> {
+#[derive(Default)]
+pub struct SeekPoints {
+    /// The offsets and times from which a player can start, the first being the file's start. Both increase.
+    pub starts: Vec<(u64, Duration)>,
+    /// The ascending offsets at which the timestamps step backward, as between concatenated recordings.
+    pub restart_offsets: Vec<u64>,
+}
+
+/// The result is empty unless the file has video with marked key frames.
+pub fn list_seek_points(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<SeekPoints> {
     let videos = read_timelines(file, size_bytes)?.into_values().filter(|timeline| timeline.is_video);
-    let mut points = videos.max_by_key(|timeline| timeline.points.len()).unwrap_or_default().seek_points;
+    let Timeline { seek_points: mut points, restart_offsets, .. } =
+        videos.max_by_key(|timeline| timeline.points.len()).unwrap_or_default();
     if !points.is_empty() {
         points.insert(0, (0, 0));
     }
     points.dedup_by(|next, previous| next.0 == previous.0 || next.1 == previous.1);
-    Ok(points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect())
+    let starts = points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect();
+    Ok(SeekPoints { starts, restart_offsets })
 }
 
 /// Only the last packet of a frame has an adaptation field that is longer than its flags require.
@@ -197,9 +210,10 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
                 timeline.counter.first = packet.continuity_counter().count().into();
             }
             timeline.is_video = is_video_pes(payload);
-            timeline.add_timestamp(offset, timestamp.value());
+            let is_restart = timeline.add_timestamp(offset, timestamp.value());
             if packet.adaptation_field().is_some_and(|field| field.random_access_indicator()) {
                 timeline.seek_points.extend(timeline.points.last().map(|&(_, ticks)| (table_offset, ticks)));
+                timeline.restart_offsets.extend(is_restart.then_some(table_offset));
             }
         }
         if let Some(timeline) = timelines.get_mut(&packet.pid().into())

@@ -7,7 +7,7 @@ use futures_util::stream;
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use xorcast_coding::format_hash;
-use xorcast_media::list_seek_points;
+use xorcast_media::{SeekPoints, list_seek_points};
 use xorcast_proto::MediaType;
 use xorcast_proto::transport_stream::{self, SIGNATURE_BYTES, find_prefix_bytes};
 
@@ -35,15 +35,23 @@ pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -
         PACKET_BYTES => ("clip.ts", size_bytes),
         _ => (PACKETS_NAME, size_bytes / stride * PACKET_BYTES),
     };
-    let mut starts = match reader.data.get_buffer().filter(|_| reader.data.is_complete()) {
-        Some(buffer) => run_blocking(move || list_seek_points(&mut BufferReader::new(buffer, size_bytes), size_bytes))
-            .await
-            .map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?,
-        None => Vec::new(),
-    };
-    starts.iter_mut().for_each(|(offset, _)| *offset -= *offset / stride * (stride - PACKET_BYTES));
-    let playlist =
-        format_playlist(name, if starts.is_empty() { estimate_starts(end, duration) } else { starts }, (end, duration));
+    let SeekPoints { mut starts, mut restart_offsets } =
+        match reader.data.get_buffer().filter(|_| reader.data.is_complete()) {
+            Some(buffer) => {
+                run_blocking(move || list_seek_points(&mut BufferReader::new(buffer, size_bytes), size_bytes))
+                    .await
+                    .map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?
+            }
+            None => SeekPoints::default(),
+        };
+    let offsets = starts.iter_mut().map(|(offset, _)| offset).chain(&mut restart_offsets);
+    offsets.for_each(|offset| *offset -= *offset / stride * (stride - PACKET_BYTES));
+    let playlist = format_playlist(
+        name,
+        if starts.is_empty() { estimate_starts(end, duration) } else { starts },
+        &restart_offsets,
+        (end, duration),
+    );
     let builder = start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str());
     Ok(builder.body(build_full_body(playlist)).expect(VALID_HEADERS))
 }
@@ -89,13 +97,16 @@ fn estimate_starts(size_bytes: u64, duration: Duration) -> Vec<(u64, Duration)> 
 }
 
 /// `starts` has each range's offset and time, and `end` those of the file's end.
-fn format_playlist(name: &str, starts: Vec<(u64, Duration)>, end: (u64, Duration)) -> String {
+fn format_playlist(name: &str, starts: Vec<(u64, Duration)>, restart_offsets: &[u64], end: (u64, Duration)) -> String {
     let ranges = starts.iter().zip(starts.iter().skip(1).chain([&end]));
     let ranges = ranges.map(|(start, end)| (start.0, end.0 - start.0, end.1.saturating_sub(start.1).as_secs_f64()));
     let mut text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n".to_owned();
     let max_duration_s = ranges.clone().map(|(.., duration_s)| duration_s).fold(0.0, f64::max);
     _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", max_duration_s.ceil());
     for (offset, byte_count, duration_s) in ranges {
+        if restart_offsets.binary_search(&offset).is_ok() {
+            text += "#EXT-X-DISCONTINUITY\n";
+        }
         _ = writeln!(text, "#EXTINF:{duration_s:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\n{name}");
     }
     text + "#EXT-X-ENDLIST\n"

@@ -1,5 +1,6 @@
 //! The gateway's HTTP behavior, with a fixed clip source.
 
+mod playlists;
 mod streaming;
 
 use std::sync::Arc;

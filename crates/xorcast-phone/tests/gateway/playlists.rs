@@ -1,0 +1,78 @@
+//! The playlists of MPEG-TS clips.
+
+use super::*;
+
+const KEY_FRAME_INTERVALS: [&str; 3] = ["1.000000,", "4.000000,", "2.000000,"];
+
+/// The video lasts 7 s, and has [`KEY_FRAME_INTERVALS`].
+fn encode_transport_stream() -> Vec<u8> {
+    let arguments =
+        "-v error -f lavfi -i testsrc2=d=7:s=160x90 -c:v libx264 -force_key_frames 1,5 -sc_threshold 0 -f mpegts -";
+    let output = std::process::Command::new("ffmpeg").args(arguments.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// Unless `is_complete`, the download stays open after the first half of `content`.
+async fn fetch_playlist(content: &[u8], duration_s: u64, is_complete: bool) -> String {
+    let ((gateway, _), size_bytes) = (start_gateway(), content.len() as u64);
+    let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
+    let playback = Playback::at_constant_rate(geometry, size_bytes, Duration::from_secs(duration_s));
+    let payload = build_manifest(content, geometry, Some(playback)).unwrap();
+    let manifest = Arc::new(Signed { payload, signature: Default::default() });
+    let clip = ClipVersion { size_bytes, media_type: xorcast_proto::MediaType::MpegTs, ..build_clip().clip };
+    let buffer = Arc::new(MemoryBuffer::default());
+    let stream_bytes = if is_complete { size_bytes } else { size_bytes / 2 };
+    buffer.write_at(0, &content[..stream_bytes as usize]).unwrap();
+    let (publisher, request) = RequestPublisher::new(gateway.get_registry().clone(), RequestSerial(0), None);
+    let accepted = AcceptedClip { clip, rendition: Rendition::Original, manifest, buffer: buffer.clone() };
+    publisher.publish_event(RequestEvent::Accepted(accepted));
+    publisher.publish_event(RequestEvent::Readable { stream_bytes });
+    let stream = request.wait_for_stream().await.unwrap();
+    if is_complete {
+        publisher.publish_event(RequestEvent::Completed(CompletedClip {
+            clip,
+            buffer,
+            source_bytes: SourceBytes::default(),
+        }));
+    }
+    let response = send_request(Method::GET, &stream.url.replace("clip.ts", "xorcast.m3u8"), &[]).await;
+    response.error_for_status().unwrap().text().await.unwrap()
+}
+
+fn list_durations(playlist: &str) -> Vec<&str> {
+    playlist.lines().filter_map(|line| line.strip_prefix("#EXTINF:")).collect()
+}
+
+#[tokio::test]
+async fn playlist_of_concatenated_recordings_marks_the_discontinuity() {
+    let playlist = fetch_playlist(&encode_transport_stream().repeat(2), 14, true).await;
+    let parts = Vec::from_iter(playlist.split("#EXT-X-DISCONTINUITY\n").map(list_durations));
+    assert_eq!(parts, [KEY_FRAME_INTERVALS; 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: the playlist of an open download is an estimate")]
+async fn playlist_of_an_open_download_has_ranges_that_start_at_key_frames() {
+    let playlist = fetch_playlist(&encode_transport_stream(), 7, false).await;
+    assert_eq!(
+        list_durations(&playlist)[0],
+        KEY_FRAME_INTERVALS[0],
+        "known bug: the playlist of an open download is an estimate"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: key frames without the random access indicator are not found")]
+async fn playlist_has_the_key_frames_of_a_file_without_random_access_indicators() {
+    let mut content = encode_transport_stream();
+    for packet in content.chunks_mut(188).filter(|packet| packet[3] & 0x20 != 0 && packet[4] > 0) {
+        packet[5] &= !0x40;
+    }
+    let playlist = fetch_playlist(&content, 7, true).await;
+    assert_eq!(
+        list_durations(&playlist),
+        KEY_FRAME_INTERVALS,
+        "known bug: key frames without the random access indicator are not found"
+    );
+}
