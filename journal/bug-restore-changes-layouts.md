@@ -6,7 +6,7 @@ An independent model tester (operator) restored a backup from before the first e
 
 **Cause.** Layouts were fixed only while the state had an enrolled phone.
 
-**Fix.** They are also fixed after any restore.
+**Fix.** They are also fixed [while a version from before a restore is allocated](bug-empty-cluster-freezes-layouts.md).
 
 **Cost.** After a restore that precedes the first phone, a new forecast changes only the prefix lengths of allocated clips.
 

@@ -138,6 +138,11 @@ impl VenueState {
         changes.filter(move |(_, (change, _))| *change == kind).map(|(clip_id, _)| clip_id.as_str())
     }
 
+    /// Returns whether `content` was published before the last skip of content IDs.
+    pub(super) fn is_content_restored(&self, content: ContentId) -> bool {
+        self.restoration.skipped_at.0 > 0 && content.0 < self.catalog.min_version
+    }
+
     /// Returns whether origins keep files of `clip_id` that a restore has dropped from the catalog.
     pub(super) fn has_retained_files(&self, clip_id: &str) -> bool {
         self.restoration.retained_files.contains_key(clip_id)
@@ -305,6 +310,9 @@ impl VenueState {
             if is_taken_down && order.is_gt() {
                 restoration.retained_files.remove(clip_id);
             }
+            // After the confirmation of an earlier backup without the clip, only the retained files show its replacement.
+            let is_changed = order.is_gt() || restoration.lost_changes.contains_key(clip_id);
+            let recorded = if recorded.is_empty() && !current.is_empty() && is_changed { retained } else { recorded };
             let change = match (recorded.is_subset(&current), current.is_empty()) {
                 (false, true) => Some(LostChange::Publication),
                 (false, false) => Some(LostChange::Replacement),

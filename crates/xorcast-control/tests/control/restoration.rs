@@ -177,3 +177,43 @@ fn second_upgrade_names_only_the_changes_of_the_abandoned_one() {
     state.apply(&Command::MergeOriginMemory { now: get_time(2), origin_index: 0, revoked_token_ids: vec![], catalog });
     assert_eq!(list_lost_changes(&state), ["", "", "goal"]);
 }
+
+#[test]
+fn empty_cluster_beside_used_origins_changes_layouts_until_a_phone_enrols() {
+    let parameters = xorcast_proto::VenueParameters {
+        phones_per_cell: 30,
+        typical_quota_bytes: 5_000_000,
+        ..xorcast_proto::VenueParameters::reference(50)
+    };
+    let first_parameters = xorcast_proto::VenueParameters { phones_per_cell: 1000, ..parameters.clone() };
+    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(f64::from(index).powf(-1.5)));
+    let allocate_layouts = |state: &mut VenueState, parameters| {
+        assert_eq!(state.apply(&state.compute_allocation(parameters)), xorcast_control::Response::Done);
+        Vec::from_iter(state.get_allocation().clips.iter().map(|clip| clip.layout))
+    };
+    let (mut state, mut lost_state) = (VenueState::default(), VenueState::default());
+    apply_write(&mut lost_state, Command::Publish(vec![create_clip(21)]));
+    let catalog = lost_state.build_catalog_record();
+    state.apply(&Command::MergeOriginMemory { now: get_time(1), origin_index: 0, revoked_token_ids: vec![], catalog });
+    apply_write(&mut state, Command::Publish((1..=20).map(create_clip).collect()));
+    let [first, second] = [&first_parameters, &parameters].map(|venue| allocate_layouts(&mut state, venue));
+    assert!(second.iter().any(|layout| !first.contains(layout)));
+}
+
+#[test]
+fn restore_names_a_replacement_that_a_confirmed_restore_of_an_earlier_backup_has_dropped() {
+    let mut backup = VenueState::default();
+    apply_write(&mut backup, Command::Publish(vec![create_publication("goal", 1, None)]));
+    for (seed, expected) in [(1, ""), (2, "goal")] {
+        let mut lost_state = backup.clone();
+        take_down_clip(&mut lost_state, "goal");
+        apply_write(&mut lost_state, Command::Publish(vec![create_publication("goal", seed, None)]));
+        let mut first_restore = restore_state(&VenueState::default(), 1, &[&lost_state.build_catalog_record()]);
+        apply_write(&mut first_restore, Command::SetPhase(xorcast_control::Phase::Placement));
+        let state = restore_state(&backup, 2, &[&first_restore.build_catalog_record()]);
+        assert_eq!(list_lost_changes(&state), ["", expected, ""]);
+        let mut records = [first_restore.build_catalog_record(), first_restore.build_catalog_record()];
+        records[1].revision += 1;
+        assert_eq!(list_lost_changes(&restore_state(&backup, 2, &records.each_ref())), ["", expected, ""]);
+    }
+}
