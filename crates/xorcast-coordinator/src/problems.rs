@@ -38,14 +38,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     }));
 
     if context.is_awaiting_origin.load(Ordering::Relaxed) {
-        problems.push(Problem {
-            summary:
-                "Most replicas have new, copied or rolled-back data directories, and serve nobody until an origin \
-                      has shown whether they lack writes"
-                    .to_owned(),
-            remedy: "Start an origin. If every origin's disk is lost, start one with an empty data directory"
-                .to_owned(),
-        });
+        problems.push(describe_awaited_origin());
     }
     if context.is_lagging() {
         problems.push(Problem {
@@ -86,6 +79,17 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         }
     }
     problems
+}
+
+pub fn describe_awaited_origin() -> Problem {
+    Problem {
+        summary: "Most replicas have new, copied or rolled-back data directories, and serve nobody until an origin \
+                  has shown whether they lack writes"
+            .to_owned(),
+        remedy: "Start an origin. If every origin's disk is lost, start one with an empty data directory. If their hosts \
+                 are lost, run `xorcast config move` with the token of `xorcast token recover`, which counts as a restore"
+            .to_owned(),
+    }
 }
 
 pub fn describe_unconfirmed_restore() -> Problem {

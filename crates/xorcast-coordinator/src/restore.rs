@@ -98,11 +98,8 @@ pub async fn finish_restore(context: &Context) -> io::Result<()> {
 /// After a majority of the directories has been replaced, waits until some replica has read an origin, unless an operator
 /// must confirm anyway. The [`Command::BeginHistory`] that follows records the check.
 async fn wait_for_origin_check(context: &Context) {
-    let replacement_id = context.raft.get_replacement_id();
-    let is_checked =
-        |state: &VenueState| state.get_history_id() >= replacement_id || state.get_unconfirmed_restore_time().is_some();
     let mut successors = context.peers.list_others().cycle();
-    while !is_checked(&context.venue.read_state()) {
+    while needs_origin_check(context) {
         if check_clock(context, &mut successors).await && merge_all_origin_memories(context).await {
             break;
         }
@@ -112,6 +109,11 @@ async fn wait_for_origin_check(context: &Context) {
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
     context.is_awaiting_origin.store(false, Ordering::Relaxed);
+}
+
+pub fn needs_origin_check(context: &Context) -> bool {
+    let (replacement_id, state) = (context.raft.get_replacement_id(), context.venue.read_state());
+    state.get_history_id() < replacement_id && state.get_unconfirmed_restore_time().is_none()
 }
 
 /// Commits a command with the present time until `is_recorded`. A replica with a wrong clock leaves that to the others.

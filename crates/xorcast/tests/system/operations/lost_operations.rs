@@ -80,3 +80,53 @@ async fn restore_keeps_a_configuration_that_the_origins_first_failed_to_store() 
     )
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a restore drops a cell of its backup")]
+async fn restore_keeps_a_cell_that_the_restore_of_an_earlier_backup_has_lost() {
+    let output = run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup first.backup; xorcast config add-cell; xorcast backup second.backup
+        xorcast config pull; expected=$(awk '/^cell_count/ { print $3 }' cluster.toml)
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 first.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        for index in 0 1; do
+            start_server origin-$index
+            wait_until "call_api ${origin_urls[index]}/v1/node | grep -c 'origin_mbit_s = 12000'"
+        done
+        restore_cluster 0 second.backup; confirm_restore placement; xorcast config pull
+        echo "lost cells: $((expected - $(awk '/^cell_count/ { print $3 }' cluster.toml)))"
+        "#,
+    )
+    .await;
+    assert!(output.contains("lost cells: 0"), "known bug: a restore drops a cell of its backup: {output}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a change of the configuration erases a lost retirement")]
+async fn returning_origins_show_a_lost_retirement_after_a_change_of_the_configuration() {
+    let output = run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast keys rotate
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; start_server $server; wait_for_servers; done
+        xorcast keys retire
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_servers; result=erased
+        for attempt in {1..15}; do
+            if xorcast status | grep 'keys retire' || ! xorcast clip list --token-file hosts/app/secrets/operator.token; then
+                result=kept; break
+            fi
+            sleep 0.2
+        done
+        echo "retirement: $result"
+        "#,
+    )
+    .await;
+    let is_kept = output.contains("retirement: kept");
+    assert!(is_kept, "known bug: a change of the configuration erases a lost retirement: {output}");
+}

@@ -136,3 +136,23 @@ async fn earlier_directories_accept_no_write_until_one_origin_has_answered() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn recovery_token_moves_a_lost_origin_for_which_the_replicas_wait() {
+    run_restore_script(
+        r#"
+        publish_clip goal; check_catalogs goal
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        kill_replicas 1 2; rm -r $(get_directory 1) $(get_directory 2) hosts/origin-?/origin-?
+        start_replicas 1 2; wait_for_status 'until an origin has shown'
+        for url in ${replica_urls[@]}; do wait_until "call_api $url/v1/clips 2>&1 | grep 'error: 503'"; done
+        xorcast token recover > recovery.token
+        xorcast backup venue.backup --token-file recovery.token
+        xorcast config move origin 0 127.0.0.2 --token-file recovery.token
+        expect_error 'serves nobody until an operator confirms' xorcast clip list
+        install_files origin-0; start_server origin-0
+        confirm_restore placement; check_catalogs goal
+        "#,
+    )
+    .await;
+}
