@@ -110,6 +110,8 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     }
     let current = context.get_committed_config().map_err(io::Error::other)?;
     let config = ClusterConfig::parse(&config).map_err(io::Error::other)?;
+    let min_revision = context.venue.read_state().get_min_config_revision();
+    let config = config.add_lost_cells(&current, min_revision).unwrap_or(config);
     let config_command =
         (current.is_superseded_by(&config) && is_config_usable(context, &current, &config)).then(|| {
             let config = StoredConfig { revision: config.revision, text: config.to_toml() };

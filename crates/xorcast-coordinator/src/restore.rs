@@ -5,6 +5,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -26,10 +27,16 @@ const ORIGIN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
     let mut latest_config = None;
     let check_state = async |venue: &SharedVenue| {
-        check_backup(&venue.read_state(), config).map_err(io::Error::other)?;
+        let stored = ClusterConfig::parse(&venue.read_state().get_config().text).ok();
+        let add_lost_cells =
+            |later: &ClusterConfig| later.add_lost_cells(stored.as_ref()?, get_timestamp().0 / 1_000_000).map(Arc::new);
+        latest_config = add_lost_cells(config);
+        check_backup(&venue.read_state(), latest_config.as_deref().unwrap_or(config)).map_err(io::Error::other)?;
         let survey = ClusterSampler::new(config).map_err(io::Error::other)?.fetch_survey().await;
         let later_configs = [survey.replicas, survey.origins].map(|servers| servers.find_later_config(config));
-        latest_config = later_configs.into_iter().flatten().max_by_key(|config| config.revision);
+        if let Some(later) = later_configs.into_iter().flatten().max_by_key(|config| config.revision) {
+            latest_config = add_lost_cells(&later).or(Some(later));
+        }
         let Some(latest) = &latest_config else { return Ok(()) };
         check_backup(&venue.read_state(), latest).map_err(|cause| {
             io::Error::other(format!(

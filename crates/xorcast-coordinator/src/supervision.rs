@@ -104,7 +104,9 @@ fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<Cl
     let min_revision = context.venue.read_state().get_min_config_revision();
     let config =
         context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
-    is_config_usable(context, current, &config).then_some(config)
+    // The merge of the origin's memory commits a successor with the lost cells.
+    let has_all_cells = config.venue.cell_count >= current.venue.cell_count;
+    (has_all_cells && is_config_usable(context, current, &config)).then_some(config)
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.

@@ -117,6 +117,25 @@ impl ClusterConfig {
         other.revision > self.revision && self.check_fixed_settings(other).is_ok()
     }
 
+    /// Gives the cells from `first_new_cell` on to the radio of the cell before it.
+    pub fn extend_last_radio(&mut self, first_new_cell: u32) {
+        if let Some(radio) = self.radios.iter_mut().find(|radio| radio.cells.end == first_new_cell) {
+            radio.cells.end = self.venue.cell_count;
+        }
+    }
+
+    /// If a restore has lost cells of `earlier`, returns a successor with them, whose revision is at least `min_revision`.
+    pub fn add_lost_cells(&self, earlier: &Self, min_revision: u64) -> Option<Self> {
+        if !earlier.is_superseded_by(self) || self.venue.cell_count >= earlier.venue.cell_count {
+            return None;
+        }
+        let mut next = Self { revision: min_revision.max(self.revision + 1), ..self.clone() };
+        next.venue.cell_count = earlier.venue.cell_count;
+        next.extend_last_radio(self.venue.cell_count);
+        // Parsing validates the combination of settings.
+        Self::parse(&next.to_toml()).ok()
+    }
+
     /// Returns the first later revision that a replica reports with other addresses of the replicas.
     pub async fn wait_for_replica_move(&self) -> Arc<Self> {
         if let Ok(mut surveyor) = Surveyor::spawn(self, ServerRole::Coordinator) {

@@ -120,7 +120,8 @@ impl VenueState {
 
     /// A restore can have lost the enrolments of phones that have pieces, but only of the versions from before it.
     fn has_frozen_layouts(&self) -> bool {
-        self.count_enrolled_phones() > 0 || self.get_allocation().clips.iter().any(|clip| self.is_content_restored(clip.layout.content))
+        self.count_enrolled_phones() > 0
+            || self.get_allocation().clips.iter().any(|clip| self.is_content_restored(clip.layout.content))
     }
 
     pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {

@@ -97,12 +97,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
         }
         let (cell_count, new_count) = (change.committed.venue.cell_count, config.venue.cell_count);
         if config.radios == change.committed.radios && new_count > cell_count {
-            config
-                .radios
-                .iter_mut()
-                .filter(|radio| radio.cells.end == cell_count)
-                .take(1)
-                .for_each(|radio| radio.cells.end = new_count);
+            config.extend_last_radio(cell_count);
         }
         let result = change.commit_config(config).await;
         if adds_cell && !is_addition_unfinished(&change, result.as_ref().err(), new_count).await {

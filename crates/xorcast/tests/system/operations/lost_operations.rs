@@ -82,7 +82,6 @@ async fn restore_keeps_a_configuration_that_the_origins_first_failed_to_store() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a restore drops a cell of its backup")]
 async fn restore_keeps_a_cell_that_the_restore_of_an_earlier_backup_has_lost() {
     let output = run_restore_script(
         r#"
@@ -129,4 +128,24 @@ async fn returning_origins_show_a_lost_retirement_after_a_change_of_the_configur
     .await;
     let is_kept = output.contains("retirement: kept");
     assert!(is_kept, "known bug: a change of the configuration erases a lost retirement: {output}");
+}
+
+#[tokio::test]
+async fn origins_that_return_with_a_later_revision_drop_no_cell_of_the_backup() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup first.backup; xorcast config add-cell; xorcast backup second.backup
+        xorcast config pull; expected=$(grep '^cell_count' cluster.toml)
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 first.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        start_server origin-0; wait_until "grep 'origin_mbit_s = 12000' hosts/origin-0/origin-0/latest-cluster.toml"
+        wait_until "call_api ${origin_urls[0]}/readyz"; stop_process ${pids[origin-0]}
+        restore_cluster 0 second.backup; confirm_restore placement
+        for index in 0 1; do start_server origin-$index; done
+        wait_until "xorcast config pull --config hosts/app/cluster.toml && grep 'origin_mbit_s = 12000' hosts/app/cluster.toml"
+        grep -x "$expected" hosts/app/cluster.toml; wait_for_servers
+        "#,
+    )
+    .await;
 }
