@@ -6,9 +6,9 @@ An independent model tester (restore) began an empty cluster after a trial, and 
 
 **Cause.** [An earlier fix](bug-restore-changes-layouts.md) fixed the layouts after every skip of identifiers, and an origin's record causes one in an empty cluster too.
 
-**Fix.** Without phones, layouts are fixed only while the allocation has a version from before the last skip.
+**Fix.** Without phones, only the versions from before the last skip keep their layouts.
 
-**Rejected.** Fixing only those versions' layouts was built first. The others then count as new in every allocation, and use up the limit on downloads.
+**Rejected.** Giving the optimizer only those versions as the previous allocation was built first. The others then count as new every time, and use up the limit on downloads.
 
 **Cost.** A used origin that first returns after the publication still fixes the layouts, as a restore does.
 

@@ -6,8 +6,8 @@ An independent model tester (operator) restored a backup from before the first e
 
 **Cause.** Layouts were fixed only while the state had an enrolled phone.
 
-**Fix.** They are also fixed [while a version from before a restore is allocated](bug-empty-cluster-freezes-layouts.md).
+**Fix.** [The versions from before a restore](bug-empty-cluster-freezes-layouts.md) keep theirs too.
 
-**Cost.** After a restore that precedes the first phone, a new forecast changes only the prefix lengths of allocated clips.
+**Cost.** After a restore that precedes the first phone, a new forecast changes only the prefix lengths of those versions.
 
 **Test.** `restoration::restore_of_a_backup_without_phones_changes_no_layout` in crates/xorcast-control.

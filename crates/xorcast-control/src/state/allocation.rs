@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xorcast_placement::{Allocation, ClipAllocation, ClipForecast, allocate_storage, allocate_top_up};
 use xorcast_planner::PlacementView;
-use xorcast_proto::{ContentId, VenueParameters};
+use xorcast_proto::{ContentId, Layout, VenueParameters};
 
 use super::VenueState;
 use super::catalog::VersionEntry;
@@ -36,6 +36,8 @@ pub struct AllocationJob {
     clips: Vec<ClipForecast>,
     /// Some phone may have stored pieces, so the layouts must not change.
     has_frozen_layouts: bool,
+    /// These never change, because a restore can have lost the enrolments of phones that have their pieces.
+    restored_layouts: FxHashMap<ContentId, Layout>,
     /// Holds the previous allocation.
     update: AllocationUpdate,
 }
@@ -43,11 +45,14 @@ pub struct AllocationJob {
 impl AllocationJob {
     pub(crate) fn compute_update(self) -> Box<AllocationUpdate> {
         let previous = &self.update.allocation;
-        let allocation = if self.update.is_top_up {
+        let mut allocation = if self.update.is_top_up {
             allocate_top_up(&self.parameters, &self.clips, previous)
         } else {
             allocate_storage(&self.parameters, &self.clips, self.has_frozen_layouts.then_some(previous))
         };
+        for clip in &mut allocation.clips {
+            clip.layout = *self.restored_layouts.get(&clip.layout.content).unwrap_or(&clip.layout);
+        }
         Box::new(AllocationUpdate { allocation, ..self.update })
     }
 }
@@ -115,19 +120,20 @@ impl VenueState {
             catalog_revision: self.catalog.revision,
             is_top_up,
         };
-        AllocationJob { parameters: parameters.clone(), clips, has_frozen_layouts: self.has_frozen_layouts(), update }
-    }
-
-    /// A restore can have lost the enrolments of phones that have pieces, but only of the versions from before it.
-    fn has_frozen_layouts(&self) -> bool {
-        self.count_enrolled_phones() > 0
-            || self.get_allocation().clips.iter().any(|clip| self.is_content_restored(clip.layout.content))
+        let layouts = self.get_allocation().clips.iter().map(|clip| (clip.layout.content, clip.layout));
+        let restored_layouts: FxHashMap<_, _> =
+            layouts.filter(|&(content, _)| self.is_content_restored(content)).collect();
+        // The limit on downloads also protects phones whose enrolments are lost, but must not keep a larger quota empty.
+        let is_quota_raised = parameters.typical_quota_bytes > self.get_allocation().typical_quota_bytes;
+        let has_frozen_layouts = self.count_enrolled_phones() > 0 || !(restored_layouts.is_empty() || is_quota_raised);
+        AllocationJob { parameters: parameters.clone(), clips, has_frozen_layouts, restored_layouts, update }
     }
 
     pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {
         let clips = &update.allocation.clips;
-        let changes_layout = |clip: &ClipAllocation| {
+        let changes_frozen_layout = |clip: &ClipAllocation| {
             self.allocation.get_clip(clip.layout.content).is_some_and(|current| current.layout != clip.layout)
+                && (self.count_enrolled_phones() > 0 || self.is_content_restored(clip.layout.content))
         };
         let evicts_requested_pieces = |clip: &ClipAllocation| {
             let content = clip.layout.content;
@@ -137,7 +143,7 @@ impl VenueState {
         // The first phone can have enrolled while the optimizer ran.
         if update.base_revision != self.allocation.revision
             || clips.iter().any(evicts_requested_pieces)
-            || (self.has_frozen_layouts() && clips.iter().any(changes_layout))
+            || clips.iter().any(changes_frozen_layout)
         {
             return Err(CommandError::StaleAllocation { base_revision: update.base_revision });
         }

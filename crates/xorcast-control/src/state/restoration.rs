@@ -242,7 +242,13 @@ impl VenueState {
 
     /// Returns the unused write revisions around `revision`, if the state has never had it.
     fn find_lost_revisions(&self, revision: u64) -> Option<Range<u64>> {
-        let later_revisions = self.get_write_revision() + 1..u64::MAX;
+        // Until `begin_history` has accounted for it, a restore by format version 3 supersedes the earlier records here.
+        let restored_at = if self.restoration.revision_gaps.is_empty() && self.restoration.skipped_at.0 == 0 {
+            self.operations.restored_at.0
+        } else {
+            0
+        };
+        let later_revisions = self.get_write_revision().max(restored_at) + 1..u64::MAX;
         let mut ranges = self.restoration.revision_gaps.iter().cloned().chain([later_revisions]);
         ranges.find(|range| range.contains(&revision.min(MAX_SKIPPED_REVISION)))
     }

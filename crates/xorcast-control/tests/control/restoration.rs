@@ -217,3 +217,39 @@ fn restore_names_a_replacement_that_a_confirmed_restore_of_an_earlier_backup_has
         assert_eq!(list_lost_changes(&restore_state(&backup, 2, &records.each_ref())), ["", expected, ""]);
     }
 }
+
+#[test]
+fn only_a_larger_quota_lifts_the_download_limit_after_a_restore_without_phones() {
+    let [first_parameters, parameters] =
+        [2_000_000, 10_000_000].map(|typical_quota_bytes| xorcast_proto::VenueParameters {
+            phones_per_cell: 30,
+            typical_quota_bytes,
+            ..xorcast_proto::VenueParameters::reference(50)
+        });
+    let mut backup = VenueState::default();
+    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(f64::from(index).powf(-1.5)));
+    apply_write(&mut backup, Command::Publish((1..=20).map(create_clip).collect()));
+    backup.apply(&backup.compute_allocation(&first_parameters));
+    take_down_clip(&mut backup, "clip-1");
+    let count_millipieces = |parameters| {
+        [restore_state(&backup, 1, &[]), backup.clone()].map(|mut state| {
+            assert_eq!(state.apply(&state.compute_allocation(parameters)), xorcast_control::Response::Done);
+            state.get_allocation().clips.iter().map(|clip| clip.millipiece_count).sum::<u32>()
+        })
+    };
+    let [actual, optimal] = count_millipieces(&first_parameters);
+    assert!(actual < optimal, "{actual} of {optimal} millipieces");
+    let [actual, optimal] = count_millipieces(&parameters);
+    assert_eq!(actual, optimal);
+}
+
+/// Replicas with replaced directories read an origin before they commit `BeginHistory`.
+#[test]
+fn record_from_before_a_restore_by_format_version_3_shows_no_loss_before_the_first_history() {
+    const RESTORE_VARIANT_INDEX: u32 = 15;
+    let mut legacy_state = LegacyState::default();
+    legacy_state.replay_command(3, &encode_message(&(RESTORE_VARIANT_INDEX, get_time(2), Vec::<u64>::new()))).unwrap();
+    let mut state = VenueState::from(legacy_state);
+    state.apply(&Command::ConfirmRestore);
+    assert_eq!([1, 3].map(|hour| state.needs_origin_memory(0, get_time(hour).0)), [false, true]);
+}

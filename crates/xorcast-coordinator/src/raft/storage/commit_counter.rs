@@ -118,6 +118,23 @@ mod tests {
         assert!(!run_replica(0));
     }
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn counter_of_an_abandoned_upgrade_makes_no_database_of_format_version_3_current() {
+        use super::super::database::{ClusterIdentity, FORMAT_VERSION_KEY, LogDatabase, METADATA_TABLE, Mutation};
+        let directory = tempfile::tempdir().unwrap();
+        let identity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
+        let open_database = || LogDatabase::open(directory.path(), identity).unwrap();
+        open_database().0.commit_mutations(vec![Mutation::SetCurrent(true)]).unwrap();
+        assert!(open_database().1.is_current);
+        let database = redb::Database::open(directory.path().join(super::super::format::DATABASE_FILE)).unwrap();
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(METADATA_TABLE).unwrap().insert(FORMAT_VERSION_KEY, [3].as_slice()).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+        assert!(!open_database().1.is_current);
+    }
+
     #[test]
     fn another_user_invalidates_the_count_for_one_start() {
         let directory = tempfile::tempdir().unwrap();

@@ -104,8 +104,12 @@ impl LogDatabase {
         write_value(&mut metadata, FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
         write_value(&mut metadata, IDENTITY_KEY, &identity)?;
 
-        let continuity =
+        let mut continuity =
             ContinuityTracker::open(directory, read_value(&metadata, CONTINUITY_KEY)?.unwrap_or_default())?;
+        // An upgrade must begin a history. A commit counter can only be that of an earlier, abandoned upgrade.
+        if format_version < 4 {
+            continuity.set_current(false);
+        }
         let mut content = LogContent {
             lineage: read_value(&metadata, LINEAGE_KEY)?.unwrap_or_default(),
             is_current: continuity.is_current(),

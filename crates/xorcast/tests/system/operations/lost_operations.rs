@@ -149,3 +149,20 @@ async fn origins_that_return_with_a_later_revision_drop_no_cell_of_the_backup() 
     )
     .await;
 }
+
+#[tokio::test]
+async fn empty_cluster_keeps_the_cells_that_the_revision_of_a_used_origin_lacks() {
+    run_restore_script(
+        r#"
+        publish_clip trial; wait_for_record trial; xorcast config set origin_mbit_s=12000
+        sed -i 's/^revision = .*/revision = 0/; s/^cell_count = .*/cell_count = 7/' cluster.toml
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; done
+        rm -r hosts/coordinator-?/coordinator-?; start_replicas 0 1 2
+        for index in 0 1 2; do wait_for_replica $index; done
+        for index in 0 1; do start_server origin-$index; done
+        wait_until "xorcast config pull && grep '^revision = [1-9]' cluster.toml"
+        grep -x 'cell_count = 7' cluster.toml; wait_for_servers
+        "#,
+    )
+    .await;
+}
