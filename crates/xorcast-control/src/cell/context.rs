@@ -21,6 +21,8 @@ pub(super) struct Shared {
     pub(super) started_at: Timestamp,
     /// The requesters that this replica has seen disconnect or move to another cell, and that have not returned.
     pub(super) departed_phones: FxHashSet<PhoneId>,
+    /// The departed requesters that have returned. An app that has restarted resumes none of its requests.
+    pub(super) returned_phones: FxHashSet<PhoneId>,
     pub(super) counters: CellCounters,
     pub(super) load_control: LoadControl,
     pub(super) last_proposal_serial: u64,

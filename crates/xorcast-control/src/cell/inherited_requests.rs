@@ -52,11 +52,13 @@ impl InheritedRequests {
             .map(|(id, version, deadline)| build_request_spec(id, version, deadline))
             .collect();
         specs.sort_by_key(|spec| spec.deadline);
-        // A replica that has restarted cannot tell a suspended phone from one that has left, but the ledger shows their sum.
-        let unconnected_ids: Vec<_> =
-            specs.iter().map(|spec| spec.id).filter(|id| !self.connected_phones.contains(&id.phone)).collect();
+        // Without an unbroken session, a suspended request looks like one of a killed app, but the ledger shows their sum.
+        let is_uncertain = |id: &RequestId| {
+            !self.connected_phones.contains(&id.phone) || context.shared.returned_phones.contains(&id.phone)
+        };
+        let uncertain_ids: Vec<_> = specs.iter().map(|spec| spec.id).filter(is_uncertain).collect();
         planner.reserve_unresumed_requests(context.now, context.state, specs);
-        let released_count = planner.release_unbooked_requests(context.now, context.state, &unconnected_ids);
-        self.released_requests.extend(&unconnected_ids[..released_count]);
+        let released_count = planner.release_unbooked_requests(context.now, context.state, &uncertain_ids);
+        self.released_requests.extend(&uncertain_ids[..released_count]);
     }
 }

@@ -106,6 +106,34 @@ fn new_planner_reserves_nothing_for_phones_that_have_disconnected() {
     assert_reservation(&mut cluster, capacity, false);
 }
 
+/// Each of `SUSPENDED_PHONES` returns after a disconnection of 4 s, and is then suspended during a takeover.
+fn suspend_reconnected_phones(cluster: &mut Cluster) {
+    disconnect_phones(cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(4000);
+    for phone in SUSPENDED_PHONES {
+        cluster.phones[phone].epoch = None;
+        (0..3).for_each(|replica| _ = cluster.connect_phone(phone, replica));
+    }
+    cluster.advance_ms(1200);
+    suspend_phones(cluster, SUSPENDED_PHONES);
+    pause_replica(cluster, 0);
+}
+
+#[test]
+fn new_planner_reserves_nothing_for_the_earlier_requests_of_restarted_apps() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    cluster.phones.iter_mut().for_each(|phone| phone.acceptances.clear());
+    suspend_reconnected_phones(&mut cluster);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+#[test]
+fn new_planner_reserves_for_requests_that_reconnected_phones_have_resumed() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    suspend_reconnected_phones(&mut cluster);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
 /// The planner fails before it can report the disconnections, so the ledger still has their load.
 #[test]
 fn load_of_phones_that_disconnect_at_a_takeover_ends_with_the_stall_reserve() {
