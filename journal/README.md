@@ -7,12 +7,20 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
+- [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
+- [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
+- [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
+- [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
+- [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
+- [At a round trip of 300 ms between all replicas, half or more of the requests are refused](bug-slow-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [A seek in an MPEG-TS clip can hang or miss its position while the playlist is an estimate](bug-transport-stream-estimated-playlist.md)
+- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 
 ## Fixed
@@ -33,11 +41,13 @@ The testers' scripts that these files mention are not in the repository.
 - [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
+- [An origin or a radio whose disk was briefly full never stored a change of the configuration](bug-config-write-not-repeated.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
 - [A CSV row changed another clip than that of its exact ID](bug-csv-exact-id.md)
 - [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
 - [With mixed decimal marks, a weight of 4,000 became 4](bug-csv-mixed-decimal-marks.md)
+- [A CSV file with `7,39%` and `12.5` was rejected](bug-csv-percent-counts-as-digit.md)
 - [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
 - [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
@@ -54,6 +64,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
 - [Editors' downloads of different clips moved the cap lease](bug-editor-downloads-move-lease.md)
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
+- [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bug-empty-cluster-freezes-layouts.md)
 - [Replicas whose files were at revision 0 began an empty cluster beside running origins](bug-empty-cluster-ignores-origins.md)
 - [A failed `clip publish` changed the weights of other clips](bug-failed-publication-changes-weights.md)
 - [A phone whose disk was briefly full lost its renewed token](bug-failed-write-not-repeated.md)
@@ -79,8 +90,10 @@ The testers' scripts that these files mention are not in the repository.
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
+- [A browser could not play two concatenated MPEG-TS recordings](bug-joined-transport-stream.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
 - [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
+- [A later backup, restored after a confirmed earlier one, revived a replaced file without naming it](bug-later-backup-hides-replacement.md)
 - [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
@@ -120,6 +133,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Origins deleted a published clip against a stale catalog](bug-origin-stale-collection.md)
 - [The origins' token expired unannounced, and accepted requests hung](bug-origin-token-expiry.md)
 - [Admission counted on files that an origin had not verified](bug-origin-undetected-damage.md)
+- [Replicas that waited for an origin could not move one whose host was lost](bug-origin-wait-blocks-move.md)
 - [Another cell takes the origin capacity of suspended requests](bug-other-cell-takes-suspended-capacity.md)
 - [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
 - [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
@@ -133,10 +147,12 @@ The testers' scripts that these files mention are not in the repository.
 - [Posters exceeded the quota](bug-posters-exceed-quota.md)
 - [A shared cache could serve fills without a token](bug-public-fill-responses.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
+- [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
 - [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
 - [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
+- [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
 - [`restore` refused the directory of a replica that had advised it](bug-refused-start-blocks-restore.md)
 - [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
@@ -149,11 +165,13 @@ The testers' scripts that these files mention are not in the repository.
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
+- [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bug-restarted-apps-book-dead-requests.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
 - [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
 - [After a restore of a backup without phones, a takedown changed the layouts of stored clips](bug-restore-changes-layouts.md)
 - [After a restore, phones that had enrolled since the backup deleted their caches](bug-restore-discards-caches.md)
 - [A restore revived takedowns unnoticed, and origins then deleted the later clips](bug-restore-drops-later-clips.md)
+- [After a restore, caches stayed 62% empty although no phone had enrolled](bug-restore-limits-first-fill.md)
 - [A restore did not name a publication that was confirmed just before the loss](bug-restore-misses-last-publication.md)
 - [A restore revived a revocation or a takedown that was confirmed just before the loss](bug-restore-misses-last-writes.md)
 - [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
@@ -177,8 +195,10 @@ The testers' scripts that these files mention are not in the repository.
 - [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
+- [A restore dropped a cell of its backup, after the restore of an earlier one](bug-second-restore-drops-cell.md)
 - [A second restore did not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
+- [Without a reboot, the upgrade after an undone one still stopped the venue](bug-second-upgrade-stops-venue.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
 - [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
@@ -204,9 +224,11 @@ The testers' scripts that these files mention are not in the repository.
 - [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
 - [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
+- [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
+- [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bug-takeover-books-dead-requests.md)
 - [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
@@ -218,7 +240,6 @@ The testers' scripts that these files mention are not in the repository.
 - [A request that no planner could renew stayed open for ever](bug-unrenewable-request-hangs.md)
 - [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
 - [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
-- [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
 - [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)

@@ -156,6 +156,42 @@ fn restarted_planner_reserves_nothing_that_its_predecessor_has_released() {
     assert_reservation(&mut cluster, capacity, false);
 }
 
+/// Returns the number of requests that another cell accepts during a suspension and after a restart of the planner.
+/// `departed_phones` have left before that restart with later requests, which end after it.
+fn count_acceptances_after_a_restart(departed_phones: Range<usize>) -> usize {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    let suspended_phones = 0..departed_phones.start;
+    assert_eq!(send_requests(&mut cluster, suspended_phones.clone()), suspended_phones.len() * SERIALS.count());
+    suspend_phones(&mut cluster, suspended_phones);
+    assert_eq!(send_requests(&mut cluster, departed_phones.clone()), departed_phones.len() * SERIALS.count());
+    disconnect_phones(&mut cluster, departed_phones.clone());
+    cluster.advance_ms(2000);
+    pause_replica(&mut cluster, 0);
+    cluster.nodes[0] = cluster.create_node(0);
+    (departed_phones.end..cluster.phones.len()).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(15_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+    for phone in departed_phones.map(|index| PhoneId(index as u64)) {
+        let ids = SERIALS.map(|serial| RequestId { phone, serial: RequestSerial(serial) });
+        cluster.state.apply(&Command::CloseRequests(ids.collect()));
+    }
+    cluster.advance_ms(4000);
+    send_requests(&mut cluster, OTHER_CELLS_PHONES)
+}
+
+/// See journal/bug-restart-releases-suspended-requests.md.
+#[test]
+#[should_panic(expected = "the suspended requests have lost their reservation")]
+fn restarted_planner_prefers_suspended_phones_to_departed_ones() {
+    let expected_count = count_acceptances_after_a_restart(6..6);
+    let accepted_count = count_acceptances_after_a_restart(6..12);
+    assert!(
+        accepted_count <= expected_count * 11 / 10,
+        "the suspended requests have lost their reservation: accepted_count = {accepted_count}, expected_count = {expected_count}"
+    );
+}
+
 #[test]
 fn repeated_requests_use_the_capacity_that_the_former_planner_has_booked_for_them() {
     let mut cluster = Cluster::start();
