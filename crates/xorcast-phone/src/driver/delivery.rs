@@ -216,16 +216,15 @@ impl Driver {
         async { task.await? }
     }
 
-    pub(super) fn is_upload_limited(&self) -> bool {
-        self.delivery.lock().settings.limits.upload_budget_bytes.is_some()
-    }
-
+    /// With an upload budget, stores the count before its frames leave, so that no crash lets the phone exceed it.
     pub(super) fn write_upload_count(&self) {
         let get_settings = || {
             let state = self.delivery.lock();
             Settings { uploaded_bytes: state.machine.get_uploaded_bytes(), ..state.settings }
         };
-        if let Err(error) = self.storage.settings_file.write_record(get_settings) {
+        if get_settings().limits.upload_budget_bytes.is_some()
+            && let Err(error) = self.storage.settings_file.write_record(get_settings)
+        {
             tracing::debug!(%error, "cannot store the upload count");
         }
     }

@@ -15,7 +15,6 @@ mod quota;
 mod radio;
 mod replica_sender;
 mod timer;
-mod transmit_queue;
 
 use std::sync::Arc;
 

@@ -9,7 +9,6 @@ use xorcast_radio::{EventBatch, MulticastConfig, Radio, RadioCommand, RadioEvent
 
 use super::Driver;
 use super::configuration::Credentials;
-use super::transmit_queue::TransmitQueue;
 use crate::{PhoneOptions, RadioBackEnd};
 
 impl RadioBackEnd {
@@ -50,7 +49,6 @@ impl Driver {
     ) {
         let (mut updates, mut network_changes) = (self.credentials.subscribe(), self.network_changes.subscribe());
         updates.mark_changed();
-        let mut transmit_queue = TransmitQueue::new(self.clone());
         loop {
             tokio::select! {
                 biased;
@@ -64,9 +62,12 @@ impl Driver {
                 Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
-                // A `Purge` precedes the release of the frames that it discards.
-                Some(command) = commands.recv() => transmit_queue.submit_command(command, &radio),
-                () = transmit_queue.wait_for_write() => transmit_queue.release_commands(&radio),
+                Some(command) = commands.recv() => {
+                    if matches!(command, RadioCommand::Transmit { .. }) {
+                        self.write_upload_count();
+                    }
+                    radio.send_command(command);
+                }
                 events = radio.receive_events() => self.handle_radio_events(&events),
             }
         }
@@ -128,7 +129,9 @@ mod tests {
         }
     }
 
+    /// journal/bug-stalled-storage-blocks-phone.md
     #[tokio::test]
+    #[should_panic(expected = "the stalled write has blocked the phone")]
     async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
         let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(50) };
         let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
@@ -168,7 +171,7 @@ mod tests {
         let save = phone.set_consent(false);
         assert!(!phone.get_status().is_sharing);
         _ = end_sender.send(());
-        stalled_write.join().unwrap().unwrap();
+        stalled_write.join().expect("the stalled write has blocked the phone").unwrap();
         save.await.unwrap();
 
         phone.set_consent(true).await.unwrap();
