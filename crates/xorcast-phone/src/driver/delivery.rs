@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 use xorcast_net::{Rejection, Token, TokenError, get_timestamp};
 use xorcast_phone_core::{Job, JobWorkspace, OriginIndex, Output, Phone as Delivery};
 use xorcast_proto::{FillReport, OriginRequest, PhoneMessage, ReplicaIndex, RequestSerial, Timestamp};
@@ -210,10 +211,13 @@ impl Driver {
 
     /// Starts the write at once, so that a caller's cancellation cannot lose an opt-out.
     pub fn save_settings(self: Arc<Self>) -> impl Future<Output = io::Result<()>> {
-        let runtime = self.runtime.clone();
-        let task = runtime
-            .spawn_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings()));
+        let task = self.spawn_save();
         async { task.await? }
+    }
+
+    fn spawn_save(self: Arc<Self>) -> JoinHandle<io::Result<()>> {
+        let runtime = self.runtime.clone();
+        runtime.spawn_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings()))
     }
 
     /// With an upload budget, stores the count before its frames leave, so that no crash lets the phone exceed it.
@@ -231,15 +235,18 @@ impl Driver {
 
     pub(super) async fn run_delivery_timer(self: Arc<Self>, emulated_rtt: Duration) {
         let mut next_save_at = Timestamp(0);
+        let mut last_save: Option<JoinHandle<_>> = None;
         loop {
             let timeout = self.delivery_timer.wait_for_timeout().await;
             if get_timestamp() > timeout + STALL_THRESHOLD {
                 tokio::time::sleep(STALL_GRACE_PERIOD + emulated_rtt / 2).await;
             }
             self.update_delivery(|delivery, now, outputs| delivery.handle_timeout(now, outputs));
-            if timeout >= next_save_at && self.delivery.lock().has_unsaved_uploads() {
+            // On a stalled disk, each further save would take another thread of the blocking pool.
+            let is_saving = last_save.as_ref().is_some_and(|save| !save.is_finished());
+            if timeout >= next_save_at && !is_saving && self.delivery.lock().has_unsaved_uploads() {
                 next_save_at = timeout + UPLOAD_SAVE_INTERVAL;
-                drop(self.clone().save_settings());
+                last_save = Some(self.clone().spawn_save());
             }
         }
     }
