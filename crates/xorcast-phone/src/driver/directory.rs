@@ -33,13 +33,18 @@ impl Driver {
     pub(super) async fn run_directory_monitor(self: Arc<Self>) {
         loop {
             _ = tokio::time::timeout(POLL_INTERVAL, self.storage.deletion_found.notified()).await;
-            if self.storage.settings_file.is_deleted() {
-                let driver = self.clone();
-                if let Err(error) = run_blocking(move || driver.restore_directory()).await {
+            let driver = self.clone();
+            let is_cache_deleted = run_blocking(move || {
+                // The runtime's thread takes `directory_lock` too, so a stalled poll must not hold it.
+                if driver.storage.settings_file.is_deleted()
+                    && let Err(error) = driver.restore_directory()
+                {
                     tracing::warn!(%error, "cannot create the data directory again");
                 }
-            }
-            if self.storage.cache.is_deleted() && !self.storage.cache.list_holdings().is_empty() {
+                driver.storage.cache.is_deleted()
+            })
+            .await;
+            if is_cache_deleted && !self.storage.cache.list_holdings().is_empty() {
                 self.update_placement(|placement, now| placement.request_assignment(now));
             }
         }
