@@ -73,3 +73,23 @@ async fn opt_out_takes_effect_while_the_parent_reads_no_events() {
         result = opt_out => assert!(result.is_ok(), "the console has not read the opt-out"),
     }
 }
+
+/// journal/bug-console-drops-errors.md
+#[tokio::test]
+#[should_panic(expected = "the console has dropped errors")]
+async fn each_invalid_command_yields_an_error_while_the_parent_reads() {
+    let ((_directory, phone), command_count) = (start_offline_phone().await, 200_000);
+    let input = format!("{}{}\n", "?\n".repeat(command_count), json!({"command": "set_consent", "is_sharing": false}));
+    let (output, events) = tokio::io::duplex(256);
+    let count_errors = async {
+        let (mut lines, mut error_count) = (tokio::io::AsyncBufReadExt::lines(tokio::io::BufReader::new(events)), 0);
+        while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.contains("consent_changed")) {
+            error_count += usize::from(line.contains("invalid command"));
+        }
+        error_count
+    };
+    tokio::select! {
+        result = create_console(&phone).run(input.as_bytes(), output, std::future::pending()) => panic!("the console ended: {result:?}"),
+        error_count = count_errors => assert_eq!(error_count, command_count, "the console has dropped errors"),
+    }
+}

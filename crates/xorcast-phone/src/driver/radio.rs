@@ -129,10 +129,8 @@ mod tests {
         }
     }
 
-    /// journal/bug-stalled-storage-blocks-phone.md
-    #[tokio::test]
-    #[should_panic(expected = "the stalled write has blocked the phone")]
-    async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
+    /// Also returns a radio that receives the phone's frames.
+    async fn start_sharer_with_budget() -> (tempfile::TempDir, Phone, Radio) {
         let venue = VenueParameters { bus_loss: 0.0, ..VenueParameters::reference(50) };
         let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
         let (setup, directory) = (ClusterSetup::generate(venue, topology).unwrap(), tempfile::tempdir().unwrap());
@@ -153,9 +151,33 @@ mod tests {
         let limits = SharingLimits { upload_budget_bytes: Some(1 << 30), ..Default::default() };
         tokio::try_join!(phone.set_sharing_limits(limits), phone.set_consent(true)).unwrap();
         phone.watch_status().wait_for(|status| status.is_sharing).await.unwrap();
-        let transmit_stripe =
-            |stripe| phone.driver.update_delivery(|_, _, outputs| outputs.push(Output::Radio(build_transmit(stripe))));
+        (directory, phone, receiver)
+    }
 
+    fn transmit_stripe(phone: &Phone, stripe: u16) {
+        phone.driver.update_delivery(|_, _, outputs| outputs.push(Output::Radio(build_transmit(stripe))));
+    }
+
+    /// Blocks the writes of the settings for `duration`, or until the result is dropped.
+    fn stall_writes(phone: &Phone, duration: Duration) -> std::sync::mpsc::Sender<()> {
+        let [(start_sender, stall_start), (end_sender, stall_end)] = [(); 2].map(|()| std::sync::mpsc::channel());
+        let storage = phone.driver.storage.clone();
+        std::thread::spawn(move || {
+            storage.settings_file.write_record(|| {
+                start_sender.send(()).unwrap();
+                _ = stall_end.recv_timeout(duration);
+                Default::default()
+            })
+        });
+        stall_start.recv().unwrap();
+        end_sender
+    }
+
+    /// journal/bug-stalled-storage-blocks-phone.md
+    #[tokio::test]
+    #[should_panic(expected = "the stalled write has blocked the phone")]
+    async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
+        let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
         let [(start_sender, stall_start), (end_sender, stall_end)] = [(); 2].map(|()| std::sync::mpsc::channel());
         let storage = phone.driver.storage.clone();
         let stalled_write = std::thread::spawn(move || {
@@ -166,7 +188,7 @@ mod tests {
             })
         });
         stall_start.recv().unwrap();
-        transmit_stripe(1);
+        transmit_stripe(&phone, 1);
         tokio::time::sleep(Duration::from_millis(50)).await;
         let save = phone.set_consent(false);
         assert!(!phone.get_status().is_sharing);
@@ -175,7 +197,50 @@ mod tests {
         save.await.unwrap();
 
         phone.set_consent(true).await.unwrap();
-        transmit_stripe(2);
+        transmit_stripe(&phone, 2);
         assert_eq!(receive_stripe(&mut receiver).await, 2);
+    }
+
+    /// journal/bug-stalled-storage-blocks-phone.md
+    #[tokio::test]
+    #[should_panic(expected = "a frame left after the end of its lease")]
+    async fn frames_that_wait_longer_than_a_lease_are_discarded() {
+        let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
+        let stall_duration = Duration::from_secs(6);
+        let _stall = stall_writes(&phone, stall_duration);
+        transmit_stripe(&phone, 1);
+        tokio::time::sleep(stall_duration).await;
+        phone.set_consent(true).await.unwrap();
+        transmit_stripe(&phone, 2);
+        assert_eq!(receive_stripe(&mut receiver).await, 2, "a frame left after the end of its lease");
+    }
+
+    /// journal/bug-stalled-storage-blocks-phone.md
+    #[tokio::test]
+    #[should_panic(expected = "the decision took")]
+    async fn request_is_decided_during_a_stalled_settings_write() {
+        let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+        let (started_at, request) = (std::time::Instant::now(), phone.request_clip("goal"));
+        let _stall = stall_writes(&phone, Duration::from_secs(6));
+        transmit_stripe(&phone, 1);
+        assert!(request.wait_for_clip().await.is_err());
+        assert!(started_at.elapsed() <= Duration::from_secs(3), "the decision took {:?}", started_at.elapsed());
+    }
+
+    #[test]
+    fn stalled_periodic_save_takes_one_thread_and_blocks_no_opt_out() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
+        runtime.unwrap().block_on(async {
+            let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+            let stall = stall_writes(&phone, 3 * TIMEOUT);
+            phone.driver.update_delivery(|delivery, now, outputs| delivery.set_uploaded_bytes(now, 100, outputs));
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            let job = tokio::time::timeout(TIMEOUT, tokio::task::spawn_blocking(|| ())).await;
+            assert!(job.is_ok(), "the periodic saves have exhausted the blocking pool");
+            let save = phone.set_consent(false);
+            assert!(!phone.get_status().is_sharing);
+            stall.send(()).expect("the opt-out has waited for the write");
+            save.await.unwrap();
+        });
     }
 }
