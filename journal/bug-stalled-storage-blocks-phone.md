@@ -15,7 +15,8 @@ An independent model tester (consent) stalled the file system of a phone's data 
 When the call returns, its frames leave before the opt-out is read, whatever their age. Each change of a setting also takes a thread of the blocking pool until
 its write ends, so about 512 changes during one stall stop the console's input and the jobs.
 
-**Partial fix.** The directory monitor, which caused the tester's late decisions, now polls on another thread. The calls above still delay decisions.
+**Insufficient change.** The directory monitor now polls on another thread. With and without that change, 3 of 3 runs had decisions after up to 24 s, and an accepted request took 28 s.
+The runtime's thread waited on a futex, probably a lock held across file access, which has not been identified.
 
 **Failed attempt.** A `TransmitQueue` held the frames while another thread stored their count, and dropped new ones after 1 s. It was undone as worse than the bug:
 - The phone kept its lease, so the planner kept ordering it. With 7 of 12 sharers stalled, 5 of 12 runs had 7 to 22 late requests, against 0 of 7 runs before. A blocked phone loses its lease.
@@ -25,4 +26,4 @@ Left to try: read and write on another thread, end the lease during a stall, and
 
 **Tests.** These tests in xorcast-phone's `driver::radio::tests` hold the settings' write lock, and are expected to fail:
 `opt_out_during_a_stalled_settings_write_discards_the_waiting_frames`, `frames_that_wait_longer_than_a_lease_are_discarded` (the cause of the frames after `peering off`) and
-`request_is_decided_during_a_stalled_settings_write`. Stalled reads, the directory check and the 512 changes have no test.
+`request_is_decided_during_a_stalled_settings_write`. Stalled reads, that lock, the directory checks and the 512 changes have no test.
