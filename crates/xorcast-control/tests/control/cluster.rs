@@ -18,6 +18,8 @@ pub struct Node {
     pub cells: Vec<CellController>,
     pub sessions: BTreeMap<usize, Session>,
     pub is_paused: bool,
+    /// Whether its messages to phones are lost.
+    pub drops_phone_output: bool,
     /// Replaces the committed state, to model a replica whose log lags.
     pub lagging_state: Option<VenueState>,
 }
@@ -110,7 +112,14 @@ impl Cluster {
         let cells = (0..6).map(|cell| CellController::new(config.clone(), CellId(cell), self.now)).collect();
         let mut replica = Replica::new(config, self.now);
         replica.set_leader(index == 2);
-        Node { replica, cells, sessions: BTreeMap::new(), is_paused: false, lagging_state: None }
+        Node {
+            replica,
+            cells,
+            sessions: BTreeMap::new(),
+            is_paused: false,
+            drops_phone_output: false,
+            lagging_state: None,
+        }
     }
 
     pub fn connect_all_phones(&mut self, replica: usize) {
@@ -213,6 +222,7 @@ impl Cluster {
         let (node, outputs) = (&mut self.nodes[index], &mut self.outputs[index]);
         let state = node.lagging_state.as_ref().unwrap_or(&self.state);
         match output {
+            Output::Phone { .. } if node.drops_phone_output => {}
             Output::Phone { phone, message } => self.handle_phone_input(phone.0 as usize, index, message),
             Output::Cell { cell, input } => node.cells[cell.0 as usize].handle_input(self.now, state, input, outputs),
             Output::Replica(input) => node.replica.handle_input(self.now, state, input, outputs),

@@ -42,6 +42,14 @@ fn pause_replica(cluster: &mut Cluster, index: usize) {
     cluster.advance_ms(5000);
 }
 
+fn wait_for_takeover(cluster: &mut Cluster, phones: Range<usize>) {
+    let (former_epoch, timeout_at) = (cluster.phones[0].epoch, cluster.now + Duration::from_secs(5));
+    while cluster.phones[phones.clone()].iter().any(|phone| phone.epoch == former_epoch) {
+        assert!(cluster.now < timeout_at, "no takeover within 5 s");
+        cluster.advance_ms(10);
+    }
+}
+
 #[track_caller]
 fn assert_reservation(cluster: &mut Cluster, capacity: usize, is_expected: bool) {
     let accepted_count = send_requests(cluster, OTHER_CELLS_PHONES);
@@ -205,10 +213,51 @@ fn repeated_requests_use_the_capacity_that_the_former_planner_has_booked_for_the
     let request_count = phones.len() * SERIALS.count();
     assert_eq!((cluster.state.count_open_requests(), cluster.list_decisions(0).len()), (request_count, 0));
     cluster.nodes[0].is_paused = true;
-    let (former_epoch, timeout_at) = (cluster.phones[0].epoch, cluster.now + Duration::from_secs(5));
-    while cluster.phones[phones.clone()].iter().any(|phone| phone.epoch == former_epoch) {
-        assert!(cluster.now < timeout_at, "no takeover within 5 s");
-        cluster.advance_ms(10);
-    }
+    wait_for_takeover(&mut cluster, phones.clone());
     assert_eq!(send_requests(&mut cluster, phones), request_count);
+}
+
+/// Each phone of cell 0 requests one of 20 unpopular clips for each of `SERIALS`.
+fn send_request_burst(cluster: &mut Cluster) {
+    for phone in 0..PHONES_PER_CELL {
+        for serial in SERIALS {
+            cluster.send_request(phone, serial, &format!("clip-{}", 10 + (phone as u64 + serial) % 20));
+        }
+    }
+}
+
+/// Replaces a planner whose messages to phones are lost, and sends a burst to its successor. If `is_repeated`, the former
+/// planner receives the burst first. Returns the numbers of requests that it has booked and that the successor accepts.
+fn count_requests_after_output_loss(is_repeated: bool) -> (usize, usize) {
+    let mut cluster = Cluster::start();
+    // The leases of an idle cell expire, so the first request starts a poll for sharers.
+    cluster.advance_ms(5000);
+    cluster.nodes[0].drops_phone_output = true;
+    if is_repeated {
+        send_request_burst(&mut cluster);
+    }
+    // The poll times out, and the planner admits the held requests without sharers.
+    cluster.advance_ms(1200);
+    let booked_count = cluster.state.count_open_requests();
+    cluster.nodes[0].is_paused = true;
+    wait_for_takeover(&mut cluster, 0..PHONES_PER_CELL);
+    send_request_burst(&mut cluster);
+    cluster.advance_ms(500);
+    let decisions: Vec<_> = (0..PHONES_PER_CELL).flat_map(|phone| cluster.list_decisions(phone)).collect();
+    assert_eq!(decisions.len(), PHONES_PER_CELL * SERIALS.count());
+    (booked_count, decisions.iter().flatten().count())
+}
+
+/// See journal/bug-repeated-requests-refused.md.
+#[test]
+#[should_panic(expected = "the successor has refused booked requests")]
+fn successor_accepts_repeated_requests_that_were_booked_without_sharers() {
+    let request_count = PHONES_PER_CELL * SERIALS.count();
+    assert_eq!(count_requests_after_output_loss(false), (0, request_count), "the burst must fit without a booking");
+    let (booked_count, accepted_count) = count_requests_after_output_loss(true);
+    assert!(booked_count > request_count / 2, "booked_count = {booked_count}, request_count = {request_count}");
+    assert!(
+        accepted_count >= booked_count,
+        "the successor has refused booked requests: accepted_count = {accepted_count}, booked_count = {booked_count}"
+    );
 }
