@@ -10,7 +10,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Keys | `keys retire` while an origin with a token of the previous key is paused |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |
 | Replicas | Another user's commit counter with a future modification time. Whether the code keeps every documented contract of openraft and redb |
-| Start time | The slowest starts of one real cell were slower than with 0.3.0 in [three runs](cost-of-fixes.md). An announced prefix blocked for over 1 s once, with lying senders |
+| Start time | The slowest starts of one real cell are [slower than with 0.3.0](cost-of-fixes.md). One candidate: since 9d995b1 every sharer syncs its upload count every 3 s, and a test's phones share one disk. An announced prefix blocked for over 1 s once, with lying senders |
 | Phones | The multicast radio after a network change. Swift's `fetchClip` and `openStream` cannot be cancelled. One suspended phone process exited once, perhaps through the tester's harness |
 | Origins | A read of a closed clip that finds no file descriptor may reject the fetch. An upload reserves its `Content-Length` at once. An origin kept a moved replica's address once |
 | API | A client that trickles a body holds its memory. |
