@@ -10,15 +10,19 @@ The testers' scripts that these files mention are not in the repository.
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
 - [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
+- [The console drops errors of invalid commands although its parent reads](bug-console-drops-errors.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
+- [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [At a round trip of 300 ms between all replicas, half or more of the requests are refused](bug-slow-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
+- [A requester that stalls shortly before its deadline can wait for a saturated origin](bug-stalled-requester-waits-for-origin.md)
+- [Stalled storage blocks a phone, so frames follow an opt-out and decisions are late](bug-stalled-storage-blocks-phone.md)
 - [A seek in an MPEG-TS clip can hang or miss its position while the playlist is an estimate](bug-transport-stream-estimated-playlist.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
@@ -116,7 +120,7 @@ The testers' scripts that these files mention are not in the repository.
 - [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
 - [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
 - [Moving the only replica started an empty cluster](bug-only-replica-move.md)
-- [An opt-out waited for the console's output, or for a stalled disk](bug-opt-out-waits-for-output-or-disk.md)
+- [An opt-out waited for the console's output, or for another thread's write](bug-opt-out-waits-for-output-or-disk.md)
 - [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
 - [Origins served earlier editor tokens while a restore was unconfirmed](bug-origin-editor-before-confirmation.md)
 - [An editor's download was outside the cap](bug-origin-editor-download-cap.md)
@@ -139,6 +143,7 @@ The testers' scripts that these files mention are not in the repository.
 - [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
 - [A batch beyond the catalog's limits was told to send its parts again](bug-oversized-batch-error.md)
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
+- [After 8.5 minutes of stalled writes, the console ignored an opt-out](bug-periodic-saves-exhaust-pool.md)
 - [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
 - [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)

@@ -67,7 +67,14 @@ These workloads have no crash, partition or outage, so they do not show what the
 
 ## Stress sweep
 
-`xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
+| Commit | First seed | Seeds | Failed |
+| --- | --- | --- | --- |
+| 90d7106 | 4000000 | 12,000 | 3, below |
+| 79d34a9 | 6000000 | 1,800, stopped for a change of admission | 0 |
+| 5dd814a | 7000000 | 12,000 | 0 |
+| bf3e9dd | 8000000 | 12,000 | 1: [`random-mixed` 8000977](bug-stalled-requester-waits-for-origin.md), which is late with 0.3.0 too |
+
+The first was `xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
 `random-excessive`. Eight chunks ended without a result while the disk was full, and were repeated. Of 12,000 seeds, 11,997 passed, and three have late requests.
 None broke another promise.
 

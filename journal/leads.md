@@ -16,7 +16,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | API | A client that trickles a body holds its memory. |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |
-| Suspensions | A closed connection ends a suspended request's reservation, and a takeover over 10 s after its deadline reserves nothing for it. A request that is repeated after a planner's warm-up can be refused for about 2 s |
+| Suspensions | A closed connection ends a suspended request's reservation, and a takeover over 10 s after its deadline reserves nothing for it. A phone that silently loses its network may lose its reservation after 13 s |
 | Placement | If only a phone that receives nothing lacks a broadcast's test piece, the other phones may never get the clip. Five lying senders raised a new clip's cost to 2.8 copies once |
 | Gateway | A `DELETE` of a stream's URL may have no effect before the gateway holds its pin. `Closed` has a `Retry-After` |
 | Editor | An HTML page named `.mp4` replaced an AVI clip once. The check for zeroed samples skips ProRes and MJPEG with PCM audio |

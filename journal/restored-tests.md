@@ -56,6 +56,8 @@ Another independent model reviewer checked these.
 | ba11ba2 | The lease's scripted fetches equalled those of a phone that cannot reach the holder. A simulator test and a phone test replace them |
 | 72acbd1, 38153ec, a736095 | A fixture had an impossible time, an inconsistent deadline, or a record above the cap. No assertion changed |
 
+In 34f523e, 5af2812 and 79f911a, tests' setup moved into shared functions. 0b48087 made the test of an undone fix an expected failure.
+
 ## Tests that can fail now and then
 
 | Test | State |

@@ -117,3 +117,12 @@ fn transmissions_on_a_failed_radio_delay_no_rescue() {
         assert_promises_and_share(&workload, Scheme::Coded, 1, 0.25, seed);
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug: a stalled requester")]
+fn requester_that_stalls_during_a_shared_delivery_completes_in_time() {
+    assert!(
+        !has_late_request(&load_workload("stalled-crowd-8000977", &[])),
+        "known bug: a stalled requester waits for a saturated origin"
+    );
+}
