@@ -253,3 +253,42 @@ fn record_from_before_a_restore_by_format_version_3_shows_no_loss_before_the_fir
     state.apply(&Command::ConfirmRestore);
     assert_eq!([1, 3].map(|hour| state.needs_origin_memory(0, get_time(hour).0)), [false, true]);
 }
+
+/// See journal/bug-raised-quota-lifts-download-limit.md. Phones that enrolled after the backup store its allocation.
+#[test]
+#[should_panic(expected = "known bug: a slightly larger quota lifts the download limit")]
+fn slightly_larger_quota_keeps_the_download_limit_after_a_restore_without_phones() {
+    let [first_parameters, raised_parameters] =
+        [10_000_000, 10_100_000].map(|typical_quota_bytes| xorcast_proto::VenueParameters {
+            phones_per_cell: 30,
+            typical_quota_bytes,
+            ..xorcast_proto::VenueParameters::reference(50)
+        });
+    let compute_weight = |rank: u32| f64::from(rank).powf(-1.5);
+    let mut backup = VenueState::default();
+    let create_clip = |index| create_publication(&format!("clip-{index}"), index, Some(compute_weight(index)));
+    apply_write(&mut backup, Command::Publish((1..=20).map(create_clip).collect()));
+    assert_eq!(backup.apply(&backup.compute_allocation(&first_parameters)), xorcast_control::Response::Done);
+    let count_added_pieces = |clip: &xorcast_placement::ClipAllocation| {
+        let stored = backup.get_allocation().clips.iter().find(|stored| stored.layout == clip.layout).unwrap();
+        (clip.get_mean_piece_count() - stored.get_mean_piece_count()).max(0.0)
+    };
+    let [unchanged_share, raised_share] = [first_parameters, raised_parameters].map(|parameters| {
+        let mut state = restore_state(&backup, 1, &[]);
+        let reverse_forecast = |index: u32| xorcast_api::Forecast {
+            clip_id: format!("clip-{index}"),
+            forecast_weight: compute_weight(21 - index),
+        };
+        apply_write(&mut state, Command::SetForecast((1..=20).map(reverse_forecast).collect()));
+        assert_eq!(state.apply(&state.compute_allocation(&parameters)), xorcast_control::Response::Done);
+        let allocation = state.get_allocation();
+        let added_piece_count: f64 = allocation.clips.iter().map(count_added_pieces).sum();
+        added_piece_count * allocation.piece_bytes as f64 / parameters.typical_quota_bytes as f64
+    });
+    assert!(unchanged_share < 0.2, "phones download {unchanged_share:.3} of an unchanged quota");
+    // The limit is 20% of the quota, plus the quota's increase of 1%.
+    assert!(
+        raised_share < 0.21,
+        "known bug: a slightly larger quota lifts the download limit: {raised_share:.3} of the quota, against {unchanged_share:.3}"
+    );
+}

@@ -166,3 +166,40 @@ async fn empty_cluster_keeps_the_cells_that_the_revision_of_a_used_origin_lacks(
     )
     .await;
 }
+
+/// See journal/bug-restored-cell-reverts-configuration.md.
+#[tokio::test]
+#[should_panic(expected = "known bug: a restore that adds a lost cell reverts the origins' configuration")]
+async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_origins() {
+    let output = run_restore_script(
+        r#"
+        stop_origins() { for index in 0 1; do stop_process ${pids[origin-$index]}; done; }
+        start_origins() {
+            for index in 0 1; do start_server origin-$index; done
+            for index in 0 1; do wait_until "call_api ${origin_urls[index]}/readyz"; done
+        }
+        wait_for_stored_rate() {
+            for index in 0 1; do wait_until "grep 'origin_mbit_s = $1' hosts/origin-$index/origin-$index/latest-cluster.toml"; done
+        }
+        publish_clip goal; xorcast backup first.backup; xorcast config add-cell; xorcast backup second.backup
+        stop_origins; restore_cluster 0 first.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        start_origins; wait_for_stored_rate 12000; wait_for_servers
+        for server in ${servers[@]}; do install_files $server; done
+        xorcast config set origin_mbit_s=13000; wait_for_stored_rate 13000
+        # Revisions after a restore start at its Unix time, so quick changes can be ahead of the clock.
+        revision=$(awk '/^revision/ { print $3 }' cluster.toml); wait_until '(( $(date +%s) > revision ))'
+        stop_origins; restore_cluster 0 second.backup; start_origins; confirm_restore placement
+        wait_for_servers; result=reverted
+        for attempt in {1..15}; do
+            xorcast config pull --config hosts/app/cluster.toml
+            if grep 'origin_mbit_s = 13000' hosts/app/cluster.toml; then result=kept; break; fi
+            sleep 0.2
+        done
+        grep origin_mbit_s hosts/app/cluster.toml; echo "setting: $result"
+        "#,
+    )
+    .await;
+    let is_kept = output.contains("setting: kept");
+    assert!(is_kept, "known bug: a restore that adds a lost cell reverts the origins' configuration: {output}");
+}
