@@ -14,8 +14,10 @@ The testers' scripts that these files mention are not in the repository.
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
+- [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
 - [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
 - [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
+- [A restore that adds a lost cell reverts the later configuration of stopped origins](bug-restored-cell-reverts-configuration.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [At a round trip of 300 ms between all replicas, half or more of the requests are refused](bug-slow-replica-links-refuse-requests.md)
@@ -24,6 +26,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A requester that stalls shortly before its deadline can wait for a saturated origin](bug-stalled-requester-waits-for-origin.md)
 - [Stalled storage blocks a phone, so frames follow an opt-out and decisions are late](bug-stalled-storage-blocks-phone.md)
 - [A seek in an MPEG-TS clip can hang or miss its position while the playlist is an estimate](bug-transport-stream-estimated-playlist.md)
+- [The fan page skips frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 
@@ -53,6 +56,7 @@ The testers' scripts that these files mention are not in the repository.
 - [With mixed decimal marks, a weight of 4,000 became 4](bug-csv-mixed-decimal-marks.md)
 - [A CSV file with `7,39%` and `12.5` was rejected](bug-csv-percent-counts-as-digit.md)
 - [A space before a quote misread a CSV row](bug-csv-space-before-quote.md)
+- [A cut MKV or MPEG-TS file passed as one with a long last frame](bug-cut-media-counts-as-long-frame.md)
 - [A transport stream that was cut between packets replaced the complete version](bug-cut-transport-stream-replaces.md)
 - [A truncated WebM or MKV file without a segment size replaced the complete version](bug-cut-webm-replaces.md)
 - [Truncated files of an HLS video replaced a good one](bug-damaged-hls-files.md)

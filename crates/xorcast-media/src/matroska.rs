@@ -8,7 +8,7 @@ use std::time::Duration;
 use mkv_element::io::blocking_impl::{ReadElement, ReadFrom};
 use mkv_element::prelude::{
     self as element, Block, BlockDuration, BlockGroup, Cluster, DefaultDuration, Element, Header, Info, Segment,
-    SimpleBlock, Timestamp, TimestampScale, TrackEntry, TrackType, Tracks, VInt64, Void,
+    SimpleBlock, Timestamp, TimestampScale, TrackEntry, TrackNumber, TrackType, Tracks, VInt64, Void,
 };
 use xorcast_proto::{Geometry, MediaType};
 
@@ -34,6 +34,12 @@ pub enum MatroskaError {
     NoFrames,
 }
 
+#[derive(Default)]
+struct Track {
+    number: u64,
+    default_frame_duration: Duration,
+}
+
 struct Walker<R> {
     reader: BufReader<R>,
     order: ReadOrder,
@@ -50,8 +56,8 @@ struct Walker<R> {
     cluster_ticks: u64,
     first_block_ticks: Option<u64>,
     last_time: Duration,
-    /// The longest default duration of a frame among the tracks.
-    default_frame_duration: Duration,
+    tracks: Vec<Track>,
+    last_block_track_number: u64,
     last_block_duration: Option<Duration>,
 }
 
@@ -76,7 +82,8 @@ pub(crate) fn read_media(
         cluster_ticks: 0,
         first_block_ticks: None,
         last_time: Duration::ZERO,
-        default_frame_duration: Duration::ZERO,
+        tracks: Vec::new(),
+        last_block_track_number: 0,
         last_block_duration: None,
     };
     let mut position = 0;
@@ -91,17 +98,22 @@ pub(crate) fn read_media(
     let first_ticks = walker.first_block_ticks.ok_or(MatroskaError::NoFrames)?;
     let stated_s = (walker.stated_duration_ticks - first_ticks as f64) * walker.tick_ns as f64 * 1e-9;
     let stated_duration = Duration::try_from_secs_f64(stated_s).unwrap_or_default();
-    let end_time = walker.last_time + walker.last_block_duration.unwrap_or(walker.default_frame_duration);
+    let end_time = walker.last_time + walker.get_last_frame_duration();
     let is_short = stated_duration.saturating_sub(end_time) > DURATION_TOLERANCE;
     let has_unconfirmed_end = walker.is_live_recording && (position < walker.end || is_short);
-    let duration =
-        if has_unconfirmed_end && is_short { walker.last_time } else { stated_duration.max(walker.last_time) };
+    let duration = if has_unconfirmed_end { walker.last_time } else { stated_duration.max(walker.last_time) };
     let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
     let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
     Ok(Media { playback, has_unconfirmed_end, is_audio_only: !walker.has_video, ..media_type.into() })
 }
 
 impl<R: Read + Seek> Walker<R> {
+    /// Returns the duration that the last block or its track states, or zero.
+    fn get_last_frame_duration(&self) -> Duration {
+        let track = self.tracks.iter().find(|track| track.number == self.last_block_track_number);
+        self.last_block_duration.or(track.map(|track| track.default_frame_duration)).unwrap_or_default()
+    }
+
     /// Reads the element at `start`, where the reader is. Returns the position of the next element or first child.
     fn read_element(&mut self, start: u64) -> Result<u64, MediaError> {
         let wrap_error = |_| MatroskaError::InvalidElement(start);
@@ -115,6 +127,8 @@ impl<R: Read + Seek> Walker<R> {
         let is_number = *header.size <= MAX_NUMBER_BYTES;
         if matches!(header.id, BlockGroup::ID | SimpleBlock::ID) {
             self.last_block_duration = None;
+        } else if header.id == TrackEntry::ID {
+            self.tracks.push(Track::default());
         }
         match header.id {
             Segment::ID => {
@@ -122,9 +136,18 @@ impl<R: Read + Seek> Walker<R> {
                 return Ok(body_start);
             }
             Info::ID | Cluster::ID | BlockGroup::ID => return Ok(body_start),
+            TrackNumber::ID if is_number => {
+                let number = TrackNumber::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
+                if let Some(track) = self.tracks.last_mut() {
+                    track.number = number;
+                }
+                self.recorded_end = end;
+            }
             DefaultDuration::ID if is_number => {
                 let duration_ns = DefaultDuration::read_element(&header, &mut self.reader).map_err(wrap_error)?.0;
-                self.default_frame_duration = self.default_frame_duration.max(Duration::from_nanos(duration_ns));
+                if let Some(track) = self.tracks.last_mut() {
+                    track.default_frame_duration = Duration::from_nanos(duration_ns);
+                }
                 self.recorded_end = end;
             }
             BlockDuration::ID if is_number => {
@@ -172,7 +195,7 @@ impl<R: Read + Seek> Walker<R> {
     /// A block starts with its track number and its time relative to the cluster.
     fn read_block_time(&mut self) -> mkv_element::Result<Duration> {
         let mut relative_ticks = [0; 2];
-        VInt64::read_from(&mut self.reader)?;
+        self.last_block_track_number = *VInt64::read_from(&mut self.reader)?;
         self.reader.read_exact(&mut relative_ticks)?;
         let ticks = self.cluster_ticks.saturating_add_signed(i16::from_be_bytes(relative_ticks).into());
         let elapsed_ticks = ticks.saturating_sub(*self.first_block_ticks.get_or_insert(ticks));

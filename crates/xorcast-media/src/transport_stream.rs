@@ -78,6 +78,11 @@ impl Timeline {
             || (!self.is_interleaved && timelines.values().filter(ends_later).any(has_stated_length))
     }
 
+    /// Returns whether the last timestamp follows that of `other`, allowing for wraparound.
+    fn has_later_timestamp(&self, other: &Self) -> bool {
+        other.last_timestamp.wrapping_sub(self.last_timestamp) & Timestamp::MAX.value() > Timestamp::MAX.value() / 2
+    }
+
     /// The last packet is taken to last as long as the one before.
     fn get_duration(&self) -> Duration {
         convert_ticks(self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks))
@@ -159,8 +164,8 @@ pub(crate) fn read_media(
     let is_last_frame_whole = timeline.is_last_packet_stuffed || timeline.has_confirmed_end(&timelines);
     let (duration, is_audio_only) = (timeline.get_duration(), !timeline.is_video && !timeline.points.is_empty());
     if duration.is_zero() || duration > MAX_DURATION {
-        let is_still_with_audio =
-            is_last_frame_whole && timelines.values().any(|other| !other.get_duration().is_zero());
+        let is_still_with_audio = is_last_frame_whole
+            && timelines.values().any(|other| !other.get_duration().is_zero() && other.has_later_timestamp(timeline));
         // A longer file without a timestamp can be scrambled.
         let has_no_samples =
             duration.is_zero() && !is_still_with_audio && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);

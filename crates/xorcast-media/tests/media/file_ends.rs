@@ -192,3 +192,60 @@ fn piped_matroska_recut_that_states_the_duration_of_its_input_is_complete() {
     let media = probe_bytes(&std::fs::read(directory.path().join("recut.mkv")).unwrap()).unwrap();
     assert!(!media.has_unconfirmed_end, "known bug: a complete piped recut counts as truncated");
 }
+
+/// Asserts that `bytes`, at most the first half of a Matroska file of 4 s, have the duration of their frames.
+fn assert_matroska_is_truncated(bytes: &[u8]) {
+    let media = probe_bytes(bytes).unwrap();
+    let duration = media.playback.unwrap().duration;
+    assert!(duration < Duration::from_secs(3), "the duration is {duration:?}");
+    assert!(media.has_unconfirmed_end);
+}
+
+#[test]
+fn long_frame_of_another_track_hides_no_truncation_of_a_matroska_file() {
+    let picture = "-f lavfi -i color=d=4:r=0.25:s=16x16 -map 0 -map 1";
+    let bytes = encode_file("a.mkv", &format!("{picture} -g 25 -t 4 -seekable 0"));
+    assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end);
+    assert_matroska_is_truncated(&bytes[..bytes.len() / 2]);
+    let cluster_offset = bytes[..bytes.len() / 2].windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
+    assert_matroska_is_truncated(&bytes[..cluster_offset]);
+}
+
+#[test]
+fn long_caption_hides_no_truncation_of_a_matroska_file() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("a.srt"), "1\n00:00:01,000 --> 00:00:04,000\nCAPTION\n").unwrap();
+    run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=4:s=160x90 -i a.srt -t 4 -seekable 0 a.mkv");
+    let bytes = std::fs::read(directory.path().join("a.mkv")).unwrap();
+    assert!(!probe_bytes(&bytes).unwrap().has_unconfirmed_end);
+    // The caption and its duration have 11 bytes, so the file ends within the next frame.
+    let caption_offset = bytes.windows(7).position(|text| text == b"CAPTION").unwrap();
+    assert_matroska_is_truncated(&bytes[..caption_offset + 20]);
+}
+
+#[test]
+fn transport_stream_with_leading_audio_that_is_cut_after_one_frame_has_no_samples() {
+    let bytes = encode_file("a.ts", &format!("{AUDIO_INPUT} -vf setpts=PTS+1/TB -vsync vfr"));
+    let starts_frame = |(_, packet): &(usize, &[u8])| is_video_packet(packet) && packet[1] & 0x40 != 0;
+    let (second_frame_index, _) = bytes.chunks(188).enumerate().filter(starts_frame).nth(1).unwrap();
+    assert!(!probe_bytes(&bytes).unwrap().has_no_samples);
+    assert!(probe_bytes(&bytes[..second_frame_index * 188]).unwrap().has_no_samples);
+}
+
+fn list_restart_offsets(bytes: &[u8]) -> Vec<u64> {
+    xorcast_media::list_seek_points(&mut Cursor::new(bytes), bytes.len() as u64).unwrap().restart_offsets
+}
+
+#[test]
+#[should_panic(expected = "known bug: a forward discontinuity")]
+fn forward_timestamp_step_between_concatenated_recordings_is_a_discontinuity() {
+    let recordings =
+        [0, 600].map(|offset_s| encode_file("a.ts", &format!("{AUDIO_INPUT} -output_ts_offset {offset_s}")));
+    assert_eq!(list_restart_offsets(&recordings.concat()).len(), 1, "known bug: a forward discontinuity is not marked");
+}
+
+#[test]
+fn long_frame_with_continuous_audio_is_no_discontinuity() {
+    let bytes = encode_file("a.ts", "-f lavfi -i sine=d=16 -vf setpts=PTS+floor(N/50)*12/TB -vsync vfr -g 1");
+    assert_eq!(list_restart_offsets(&bytes), [0; 0]);
+}
