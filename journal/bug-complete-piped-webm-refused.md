@@ -6,7 +6,7 @@ A regression of [the check for cut files](bug-cut-webm-replaces.md), found by an
 
 **Cause.** On a pipe, ffmpeg states the duration of its input. The check also ignored the last frame's duration.
 
-**Partial fix.** The last frame lasts for its `BlockDuration`, or else the longest `DefaultDuration`.
+**Partial fix.** The last frame lasts for its `BlockDuration`, or else the `DefaultDuration` of its track.
 
 **Still open.** The recut with `-ss` ends after a whole cluster and before its stated duration, as a file does that was cut between clusters. No fix was
 tried, because accepting one accepts the other, which would replace a complete version. The recut must be written to a file, or remuxed.
