@@ -1,23 +1,38 @@
-# At a round trip of 300 ms between all replicas, half or more of the requests are refused
+# At a round trip of 300 ms between all replicas, half of the requests were refused
 
-State: open
+State: fixed
 
-An independent model tester (core) found it. The refusals are `Unavailable`. There are none at 200 ms, and no accepted request was seen late.
+An independent model tester (core) found it. The refusals were `Unavailable`, and no accepted request was late.
 
-**Cause.** openraft's leader has a lease of 425 ms from the *sending* of the last request that a majority has acknowledged. It has one heartbeat in flight per
-follower, so above a round trip of about 212 ms the lease expires before each renewal. The leader then refuses writes, and `quorum_loss_probe_interval` stops its
-requests, for 1 s unless an answer in flight renews the lease. That exceeds the followers' election timeout. Above 425 ms, no lease is ever valid.
+**Cause.** openraft's leader had a lease of 425 ms from the creation of the last heartbeat that a majority has acknowledged. It has one in flight per follower, so above half of that
+the lease lapses before each renewal. The leader then refused forwarded writes, and `quorum_loss_probe_interval` silenced it for longer than the followers' election timeout.
 
-**Attempts**, both undone, with one run per figure. The table has the refusals among about 121 requests.
+**Failed attempts.**
+- Holding a forwarded batch until the lease is valid changed nothing alone.
+- Without the silence as well, a leader whose own links took 500 ms kept its followers, and every request was refused.
+- A longer lease with the silence sufficed for 300 ms, but not for 400 ms: a silent leader creates no heartbeat, so the next one is already old when it is sent.
 
-| Change | All links 300 ms | All links 400 ms | Only replica 0's links 500 ms |
-| --- | --- | --- | --- |
-| None | 64; 107 for the tester | 90 for the tester | 0 |
-| The leader holds a forwarded batch until its lease is valid | 62 | 74 | not run |
-| That, and no `quorum_loss_probe_interval` | 0 | 12 | 121 |
+**Fix.**
+- The lease is 575 ms. Followers still campaign after 650 to 850 ms, by a timer of their own.
+- The leader holds an offer through a lapse, and a new connection restarts a request's timeout.
+- A leader falls silent only if it has neither a lease nor working links to a majority.
+- Heartbeat receipts measure round trips. A leader whose round trip exceeds 190 ms hands over to a replica with less than half of it.
 
-The second is worse than the bug: a leader that cannot commit keeps its followers' leases alive, so one slow replica stops all admission. A longer lease would delay every election.
+**Result.** Refusals among 100 requests in 20 s, on real processes behind TCP proxies, with two runs each on a busy machine. The delay begins with the requests.
 
-**Left to try.** Combine the first attempt with a leader that falls silent only after its lease has been expired for a whole lease without a break.
+| Round trip | Before | After |
+| --- | --- | --- |
+| All links: 200 ms | 0, 0 | 0, 0 |
+| 300 ms | 47, 36 | 0, 0 |
+| 400 ms | 82, 59 | 7, 2 |
+| 500 ms | 99, 99 | 29, 31 |
+| Only the leader's links: 250 ms | 2, 0; median decision 1 s | 0, 0; 0.02 s |
+| 500 ms | 3, 0 | 3, 7 |
+| The leader is killed, with no delay | 0, 0 | 0, 0 |
+| With 200 ms on all links | 4, 6 | 8, 8 |
+| With 300 ms | 67, 50 | 16, 18 |
 
-**Test.** `slow_transfers::follower_commits_in_time_at_a_round_trip_above_the_lease` is expected to fail. It uses 450 ms, because at 300 ms only some commits are late.
+**Cost and limit.** A failed campaign is repeated 150 ms later than before, and the first election after a restart of all replicas begins 300 ms later.
+From about 350 ms, some decisions still exceed their 2.4 s: a command waits for the previous batch, and each takes up to 3.5 round trips.
+
+**Tests.** `follower_commits_in_time_at_a_round_trip_of_450_ms` and `leader_with_slow_links_transfers_the_leadership` in `coordinator::slow_transfers` failed without the fix.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use xorcast_control::Heartbeat;
@@ -17,7 +18,7 @@ use xorcast_proto::timing::REPLICA_HEARTBEAT_INTERVAL;
 use xorcast_proto::{ReplicaIndex, Timestamp};
 
 use crate::context::Context;
-use crate::leadership::count_working_links;
+use crate::leadership::{count_working_links, get_majority_round_trip_time};
 use crate::peers::{Channel, Connection, receive_from_peer};
 
 /// The least time between two receipts, which answer every second heartbeat.
@@ -30,8 +31,19 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A heartbeat uses the connection at least this often, so that the receiver does not close it as idle.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 
-/// The receiver's working links, or 0 if it is not ready.
-type Receipt = usize;
+#[derive(Serialize, Deserialize)]
+struct HeartbeatMessage {
+    heartbeat: Option<Heartbeat>,
+    sent_at: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    /// The receiver's working links, or 0 if it is not ready.
+    link_count: usize,
+    majority_round_trip_time: Option<Duration>,
+    heartbeat_sent_at: Timestamp,
+}
 
 pub struct HeartbeatReceiver {
     context: Arc<Context>,
@@ -79,15 +91,19 @@ impl HeartbeatReceiver {
     }
 
     /// Returns a receipt if one is due.
-    fn handle_heartbeat(&self, source: ReplicaIndex, heartbeat: Option<Heartbeat>) -> Option<Receipt> {
+    fn handle_heartbeat(&self, source: ReplicaIndex, message: HeartbeatMessage) -> Option<Receipt> {
         // The queue is full only while this replica is not ready.
-        heartbeat.into_iter().for_each(|heartbeat| drop(self.heartbeats.try_send(heartbeat)));
+        message.heartbeat.into_iter().for_each(|heartbeat| drop(self.heartbeats.try_send(heartbeat)));
         let (now, mut receipt_times) = (get_timestamp(), self.receipt_times.lock());
         self.context.links[usize::from(source.0)].activity.lock().received_at = now;
         (now - receipt_times.get(&source).copied().unwrap_or_default() >= RECEIPT_INTERVAL).then(|| {
             receipt_times.insert(source, now);
             let is_ready = self.context.replica_view.borrow().is_ready;
-            if is_ready { count_working_links(&self.context) } else { 0 }
+            Receipt {
+                link_count: if is_ready { count_working_links(&self.context) } else { 0 },
+                majority_round_trip_time: get_majority_round_trip_time(&self.context),
+                heartbeat_sent_at: message.sent_at,
+            }
         })
     }
 }
@@ -101,9 +117,11 @@ pub async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Re
     let (mut reader, mut writer) = context.peers.connect(replica, Channel::Heartbeat).await?;
     let (datagrams, connected_at) = (DatagramClient::new(Duration::ZERO), get_timestamp());
     let get_silence = || get_timestamp() - link.activity.lock().confirmed_at.max(connected_at);
-    let record_receipt = |peer_link_count: Receipt| {
+    let record_receipt = |receipt: Receipt| {
         let mut activity = link.activity.lock();
-        (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), peer_link_count);
+        (activity.confirmed_at, activity.peer_link_count) = (get_timestamp(), receipt.link_count);
+        activity.round_trip_time = activity.confirmed_at - receipt.heartbeat_sent_at;
+        activity.peer_majority_round_trip_time = receipt.majority_round_trip_time;
     };
     let write_heartbeats = async {
         let mut written_at = connected_at;
@@ -111,10 +129,11 @@ pub async fn send_heartbeats(context: &Context, replica: ReplicaIndex) -> io::Re
             if get_silence() > DATAGRAM_TIMEOUT {
                 datagrams.close_path();
             }
-            let heartbeat = heartbeats.borrow_and_update().clone();
-            if !datagrams.send_message(&heartbeat) || get_timestamp() - written_at > MAX_IDLE_TIME {
+            let message =
+                HeartbeatMessage { heartbeat: heartbeats.borrow_and_update().clone(), sent_at: get_timestamp() };
+            if !datagrams.send_message(&message) || get_timestamp() - written_at > MAX_IDLE_TIME {
                 written_at = get_timestamp();
-                writer.send(&heartbeat).await?;
+                writer.send(&message).await?;
             }
             drop(timeout(2 * REPLICA_HEARTBEAT_INTERVAL, heartbeats.changed()).await);
         }

@@ -1,5 +1,7 @@
 //! What a replica knows of its link to another.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use xorcast_control::Heartbeat;
@@ -21,4 +23,8 @@ pub struct LinkActivity {
     pub confirmed_at: Timestamp,
     /// The peer's working links according to that receipt; 0 if the peer is not ready.
     pub peer_link_count: usize,
+    /// The time from the sending of a heartbeat to that receipt.
+    pub round_trip_time: Duration,
+    /// The peer's round trip to a majority according to that receipt.
+    pub peer_majority_round_trip_time: Option<Duration>,
 }

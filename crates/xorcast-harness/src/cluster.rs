@@ -301,6 +301,12 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Delays the links between `replica` and the other replicas until [`Self::heal_partitions`].
+    pub fn delay_links_of_replica(&self, replica: usize, one_way_delay: Duration) -> Result<()> {
+        self.network.as_ref().context("`enable_partitions` is not set")?.delay_links_of_replica(replica, one_way_delay);
+        Ok(())
+    }
+
     pub fn heal_partitions(&self) {
         self.network.iter().for_each(ProxyNetwork::heal_partitions);
     }

@@ -23,6 +23,8 @@ struct Partitions {
     inbound_bytes_per_second: [Option<u32>; MAX_COORDINATORS],
     /// The pause before each chunk between two replicas is relayed.
     replica_link_delay: Option<Duration>,
+    /// If present, only this replica's links have that delay.
+    delayed_replica: Option<usize>,
 }
 
 /// A direction of a link. Each end is a replica's index, or `None` for a phone or an origin.
@@ -39,6 +41,13 @@ impl Link {
                 .is_none_or(|blocked| blocked == other_direction)
         };
         permits(self.source, PartitionDirection::Inbound) && permits(self.destination, PartitionDirection::Outbound)
+    }
+
+    fn get_delay(self, partitions: &Partitions) -> Option<Duration> {
+        let ends = [self.source?, self.destination?];
+        partitions
+            .replica_link_delay
+            .filter(|_| partitions.delayed_replica.is_none_or(|replica| ends.contains(&replica)))
     }
 
     async fn wait_until_open(self, partitions: &mut watch::Receiver<Partitions>) -> io::Result<()> {
@@ -85,6 +94,11 @@ impl ProxyNetwork {
 
     pub fn delay_replica_links(&self, one_way_delay: Duration) {
         self.partitions.send_modify(|partitions| partitions.replica_link_delay = Some(one_way_delay));
+    }
+
+    pub fn delay_links_of_replica(&self, replica: usize, one_way_delay: Duration) {
+        self.partitions.send_modify(|partitions| partitions.delayed_replica = Some(replica));
+        self.delay_replica_links(one_way_delay);
     }
 
     pub fn heal_partitions(&self) {
@@ -135,7 +149,7 @@ async fn relay_bytes(
         if let Some(bytes_per_second) = rate {
             tokio::time::sleep(Duration::from_secs(buffer.len() as u64) / bytes_per_second).await;
         }
-        let delay = link.source.and(link.destination).and(partitions.borrow().replica_link_delay);
+        let delay = link.get_delay(&partitions.borrow());
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }

@@ -2,15 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use xorcast_net::get_timestamp;
 use xorcast_proto::Timestamp;
 
+use super::election::LEADER_LEASE;
 use super::storage::{LogStore, Raft};
 use super::types::{Application, Batch};
+
+pub const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BatchOffer {
@@ -33,7 +38,20 @@ impl Appender {
 
     /// After a success, the batch commits unless the leader changes.
     /// An expired batch is committed without its commands, which notifies its proposer.
+    ///
+    /// On slow links the lease lapses before each renewal. The offer waits for that here, because a repetition by its
+    /// proposer would take a round trip, and arrive in the next lapse.
     pub async fn append_batch<A: Application>(&self, raft: &Raft<A>, offer: BatchOffer) -> io::Result<()> {
+        let received_at = Instant::now();
+        loop {
+            match self.write_batch(raft, offer.clone()).await {
+                Err(_) if raft.is_leader() && received_at.elapsed() < LEADER_LEASE => sleep(RETRY_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn write_batch<A: Application>(&self, raft: &Raft<A>, offer: BatchOffer) -> io::Result<()> {
         let BatchOffer { mut batch, expires_at, applied_index } = offer;
         let key = (batch.proposer_id, batch.serial);
         if raft.is_leader() && self.log_store.has_batch(applied_index, key) {

@@ -2,6 +2,7 @@
 
 mod appender;
 mod backup;
+mod election;
 mod lineage;
 mod network;
 mod node;
@@ -14,6 +15,7 @@ mod storage;
 mod types;
 
 pub use backup::restore_backup;
+pub use election::LEADER_LEASE;
 pub use node::RaftNode;
 pub use proposer::Proposer;
 pub use storage::{ClusterIdentity, FORMAT_VERSION, has_replica_state};

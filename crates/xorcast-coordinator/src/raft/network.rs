@@ -136,7 +136,9 @@ impl PeerClient {
                 response => return response,
             }
         }
-        self.exchange_messages(self.peers.connect(self.target, Channel::Raft).await?, request, progress).await
+        let connection = self.peers.connect(self.target, Channel::Raft).await?;
+        progress.notify_one();
+        self.exchange_messages(connection, request, progress).await
     }
 
     async fn exchange_messages<T: DeserializeOwned>(

@@ -9,13 +9,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, SnapshotPolicy};
+use openraft::{Config, Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use xorcast_api::OriginMemory;
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::Appender;
+use super::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE};
 use super::network::RaftNetwork;
 use super::proposer::ProposalQueue;
 use super::restore_marker::RestoreMarkerFile;
@@ -160,6 +161,15 @@ impl<A: Application> RaftNode<A> {
         _ = waiter.metrics(|metrics| metrics.current_leader.is_some_and(|id| id != node_id), "new leader").await;
     }
 
+    /// Stops the heartbeats of a leader that has neither a lease nor links to a majority, so that the followers which it
+    /// still reaches can vote. openraft's `quorum_loss_probe_interval` would stop them at every lapse of the lease.
+    pub fn update_heartbeats(&self, has_majority_links: bool) {
+        let Some(raft) = self.raft.get() else { return };
+        let acknowledged_at = raft.metrics().borrow_watched().last_quorum_acked;
+        let has_lease = acknowledged_at.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
+        raft.runtime_config().heartbeat(has_majority_links || has_lease);
+    }
+
     /// Raft keeps a number of entries from before each snapshot for lagging followers. This also limits their size.
     async fn purge_large_entries(&self, raft: &Raft<A>) -> io::Error {
         let (waiter, mut snapshot) = (raft.wait(None), None);
@@ -190,15 +200,13 @@ async fn wait_for_failure<A: Application>(raft: &Raft<A>) -> io::Error {
     running_state.map_or_else(io::Error::other, |()| io::Error::other("Raft has stopped"))
 }
 
-/// A follower campaigns after the leader's lease (`election_timeout_max`) plus a random election timeout: 650 to 850 ms.
+/// `election_timeout_max` is also the leader's lease.
 fn build_config() -> Arc<Config> {
     let config = Config {
-        heartbeat_interval: 75,
-        election_timeout_min: 225,
-        election_timeout_max: 425,
+        heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
+        election_timeout_min: (LEADER_LEASE - CAMPAIGN_JITTER).as_millis() as u64,
+        election_timeout_max: LEADER_LEASE.as_millis() as u64,
         enable_pre_vote: Some(true),
-        // A leader that can send but not receive must let the leases of its followers expire.
-        quorum_loss_probe_interval: Some(1000),
         backoff: Some("50ms 100ms ...100ms".to_owned()),
         install_snapshot_timeout: 300_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(100_000),

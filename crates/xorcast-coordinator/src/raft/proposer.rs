@@ -16,7 +16,7 @@ use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_proto::ReplicaIndex;
 use xorcast_proto::wire::encode_message;
 
-use super::appender::{Appender, BatchOffer};
+use super::appender::{Appender, BatchOffer, RETRY_INTERVAL};
 use super::network::{RaftNetwork, Request};
 use super::storage::{FORMAT_VERSION, Raft, ResponseSlot};
 use super::types::{Application, Batch};
@@ -31,7 +31,6 @@ const PROPOSAL_OVERHEAD_BYTES: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The leader discards the commands of a batch that reaches it later than this.
 const BATCH_LIFETIME: Duration = Duration::from_millis(2500);
-const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Gets the response, or `None` if it is unknown whether the command takes effect.
 type Completion<R> = Box<dyn FnOnce(Option<R>) + Send>;

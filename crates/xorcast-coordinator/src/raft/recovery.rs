@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use xorcast_api::OriginMemory;
 use xorcast_net::get_timestamp;
 
+use super::election::run_election_timer;
 use super::lineage::{DEFAULT_HISTORY_ID, History, Incarnations};
 use super::network::Request;
 use super::node::RaftNode;
@@ -268,8 +269,7 @@ impl<A: Application> RaftNode<A> {
         }
         self.log_store.mark_current().await?;
         *self.log_floor.lock() = None;
-        raft.runtime_config().elect(true);
-        Ok(())
+        match run_election_timer(raft).await {}
     }
 
     /// Also lowers the log floor to that of later complete polls: its holder can have been replaced since.

@@ -82,10 +82,9 @@ async fn commands_succeed_at_a_round_trip_of_one_second() -> Result<()> {
     Ok(())
 }
 
-/// See journal/bug-slow-replica-links-refuse-requests.md. A commit needs about three round trips.
+/// A commit needs about three round trips.
 #[tokio::test]
-#[should_panic(expected = "commits have exceeded")]
-async fn follower_commits_in_time_at_a_round_trip_above_the_lease() {
+async fn follower_commits_in_time_at_a_round_trip_of_450_ms() {
     let cluster = start_cluster(3).await.unwrap();
     let follower = connect_to_replica(&cluster, (find_leader(&cluster).await.unwrap() + 1) % 3).unwrap();
     cluster.delay_replica_links(Duration::from_millis(225)).unwrap();
@@ -95,6 +94,14 @@ async fn follower_commits_in_time_at_a_round_trip_above_the_lease() {
         late_count += u32::from(!matches!(result, Ok(Ok(_))));
         assert!(late_count < 3, "{late_count} commits have exceeded {COMMIT_TIMEOUT:?}");
     }
+}
+
+#[tokio::test]
+async fn leader_with_slow_links_transfers_the_leadership() -> Result<()> {
+    let cluster = start_cluster(3).await?;
+    let leader = find_leader(&cluster).await?;
+    cluster.delay_links_of_replica(leader, Duration::from_millis(100))?;
+    wait_until("another leader", TIMEOUT, || async { Ok(find_leader(&cluster).await? != leader) }).await
 }
 
 #[tokio::test]
