@@ -11,6 +11,7 @@ use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 pub enum PieceRead {
     /// The output holds the piece, and it matches its stored hash.
     Intact,
+    /// The cache lacks the piece, or the read of an event loop has timed out.
     Absent,
     /// The piece is unreadable or does not match its stored hash.
     Damaged,

@@ -3,19 +3,25 @@
 //! A disk that cannot hold a buffer fails its creation, which is before the app hears of an acceptance. The space is
 //! then reserved in the background, and a block that the disk still refuses moves to the heap. A disk that fills up
 //! later therefore cannot fail an accepted request.
+//!
+//! A state machine's writes wait on the heap for another thread, so stalled storage neither blocks nor loses them.
 
-use std::collections::BTreeMap;
+use std::any::Any;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
 use xorcast_phone_core::{Buffer, MemoryBuffer};
 
-use crate::files::require_free_space;
+use crate::data_file::DataFile;
+use crate::files::{clone_error, require_free_space, run_blocking};
+use crate::wait_limit::WaitLimit;
 
 /// A larger buffer is an unlinked file, which the operating system frees after a crash too.
 const MAX_MEMORY_BUFFER_BYTES: u64 = 4 << 20;
@@ -26,31 +32,53 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
     if expected_bytes <= MAX_MEMORY_BUFFER_BYTES {
         return Ok(Arc::new(MemoryBuffer::default()));
     }
-    let file = tempfile::tempfile_in(directory)?;
-    require_free_space(&file, expected_bytes)?;
-    let buffer = Arc::new(FileBuffer::new(file));
-    #[cfg(any(target_os = "android", target_os = "linux"))]
-    reserve_space(&buffer, expected_bytes);
+    let buffer = FileBuffer::new(directory, expected_bytes);
+    let new_buffer = buffer.clone();
+    let create_file = move || new_buffer.get_file().map(drop);
+    match WaitLimit::get_current() {
+        // A creation that fails after the timeout leaves every block on the heap.
+        Some(limit) => limit.run_operation(create_file).unwrap_or(Ok(()))?,
+        None => create_file()?,
+    }
     Ok(buffer)
 }
 
+/// Reads up to `max_bytes` from the start of `range`, without blocking a runtime's thread.
+pub(crate) async fn read_buffer(buffer: Arc<dyn Buffer>, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start).min(max_bytes as u64) as usize];
+    let file_buffer = (&*buffer as &dyn Any).downcast_ref::<FileBuffer>();
+    let Some(file_buffer) = file_buffer.filter(|_| Handle::try_current().is_ok()) else {
+        return buffer.read_at(range.start, &mut bytes).map(|()| bytes);
+    };
+    if file_buffer.read_cached_bytes(range.start, &mut bytes) {
+        return Ok(bytes);
+    }
+    let guard = file_buffer.reader_lock.clone().lock_owned().await;
+    run_blocking(move || {
+        let _guard = guard;
+        buffer.read_at(range.start, &mut bytes).map(|()| bytes)
+    })
+    .await
+}
+
 /// Reserving and freeing a large file can take seconds (journal/phone-process.md).
-fn run_in_background(operation: impl FnOnce() + Send + 'static) {
-    match tokio::runtime::Handle::try_current() {
-        Ok(runtime) => drop(runtime.spawn_blocking(operation)),
-        Err(_) => operation(),
+fn run_in_background(runtime: Option<&Handle>, operation: impl FnOnce() + Send + 'static) {
+    match runtime {
+        Some(runtime) => drop(runtime.spawn_blocking(operation)),
+        None => operation(),
     }
 }
 
 /// Reserves one block at a time, because writes wait for each call.
 #[cfg(any(target_os = "android", target_os = "linux"))]
-fn reserve_space(buffer: &Arc<FileBuffer>, byte_count: u64) {
+fn reserve_space(buffer: &FileBuffer) {
     use rustix::fs::{FallocateFlags, fallocate};
-    let buffer = Arc::downgrade(buffer);
-    run_in_background(move || {
+    let (runtime, byte_count, buffer) = (buffer.runtime.as_ref(), buffer.expected_bytes, buffer.this.clone());
+    run_in_background(runtime, move || {
         for offset in (0..byte_count).step_by(BLOCK_BYTES) {
             let Some(buffer) = buffer.upgrade() else { return };
-            if let Err(error) = fallocate(buffer.get_file(), FallocateFlags::KEEP_SIZE, offset, BLOCK_BYTES as u64) {
+            let Ok(file) = buffer.get_file() else { return };
+            if let Err(error) = fallocate(file, FallocateFlags::KEEP_SIZE, offset, BLOCK_BYTES as u64) {
                 return tracing::debug!(offset, %error, "cannot reserve space for a clip");
             }
         }
@@ -58,9 +86,26 @@ fn reserve_space(buffer: &Arc<FileBuffer>, byte_count: u64) {
 }
 
 struct FileBuffer {
-    file: Option<File>,
-    /// The blocks that the file could not take, by their offsets.
+    this: Weak<Self>,
+    /// A thread of the app can drop the buffer while it holds a state machine's lock.
+    runtime: Option<Handle>,
+    directory: PathBuf,
+    expected_bytes: u64,
+    file: OnceLock<io::Result<DataFile>>,
+    /// The blocks that the file could not take, by their offsets. It is locked during file accesses.
     heap_blocks: RwLock<BTreeMap<u64, Vec<u8>>>,
+    queue: Mutex<WriteQueue>,
+    /// Orders the queued writes.
+    flush_lock: Mutex<()>,
+    /// Limits [`read_buffer`] to one thread, however often a player repeats a stalled read.
+    reader_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+struct WriteQueue {
+    /// Offsets and bytes. A write stays here until it has succeeded.
+    writes: VecDeque<(u64, Arc<[u8]>)>,
+    is_flushing: bool,
 }
 
 /// Splits an access at block boundaries. Yields each block's offset, and the ranges in the block and in the access.
@@ -74,41 +119,107 @@ fn split_access(offset: u64, byte_count: usize) -> impl Iterator<Item = (u64, Ra
 }
 
 impl FileBuffer {
-    fn new(file: File) -> Self {
-        Self { file: Some(file), heap_blocks: RwLock::default() }
+    fn new(directory: &Path, expected_bytes: u64) -> Arc<Self> {
+        let (directory, (file, heap_blocks, queue, flush_lock, reader_lock)) =
+            (directory.to_owned(), Default::default());
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            runtime: Handle::try_current().ok(),
+            directory,
+            expected_bytes,
+            file,
+            heap_blocks,
+            queue,
+            flush_lock,
+            reader_lock,
+        })
     }
 
-    fn get_file(&self) -> &File {
-        self.file.as_ref().expect("only the destructor takes the file")
+    /// The first call creates the file.
+    fn get_file(&self) -> io::Result<&File> {
+        let mut is_created = false;
+        let file = self.file.get_or_init(|| {
+            let file = tempfile::tempfile_in(&self.directory)?;
+            require_free_space(&file, self.expected_bytes)?;
+            is_created = true;
+            Ok(DataFile::new(file))
+        });
+        if is_created {
+            #[cfg(any(target_os = "android", target_os = "linux"))]
+            reserve_space(self);
+        }
+        file.as_ref().map(DataFile::get_file).map_err(clone_error)
     }
 
     fn read_block(&self, block_offset: u64) -> io::Result<Vec<u8>> {
         let mut block = vec![0; BLOCK_BYTES];
-        let stored_bytes = self.get_file().metadata()?.len().saturating_sub(block_offset).min(BLOCK_BYTES as u64);
-        self.get_file().read_exact_at(&mut block[..stored_bytes as usize], block_offset)?;
+        if let Ok(file) = self.get_file() {
+            let stored_bytes = file.metadata()?.len().saturating_sub(block_offset).min(BLOCK_BYTES as u64);
+            file.read_exact_at(&mut block[..stored_bytes as usize], block_offset)?;
+        }
         Ok(block)
     }
-}
 
-impl Buffer for FileBuffer {
-    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+    /// Returns whether it has filled `output` from a queued write or the page cache. It never waits for a device.
+    fn read_cached_bytes(&self, offset: u64, output: &mut [u8]) -> bool {
+        let end = offset + output.len() as u64;
+        let overlaps = |(start, bytes): &&(u64, Arc<[u8]>)| *start < end && offset < start + bytes.len() as u64;
+        if let Some((start, bytes)) = self.queue.lock().writes.iter().rfind(overlaps) {
+            let bytes = offset.checked_sub(*start).and_then(|index| bytes[index as usize..].get(..output.len()));
+            return bytes.map(|bytes| output.copy_from_slice(bytes)).is_some();
+        }
+        let Some(Ok(file)) = self.file.get() else { return false };
+        self.heap_blocks.try_read().is_some_and(|heap_blocks| heap_blocks.is_empty())
+            && file.read_cached_bytes(offset, &mut [io::IoSliceMut::new(output)])
+    }
+
+    /// Performs the writes that are queued at the call.
+    fn flush_writes(&self) -> io::Result<()> {
+        let write_count = self.queue.lock().writes.len();
+        (0..write_count).try_for_each(|_| self.flush_next_write())
+    }
+
+    fn flush_next_write(&self) -> io::Result<()> {
+        let _guard = self.flush_lock.lock();
+        let Some((offset, bytes)) = self.queue.lock().writes.front().cloned() else { return Ok(()) };
+        self.write_blocks(offset, &bytes)?;
+        self.queue.lock().writes.pop_front();
+        Ok(())
+    }
+
+    /// After an error, the next read repeats the write and reports its error.
+    fn run_flusher(buffer: &Weak<Self>) {
+        while let Some(buffer) = buffer.upgrade() {
+            let (result, mut queue) = (buffer.flush_next_write(), buffer.queue.lock());
+            if result.is_err() || queue.writes.is_empty() {
+                queue.is_flushing = false;
+                return;
+            }
+        }
+    }
+
+    fn read_blocks(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        self.flush_writes()?;
         let heap_blocks = self.heap_blocks.read();
         for (block_offset, block_range, output_range) in split_access(offset, output.len()) {
             match heap_blocks.get(&block_offset) {
                 Some(block) => output[output_range].copy_from_slice(&block[block_range]),
-                None => {
-                    self.get_file().read_exact_at(&mut output[output_range], block_offset + block_range.start as u64)?
-                }
+                None => self
+                    .get_file()?
+                    .read_exact_at(&mut output[output_range], block_offset + block_range.start as u64)?,
             }
         }
         Ok(())
     }
 
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    fn write_blocks(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for (block_offset, block_range, input_range) in split_access(offset, bytes.len()) {
             let (input, heap_blocks) = (&bytes[input_range], self.heap_blocks.read());
             if !heap_blocks.contains_key(&block_offset)
-                && self.get_file().write_all_at(input, block_offset + block_range.start as u64).is_ok()
+                && self
+                    .get_file()
+                    .and_then(|file| file.write_all_at(input, block_offset + block_range.start as u64))
+                    .is_ok()
             {
                 continue;
             }
@@ -122,10 +233,36 @@ impl Buffer for FileBuffer {
     }
 }
 
+impl Buffer for FileBuffer {
+    fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        let Some(limit) = WaitLimit::get_current() else { return self.read_blocks(offset, output) };
+        if self.read_cached_bytes(offset, output) {
+            return Ok(());
+        }
+        let buffer = self.this.upgrade().expect("the caller has a reference");
+        let result = limit.run_read(output, move |bytes| buffer.read_blocks(offset, bytes));
+        result.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_in_memory = matches!(self.file.get(), Some(Ok(file)) if file.is_in_memory);
+        let Some(limit) = WaitLimit::get_current().filter(|_| !is_in_memory) else {
+            return self.flush_writes().and_then(|()| self.write_blocks(offset, bytes));
+        };
+        let mut queue = self.queue.lock();
+        queue.writes.push_back((offset, bytes.into()));
+        if !std::mem::replace(&mut queue.is_flushing, true) {
+            let buffer = self.this.clone();
+            limit.runtime.spawn_blocking(move || Self::run_flusher(&buffer));
+        }
+        Ok(())
+    }
+}
+
 impl Drop for FileBuffer {
     fn drop(&mut self) {
         let file = self.file.take();
-        run_in_background(move || drop(file));
+        run_in_background(self.runtime.as_ref(), move || drop(file));
     }
 }
 
@@ -179,7 +316,8 @@ mod tests {
         let mut expected = vec![0; 5 * BLOCK_BYTES];
         random.fill(&mut expected);
         std::fs::write(file.path(), &expected[..2 * BLOCK_BYTES + 500]).unwrap();
-        let buffer = FileBuffer::new(File::open(file.path()).unwrap());
+        let buffer = FileBuffer::new(Path::new(""), 0);
+        buffer.file.get_or_init(|| File::open(file.path()).map(DataFile::new));
         for range in [4 * BLOCK_BYTES - 7..5 * BLOCK_BYTES, 2 * BLOCK_BYTES + 500..4 * BLOCK_BYTES - 7] {
             buffer.write_at(range.start as u64, &expected[range]).unwrap();
         }
@@ -187,5 +325,28 @@ mod tests {
         buffer.read_at(3, &mut actual).unwrap();
         assert!(actual == expected[3..]);
         assert_eq!(buffer.heap_blocks.read().len(), 3);
+    }
+
+    #[tokio::test]
+    async fn stalled_file_blocks_no_state_machine_or_reader_and_loses_no_write() {
+        let (directory, limit) = (tempfile::tempdir().unwrap(), WaitLimit::new(Handle::current()));
+        let buffer = FileBuffer::new(directory.path(), 0);
+        buffer.write_at(0, b"abcdef").unwrap();
+        let stall = buffer.file.get().unwrap().as_ref().unwrap().stall_accesses();
+        let (guard, mut output) = (limit.enter(), [0; 2]);
+        buffer.write_at(2, b"1234").unwrap();
+        buffer.write_at(3, b"xy").unwrap();
+        buffer.read_at(3, &mut output).unwrap();
+        assert_eq!(&output, b"xy");
+        assert_eq!(buffer.read_at(1, &mut output).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        // The creation is postponed, and then fails.
+        let new_buffer = create_buffer(&directory.path().join("missing"), 2 * MAX_MEMORY_BUFFER_BYTES).unwrap();
+        new_buffer.write_at(0, b"new").unwrap();
+        drop(guard);
+        let read = tokio::spawn(read_buffer(buffer, 0..6, 6));
+        tokio::task::yield_now().await;
+        stall.send(()).expect("the stalled file has blocked the runtime");
+        assert_eq!(read.await.unwrap().unwrap(), b"ab1xy4");
+        assert_eq!(read_buffer(new_buffer, 0..3, 3).await.unwrap(), b"new");
     }
 }

@@ -38,6 +38,10 @@ pub(crate) fn build_deletion_error(path: &Path) -> io::Error {
     io::Error::new(io::ErrorKind::NotFound, format!("{} has been deleted", path.display()))
 }
 
+pub(crate) fn clone_error(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}
+
 /// Fails with [`io::ErrorKind::StorageFull`] if the file system of `file` has less than `required_bytes` available.
 pub(crate) fn require_free_space(file: &File, required_bytes: u64) -> io::Result<()> {
     let statistics = rustix::fs::fstatvfs(file)?;

@@ -19,6 +19,7 @@ mod buffer;
 pub mod cache;
 mod catalog;
 pub mod console;
+mod data_file;
 mod driver;
 mod error;
 mod files;
@@ -32,6 +33,7 @@ mod settings;
 mod status;
 mod storage;
 mod urls;
+mod wait_limit;
 
 pub use buffer::create_buffer;
 pub use cache::damage_cache;

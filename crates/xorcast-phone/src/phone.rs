@@ -11,7 +11,7 @@ use xorcast_phone_core::Battery;
 use xorcast_proto::CellId;
 
 use crate::driver::Driver;
-use crate::settings::Settings;
+use crate::files::run_blocking;
 use crate::{
     Catalog, Clip, ClipRequest, CredentialError, InvalidOrigin, PhoneOptions, RequestError, SharingLimits, StartError,
     Status,
@@ -37,8 +37,12 @@ impl Phone {
     pub async fn stop(mut self) -> io::Result<()> {
         self.driver.close_requests();
         // A deleted directory stays deleted, and the next start then has no consent.
-        let is_deleted = self.driver.storage.settings_file.is_deleted();
-        let result = if is_deleted { Ok(()) } else { self.driver.clone().save_settings().await };
+        let driver = self.driver.clone();
+        let result =
+            run_blocking(
+                move || if driver.storage.settings_file.is_deleted() { Ok(()) } else { driver.save_settings() },
+            )
+            .await;
         self.tasks.shutdown().await;
         let storage = self.driver.storage.clone();
         drop(self);
@@ -99,16 +103,7 @@ impl Phone {
 
     /// Takes effect at once. The future completes when the consent is on disk; dropping it does not cancel the write.
     pub fn set_consent(&self, has_consent: bool) -> impl Future<Output = io::Result<()>> + use<> {
-        // An opt-out does not wait for the check of the data directory.
-        self.driver.apply_settings(|settings| settings.has_consent &= has_consent);
-        self.change_settings(move |settings| settings.has_consent = has_consent)
-    }
-
-    fn change_settings<F: FnOnce(&mut Settings)>(&self, update: F) -> impl Future<Output = io::Result<()>> + use<F> {
-        // An earlier deletion must not withdraw a consent that is given now. After an error, the save fails too.
-        _ = self.driver.restore_directory();
-        self.driver.apply_settings(update);
-        self.driver.clone().save_settings()
+        self.driver.change_settings(has_consent, move |settings| settings.has_consent = has_consent)
     }
 
     /// Changes when a deletion of the data directory has withdrawn the consent.
@@ -118,12 +113,12 @@ impl Phone {
 
     /// Takes effect and is saved like [`Self::set_consent`].
     pub fn set_sharing_limits(&self, limits: SharingLimits) -> impl Future<Output = io::Result<()>> + use<> {
-        self.change_settings(move |settings| settings.limits = limits)
+        self.driver.change_settings(false, move |settings| settings.limits = limits)
     }
 
     /// Starts a new period of the upload budget.
     pub fn reset_uploaded_bytes(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        self.change_settings(|settings| settings.uploaded_bytes = 0)
+        self.driver.change_settings(false, |settings| settings.uploaded_bytes = 0)
     }
 
     /// Returns the bytes transmitted since the last reset.

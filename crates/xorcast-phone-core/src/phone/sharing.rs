@@ -29,12 +29,13 @@ pub(super) struct Sharing {
     policy: SharingPolicy,
     battery: Option<Battery>,
     uploaded_bytes: u64,
+    is_storage_stalled: bool,
     is_sharing: bool,
     unconfirmed_orders: Vec<UnconfirmedOrder>,
 }
 
 impl Phone {
-    /// Returns whether the phone has a radio link and its [`SharingPolicy`] lets it transmit.
+    /// Returns whether the phone has a radio link and responsive storage, and its [`SharingPolicy`] lets it transmit.
     pub fn is_sharing(&self) -> bool {
         self.sharing.is_sharing
     }
@@ -73,6 +74,15 @@ impl Phone {
         self.update_sharing(now, outputs);
     }
 
+    /// A phone with stalled storage does not share. The driver discards the frames that wait for the storage.
+    pub fn set_storage_stalled(&mut self, now: Timestamp, is_stalled: bool, outputs: &mut Vec<Output>) {
+        self.sharing.is_storage_stalled = is_stalled;
+        self.update_sharing(now, outputs);
+        if is_stalled {
+            self.decline_unconfirmed_orders(outputs);
+        }
+    }
+
     /// Returns an upper bound on the batch bytes of one transmission.
     fn get_transmission_bytes(&self) -> usize {
         let geometry = self.config.geometry;
@@ -89,6 +99,7 @@ impl Phone {
     fn can_transmit(&self) -> bool {
         let Sharing { policy, battery, .. } = self.sharing;
         policy.has_consent
+            && !self.sharing.is_storage_stalled
             && self.radio_cell.is_some()
             && battery.is_none_or(|battery| battery.is_charging || battery.percent >= policy.min_battery_percent)
             && self.has_upload_budget(false)

@@ -8,14 +8,16 @@
 //! and not the origin's SHA-256, which the caller verifies before storing (journal/phone-cache.md).
 //!
 //! Reads and scrubs can run concurrently with anything. The other operations must not overlap each other.
+//! No lock is held during a file access.
 
 mod index;
 mod index_file;
 
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 use xorcast_phone_core::PieceRead;
@@ -24,7 +26,9 @@ use xorcast_proto::{Assignment, AssignmentEntry, ContentId, Hash, Holding, Piece
 
 use self::index::{Index, Slot};
 pub(crate) use self::index_file::clear_index;
+use crate::data_file::DataFile;
 use crate::files::{build_deletion_error, is_file_deleted, open_data_file, require_free_space};
+use crate::wait_limit::WaitLimit;
 
 const PIECES_FILE: &str = "pieces";
 const CHECKSUM_BYTES: usize = 4;
@@ -33,9 +37,11 @@ const WRITE_BYTES: usize = 64 << 10;
 
 pub struct PieceCache {
     directory: PathBuf,
-    file: RwLock<File>,
+    file: RwLock<Arc<DataFile>>,
     piece_bytes: usize,
     index: RwLock<Index>,
+    /// Counts the changes of `index` that have freed slots. A read that overlaps one is repeated.
+    generation: AtomicU64,
 }
 
 impl PieceCache {
@@ -49,14 +55,34 @@ impl PieceCache {
     }
 
     fn from_index(directory: &Path, piece_bytes: usize, index: Index) -> io::Result<Self> {
-        let file = RwLock::new(open_data_file(&directory.join(PIECES_FILE))?);
-        Ok(Self { directory: directory.to_owned(), file, piece_bytes, index: RwLock::new(index) })
+        let file = RwLock::new(Arc::new(DataFile::new(open_data_file(&directory.join(PIECES_FILE))?)));
+        Ok(Self {
+            directory: directory.to_owned(),
+            file,
+            piece_bytes,
+            index: RwLock::new(index),
+            generation: AtomicU64::new(0),
+        })
+    }
+
+    pub(crate) fn get_data_file(&self) -> Arc<DataFile> {
+        self.file.read().clone()
+    }
+
+    fn free_slots(&self, update: impl FnOnce(&mut Index)) {
+        update(&mut self.index.write());
+        self.generation.fetch_add(1, Ordering::SeqCst);
     }
 
     /// Returns whether the file of the pieces has been deleted. They stay readable, but none is durable, so all
-    /// conflict with any assignment.
+    /// conflict with any assignment. After a timeout, the file counts as present.
     pub fn is_deleted(&self) -> bool {
-        is_file_deleted(&self.file.read(), &self.directory.join(PIECES_FILE))
+        let (file, path) = (self.get_data_file(), self.directory.join(PIECES_FILE));
+        let is_deleted = move || is_file_deleted(file.get_file(), &path);
+        match WaitLimit::get_current() {
+            Some(limit) => limit.run_operation(is_deleted).unwrap_or(false),
+            None => is_deleted(),
+        }
     }
 
     /// Replaces a deleted file with an empty one. It fails until every piece has been evicted.
@@ -68,7 +94,7 @@ impl PieceCache {
         if !self.index.read().clips.is_empty() {
             return Err(build_deletion_error(&path));
         }
-        let file = open_data_file(&path)?;
+        let file = Arc::new(DataFile::new(open_data_file(&path)?));
         let _deleted_file = std::mem::replace(&mut *self.file.write(), file);
         *self.index.write() = Index::default();
         self.commit()
@@ -109,19 +135,36 @@ impl PieceCache {
 
     /// Reads and verifies one piece. A piece is `Damaged` once, and `Absent` from then on.
     pub fn read_piece(&self, term: Term, output: &mut [u8]) -> PieceRead {
-        // The lock is held during the read, so that an eviction cannot reuse the slot.
-        let index = self.index.read();
-        let Some((slot, initial_checksum)) = index.locate_piece(term) else { return PieceRead::Absent };
-        let mut checksum = [0; CHECKSUM_BYTES];
-        let buffers = &mut [io::IoSliceMut::new(output), io::IoSliceMut::new(&mut checksum)];
-        let read_bytes =
-            rustix::io::retry_on_intr(|| rustix::io::preadv(&*self.file.read(), buffers, self.get_offset(slot)));
-        if read_bytes == Ok(self.get_slot_bytes()) && checksum == compute_checksum(initial_checksum, output) {
-            return PieceRead::Intact;
+        loop {
+            let generation = self.generation.load(Ordering::SeqCst);
+            let Some((slot, initial_checksum)) = self.index.read().locate_piece(term) else { return PieceRead::Absent };
+            let Some(checksum) = self.read_slot(slot, output) else { return PieceRead::Absent };
+            if self.generation.load(Ordering::SeqCst) != generation {
+                continue;
+            }
+            if checksum.is_ok_and(|checksum| checksum == compute_checksum(initial_checksum, output)) {
+                return PieceRead::Intact;
+            }
+            self.index.write().mark_damaged(term);
+            return PieceRead::Damaged;
         }
-        drop(index);
-        self.index.write().mark_damaged(term);
-        PieceRead::Damaged
+    }
+
+    /// Reads the piece into `output` and returns its stored checksum, or `None` after a timeout.
+    fn read_slot(&self, slot: Slot, output: &mut [u8]) -> Option<io::Result<[u8; CHECKSUM_BYTES]>> {
+        let (file, offset, mut checksum) = (self.get_data_file(), self.get_offset(slot), [0; CHECKSUM_BYTES]);
+        if file.read_cached_bytes(offset, &mut [io::IoSliceMut::new(output), io::IoSliceMut::new(&mut checksum)]) {
+            return Some(Ok(checksum));
+        }
+        let mut bytes = vec![0; self.get_slot_bytes()];
+        let read = move |bytes: &mut [u8]| file.get_file().read_exact_at(bytes, offset);
+        let result = match WaitLimit::get_current() {
+            Some(limit) => limit.run_read(&mut bytes, read)?,
+            None => read(&mut bytes),
+        };
+        output.copy_from_slice(&bytes[..self.piece_bytes]);
+        checksum.copy_from_slice(&bytes[self.piece_bytes..]);
+        Some(result.map(|()| checksum))
     }
 
     /// Returns `false` if the stored pieces of `content` belong to another encoding. They then count as damaged.
@@ -146,7 +189,7 @@ impl PieceCache {
 
     /// Fails with [`io::ErrorKind::StorageFull`] if the file system has less than `required_bytes` available.
     pub fn require_free_space(&self, required_bytes: u64) -> io::Result<()> {
-        require_free_space(&self.file.read(), required_bytes)
+        require_free_space(self.get_data_file().get_file(), required_bytes)
     }
 
     /// Stores `data`, the verified pieces of `role`'s list for `entry` from `first_position` on.
@@ -171,7 +214,7 @@ impl PieceCache {
                 buffer.extend_from_slice(piece);
                 buffer.extend_from_slice(&compute_checksum(initial_checksum, piece));
             }
-            self.file.read().write_all_at(&buffer, self.get_offset(run[0].0))?;
+            self.get_data_file().get_file().write_all_at(&buffer, self.get_offset(run[0].0))?;
         }
         self.index.write().insert_clip(role, clip);
         Ok(())
@@ -188,7 +231,7 @@ impl PieceCache {
         drop(index);
         // On a full disk, the slots of a failed store make room for the index.
         self.truncate_file(slot_count.max(committed_slot_count))?;
-        self.file.read().sync_data()?;
+        self.get_data_file().get_file().sync_data()?;
         // After an error, either index can be the durable one.
         self.index.write().committed_slot_count = slot_count.max(committed_slot_count);
         index_file::save_index(&self.directory, &index_bytes)?;
@@ -199,7 +242,7 @@ impl PieceCache {
     /// Shortens each clip version's prefix to at most the given length, moves the last slots into the freed ones,
     /// and commits.
     pub fn evict_pieces(&self, prefix_lengths: &[(ContentId, u32)]) -> io::Result<()> {
-        self.index.write().shorten_prefixes(prefix_lengths);
+        self.free_slots(|index| index.shorten_prefixes(prefix_lengths));
         if self.is_deleted() {
             return Ok(());
         }
@@ -211,11 +254,11 @@ impl PieceCache {
         let mut buffer = vec![0; self.get_slot_bytes()];
         for &(source, target) in &moves {
             // An unreadable piece fails its checksum at the target too.
-            if self.file.read().read_exact_at(&mut buffer, self.get_offset(source)).is_ok() {
-                self.file.read().write_all_at(&buffer, self.get_offset(target))?;
+            if self.get_data_file().get_file().read_exact_at(&mut buffer, self.get_offset(source)).is_ok() {
+                self.get_data_file().get_file().write_all_at(&buffer, self.get_offset(target))?;
             }
         }
-        self.index.write().apply_compaction(&moves);
+        self.free_slots(|index| index.apply_compaction(&moves));
         self.commit()
     }
 
@@ -237,7 +280,8 @@ impl PieceCache {
     }
 
     fn truncate_file(&self, slot_count: Slot) -> io::Result<()> {
-        let (length, file) = (self.get_offset(slot_count), self.file.read());
+        let (length, data_file) = (self.get_offset(slot_count), self.get_data_file());
+        let file = data_file.get_file();
         if file.metadata()?.len() > length { file.set_len(length) } else { Ok(()) }
     }
 }
@@ -258,8 +302,8 @@ pub fn damage_cache(data_directory: &Path, share: f64, seed: u64) -> io::Result<
     let damaged_slots = random.choose_multiple(&slots, (slots.len() as f64 * share.min(1.0)).ceil() as usize);
     for &&slot in &damaged_slots {
         let (offset, mut byte) = (cache.get_offset(slot) + random.u64(..piece_bytes as u64), [0]);
-        cache.file.read().read_exact_at(&mut byte, offset)?;
-        cache.file.read().write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
+        cache.get_data_file().get_file().read_exact_at(&mut byte, offset)?;
+        cache.get_data_file().get_file().write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
     }
     Ok(damaged_slots.len() as u64)
 }

@@ -1,7 +1,6 @@
 //! The driver of the delivery state machine: requests, settings, jobs and timeouts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +14,7 @@ use xorcast_radio::RadioCommand;
 
 use super::Driver;
 use super::replica_sender::ReplicaSender;
+use super::transmissions::Transmissions;
 use crate::files::run_blocking;
 use crate::gateway::ClipSource;
 use crate::request::{RequestControl, RequestPublisher};
@@ -40,16 +40,17 @@ pub(super) struct OutputQueues {
 }
 
 pub(super) struct DeliveryState {
-    machine: Delivery,
-    outputs: Vec<Output>,
-    queues: OutputQueues,
+    pub machine: Delivery,
+    pub outputs: Vec<Output>,
+    pub queues: OutputQueues,
+    pub transmissions: Transmissions,
     pub replicas: BTreeMap<ReplicaIndex, ReplicaSender>,
     /// The replicas whose latest answer to a connection is that the phone's token has been revoked.
     pub revoking_replicas: BTreeSet<ReplicaIndex>,
     /// Each with its clip ID.
     requests: BTreeMap<RequestSerial, RequestPublisher>,
     last_serial: u64,
-    settings: Settings,
+    pub settings: Settings,
     is_corrupting_payloads: bool,
 }
 
@@ -59,6 +60,7 @@ impl DeliveryState {
             machine,
             outputs: Vec::new(),
             queues,
+            transmissions: Transmissions::default(),
             replicas: BTreeMap::new(),
             revoking_replicas: BTreeSet::new(),
             requests: BTreeMap::new(),
@@ -81,7 +83,7 @@ impl DeliveryState {
         (!self.revoking_replicas.is_empty()).then_some(REVOCATION)
     }
 
-    fn refresh_settings(&mut self) -> &mut Settings {
+    pub fn refresh_settings(&mut self) -> &mut Settings {
         self.settings.uploaded_bytes = self.machine.get_uploaded_bytes();
         &mut self.settings
     }
@@ -97,14 +99,16 @@ impl Driver {
         self.update_delivery_state(|state, now| input(&mut state.machine, now, &mut state.outputs))
     }
 
-    fn update_delivery_state<T>(&self, update: impl FnOnce(&mut DeliveryState, Timestamp) -> T) -> T {
+    pub(super) fn update_delivery_state<T>(&self, update: impl FnOnce(&mut DeliveryState, Timestamp) -> T) -> T {
+        let _limit = self.wait_limit.enter();
         let state = &mut *self.delivery.lock();
-        let was_sharing = state.machine.is_sharing();
-        let result = update(state, get_timestamp());
-        let mut outputs = std::mem::take(&mut state.outputs);
-        outputs.drain(..).for_each(|output| self.dispatch_output(state, output));
-        state.outputs = outputs;
+        let (was_sharing, now) = (state.machine.is_sharing(), get_timestamp());
+        let result = update(state, now);
+        self.dispatch_outputs(state, now);
+        self.advance_transmissions(state, now);
+        self.dispatch_outputs(state, now);
         self.delivery_timer.schedule_timeout(state.machine.next_timeout());
+        self.delivery_timer.schedule_timeout(state.transmissions.paused_until);
         if state.has_unsaved_uploads() {
             self.delivery_timer.schedule_timeout(Some(get_timestamp() + UPLOAD_SAVE_INTERVAL));
         }
@@ -114,15 +118,27 @@ impl Driver {
         result
     }
 
+    fn dispatch_outputs(&self, state: &mut DeliveryState, now: Timestamp) {
+        let mut outputs = std::mem::take(&mut state.outputs);
+        outputs.drain(..).for_each(|output| self.dispatch_output(state, now, output));
+        outputs.append(&mut state.outputs);
+        state.outputs = outputs;
+    }
+
     /// A send fails only if its connection is ending, which the state machine then learns, or if the phone is stopping.
-    fn dispatch_output(&self, state: &mut DeliveryState, output: Output) {
+    fn dispatch_output(&self, state: &mut DeliveryState, now: Timestamp, output: Output) {
         match output {
             Output::SendToReplica { replica, message } => {
                 _ = state.replicas.get(&replica).map(|sender| sender.send(&message))
             }
             Output::SendToOrigin { origin, request } => _ = state.queues.origins.send((origin, request)),
-            Output::Radio(RadioCommand::Transmit { frames, confirmation }) if state.is_corrupting_payloads => {
-                _ = state.queues.radio.send(RadioCommand::Transmit { frames: frames.corrupt_payloads(), confirmation });
+            Output::Radio(RadioCommand::Transmit { frames, confirmation }) => {
+                let frames = if state.is_corrupting_payloads { frames.corrupt_payloads() } else { frames };
+                state.transmissions.unsaved.push((frames, confirmation));
+            }
+            Output::Radio(RadioCommand::Purge) => {
+                state.discard_transmissions(now);
+                _ = state.queues.radio.send(RadioCommand::Purge);
             }
             Output::Radio(command) => _ = state.queues.radio.send(command),
             Output::RunJob(job) if job.is_urgent() => _ = state.queues.urgent_jobs.send(job),
@@ -209,30 +225,6 @@ impl Driver {
         });
     }
 
-    /// Starts the write at once, so that a caller's cancellation cannot lose an opt-out.
-    pub fn save_settings(self: Arc<Self>) -> impl Future<Output = io::Result<()>> {
-        let task = self.spawn_save();
-        async { task.await? }
-    }
-
-    fn spawn_save(self: Arc<Self>) -> JoinHandle<io::Result<()>> {
-        let runtime = self.runtime.clone();
-        runtime.spawn_blocking(move || self.storage.settings_file.save(|| *self.delivery.lock().refresh_settings()))
-    }
-
-    /// With an upload budget, stores the count before its frames leave, so that no crash lets the phone exceed it.
-    pub(super) fn write_upload_count(&self) {
-        let get_settings = || {
-            let state = self.delivery.lock();
-            Settings { uploaded_bytes: state.machine.get_uploaded_bytes(), ..state.settings }
-        };
-        if get_settings().limits.upload_budget_bytes.is_some()
-            && let Err(error) = self.storage.settings_file.write_record(get_settings)
-        {
-            tracing::debug!(%error, "cannot store the upload count");
-        }
-    }
-
     pub(super) async fn run_delivery_timer(self: Arc<Self>, emulated_rtt: Duration) {
         let mut next_save_at = Timestamp(0);
         let mut last_save: Option<JoinHandle<_>> = None;
@@ -246,7 +238,8 @@ impl Driver {
             let is_saving = last_save.as_ref().is_some_and(|save| !save.is_finished());
             if timeout >= next_save_at && !is_saving && self.delivery.lock().has_unsaved_uploads() {
                 next_save_at = timeout + UPLOAD_SAVE_INTERVAL;
-                last_save = Some(self.clone().spawn_save());
+                let driver = self.clone();
+                last_save = Some(self.runtime.spawn_blocking(move || driver.save_settings()));
             }
         }
     }

@@ -13,20 +13,24 @@ use crate::files::run_blocking;
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Driver {
-    /// Does nothing unless the settings file has been deleted. After `Ok`, the phone holds the directory's lock.
-    pub fn restore_directory(self: &Arc<Self>) -> io::Result<()> {
+    /// Blocks. Does nothing unless the settings file has been deleted. After `Ok`, the phone holds the directory's lock.
+    pub fn restore_directory(&self) -> io::Result<()> {
         let _guard = self.directory_lock.lock();
         if !self.storage.settings_file.is_deleted() {
             return Ok(());
         }
         let mut had_consent = false;
-        self.apply_settings(|settings| had_consent = std::mem::take(&mut settings.has_consent));
+        let saves = self.saves.lock();
+        if saves.unchecked_opt_in_count == 0 {
+            self.apply_settings(|settings| had_consent = std::mem::take(&mut settings.has_consent));
+        }
+        drop(saves);
         if had_consent {
             self.consent_resets.send_replace(());
         }
         self.storage.recreate_directory()?;
         tracing::warn!("the data directory has been deleted, and starts again without consent");
-        drop(self.clone().save_settings());
+        _ = self.save_settings();
         Ok(())
     }
 
@@ -35,10 +39,7 @@ impl Driver {
             _ = tokio::time::timeout(POLL_INTERVAL, self.storage.deletion_found.notified()).await;
             let driver = self.clone();
             let is_cache_deleted = run_blocking(move || {
-                // The runtime's thread takes `directory_lock` too, so a stalled poll must not hold it.
-                if driver.storage.settings_file.is_deleted()
-                    && let Err(error) = driver.restore_directory()
-                {
+                if let Err(error) = driver.restore_directory() {
                     tracing::warn!(%error, "cannot create the data directory again");
                 }
                 driver.storage.cache.is_deleted()

@@ -1,7 +1,8 @@
 //! Runs the delivery and placement state machines with real sockets, files and time.
 //!
 //! Each state machine is behind a mutex. The task that has an input locks it, passes the input and dispatches the
-//! outputs, none of which waits for a peer. The lock order is directory, settings file, quota, placement, delivery, status, cache.
+//! outputs, none of which waits for a peer. The lock order is directory, saves, settings file, quota, placement, delivery, status, cache.
+//! Only the directory and the settings file are locked during a file access without a [`WaitLimit`], and only by blocking threads.
 //! An idle phone wakes only to poll its route and its data directory, and to probe a connection during a match.
 
 mod configuration;
@@ -14,12 +15,14 @@ mod placement;
 mod quota;
 mod radio;
 mod replica_sender;
+mod saves;
 mod timer;
+mod transmissions;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use xorcast_net::{generate_random_bytes, get_thread_cpu_time};
 use xorcast_origin_client::FetchClient;
@@ -31,10 +34,12 @@ use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
 use self::quota::Quota;
+use self::saves::SaveQueue;
 use self::timer::Timer;
 use crate::files::run_blocking;
 use crate::gateway::Gateway;
 use crate::storage::DiskStorage;
+use crate::wait_limit::WaitLimit;
 use crate::{Catalog, PhoneOptions, StartError, Status};
 
 pub(crate) struct Driver {
@@ -47,6 +52,10 @@ pub(crate) struct Driver {
     /// Changes when a deletion of the data directory has withdrawn the consent.
     pub consent_resets: watch::Sender<()>,
     directory_lock: Mutex<()>,
+    saves: Mutex<SaveQueue>,
+    wait_limit: Arc<WaitLimit>,
+    /// Notified when the upload count must be written.
+    upload_count_changed: Notify,
     /// The cell whose planner serves the phone.
     cell: watch::Sender<CellId>,
     /// Notified when the device has another network, so that every connection must be opened again.
@@ -113,6 +122,9 @@ impl Driver {
             access_point_cell: watch::Sender::default(),
             consent_resets: watch::Sender::default(),
             directory_lock: Mutex::default(),
+            saves: Mutex::default(),
+            wait_limit: WaitLimit::new(tokio::runtime::Handle::current()),
+            upload_count_changed: Notify::new(),
             network_changes: watch::Sender::default(),
             connection_retries: watch::Sender::default(),
             credentials: watch::Sender::new(credentials.clone()),
@@ -143,6 +155,7 @@ impl Driver {
             tasks.spawn(driver.clone().run_radio(radio, options.clone(), phone, credentials, radio_queue));
         }
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
+        tasks.spawn(driver.clone().run_upload_count_writer());
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_placement_timer());

@@ -70,7 +70,7 @@ impl Driver {
     }
 
     pub(super) fn pass_radio_events_to_placement(&self, events: &EventBatch) {
-        let mut state = self.placement.lock();
+        let (_limit, mut state) = (self.wait_limit.enter(), self.placement.lock());
         let is_poll_due = events.iter().filter(|&event| state.machine.handle_radio_event(event)).count() > 0;
         drop(state);
         if is_poll_due {
@@ -79,6 +79,7 @@ impl Driver {
     }
 
     fn update_placement_state(&self, update: impl FnOnce(&mut PlacementState, Timestamp)) {
+        let _limit = self.wait_limit.enter();
         let state = &mut *self.placement.lock();
         let now = get_timestamp();
         update(state, now);

@@ -62,12 +62,7 @@ impl Driver {
                 Ok(()) = network_changes.changed(), if matches!(options.radio, RadioBackEnd::Bus) => {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
-                Some(command) = commands.recv() => {
-                    if matches!(command, RadioCommand::Transmit { .. }) {
-                        self.write_upload_count();
-                    }
-                    radio.send_command(command);
-                }
+                Some(command) = commands.recv() => radio.send_command(command),
                 events = radio.receive_events() => self.handle_radio_events(&events),
             }
         }
@@ -102,8 +97,10 @@ mod tests {
     use std::time::Duration;
 
     use xorcast_net::{ClusterSetup, Scope, Topology};
-    use xorcast_phone_core::Output;
-    use xorcast_proto::{CellId, ContentId, FrameHeader, RoundTag, Term, VenueParameters};
+    use xorcast_phone_core::{Output, PieceRead};
+    use xorcast_proto::{
+        AssignmentEntry, CellId, ContentId, FrameHeader, Layout, RoundTag, SubsetFamily, Term, VenueParameters,
+    };
     use xorcast_radio::{BusServer, BusServerOptions, FrameBatchBuilder};
 
     use super::*;
@@ -175,7 +172,6 @@ mod tests {
 
     /// journal/bug-stalled-storage-blocks-phone.md
     #[tokio::test]
-    #[should_panic(expected = "the stalled write has blocked the phone")]
     async fn opt_out_during_a_stalled_settings_write_discards_the_waiting_frames() {
         let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
         let [(start_sender, stall_start), (end_sender, stall_end)] = [(); 2].map(|()| std::sync::mpsc::channel());
@@ -203,7 +199,6 @@ mod tests {
 
     /// journal/bug-stalled-storage-blocks-phone.md
     #[tokio::test]
-    #[should_panic(expected = "a frame left after the end of its lease")]
     async fn frames_that_wait_longer_than_a_lease_are_discarded() {
         let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
         let stall_duration = Duration::from_secs(6);
@@ -217,7 +212,6 @@ mod tests {
 
     /// journal/bug-stalled-storage-blocks-phone.md
     #[tokio::test]
-    #[should_panic(expected = "the decision took")]
     async fn request_is_decided_during_a_stalled_settings_write() {
         let (_directory, phone, _receiver) = start_sharer_with_budget().await;
         let (started_at, request) = (std::time::Instant::now(), phone.request_clip("goal"));
@@ -241,6 +235,87 @@ mod tests {
             assert!(!phone.get_status().is_sharing);
             stall.send(()).expect("the opt-out has waited for the write");
             save.await.unwrap();
+        });
+    }
+
+    #[tokio::test]
+    async fn stalled_settings_write_pauses_sharing_and_its_frames_are_not_counted() {
+        let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+        let (stall, mut status) = (stall_writes(&phone, 3 * TIMEOUT), phone.watch_status());
+        let RadioCommand::Transmit { frames, .. } = build_transmit(1) else { unreachable!() };
+        let uploaded_bytes = 7 + frames.byte_count() as u64;
+        phone
+            .driver
+            .update_delivery(|delivery, now, outputs| delivery.set_uploaded_bytes(now, uploaded_bytes, outputs));
+        transmit_stripe(&phone, 1);
+        tokio::time::timeout(TIMEOUT, status.wait_for(|status| !status.is_sharing)).await.unwrap().unwrap();
+        assert_eq!(phone.get_uploaded_bytes(), 7);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(!phone.get_status().is_sharing);
+        drop(stall);
+        tokio::time::timeout(TIMEOUT, status.wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn stalled_read_pauses_sharing_and_blocks_no_access_to_the_index() {
+        let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+        let (storage, mut status) = (phone.driver.storage.clone(), phone.watch_status());
+        let mut piece = vec![1; VenueParameters::reference(50).geometry.piece_bytes() as usize];
+        let family = SubsetFamily::Balanced { role_count: 100 };
+        let layout = Layout { content: CONTENT, source_piece_count: 2240, placed_piece_count: 2800, family };
+        let entry = AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: 1 };
+        let (cache, mut pieces) = (&phone.driver.storage.cache, Vec::new());
+        cache.store_pieces(Default::default(), &entry, 0, &piece).unwrap();
+        cache.list_pieces(CONTENT, &mut pieces);
+        let term = Term { content: CONTENT, piece: pieces[0] };
+
+        let stall = cache.get_data_file().stall_accesses();
+        let scrubber = std::thread::spawn(move || storage.cache.scrub_pieces());
+        assert_eq!(phone.driver.update_delivery(|_, _, _| cache.read_piece(term, &mut piece)), PieceRead::Absent);
+        phone.driver.update_placement(|_, _| {
+            assert!(cache.verify_encoding(CONTENT, &entry.encoding_hash) && !cache.is_deleted())
+        });
+        assert!(!phone.get_status().is_sharing);
+        stall.send(()).expect("the stalled read has blocked the phone");
+        scrubber.join().unwrap();
+        tokio::time::timeout(TIMEOUT, status.wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
+        assert_eq!(cache.read_piece(term, &mut piece), PieceRead::Intact);
+    }
+
+    #[tokio::test]
+    async fn stalled_poll_of_the_data_directory_delays_no_decision() {
+        let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+        let stall = phone.driver.storage.cache.get_data_file().stall_accesses();
+        phone.driver.storage.deletion_found.notify_one();
+        assert!(phone.request_clip("goal").wait_for_clip().await.is_err());
+        stall.send(()).expect("the stalled poll has blocked the phone");
+    }
+
+    #[tokio::test]
+    async fn deletion_of_the_data_directory_withdraws_only_an_earlier_consent() {
+        let (directory, phone, _receiver) = start_sharer_with_budget().await;
+        let settings_path = directory.path().join("settings");
+        std::fs::remove_file(&settings_path).unwrap();
+        phone.reset_uploaded_bytes().await.unwrap();
+        assert!(!phone.get_status().has_consent);
+        std::fs::remove_file(&settings_path).unwrap();
+        phone.set_consent(true).await.unwrap();
+        assert!(phone.get_status().has_consent && settings_path.exists());
+    }
+
+    #[test]
+    fn changes_of_the_settings_during_a_stall_take_one_thread() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build();
+        runtime.unwrap().block_on(async {
+            let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+            let stall = stall_writes(&phone, 3 * TIMEOUT);
+            let saves = Vec::from_iter((0..10).map(|index| phone.set_consent(index % 2 == 0)));
+            let job = tokio::time::timeout(TIMEOUT, tokio::task::spawn_blocking(|| ())).await;
+            assert!(job.is_ok(), "the saves have exhausted the blocking pool");
+            drop(stall);
+            for save in saves {
+                save.await.unwrap();
+            }
         });
     }
 }

@@ -1,7 +1,6 @@
 //! A completed clip.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,13 +23,8 @@ pub struct Clip {
 impl Clip {
     /// Returns up to `max_bytes` from `offset` on; fewer only at the clip's end.
     pub fn read_bytes(&self, offset: u64, max_bytes: usize) -> io::Result<Vec<u8>> {
-        read_buffer(&*self.buffer, offset.min(self.version.size_bytes)..self.version.size_bytes, max_bytes)
+        let offset = offset.min(self.version.size_bytes);
+        let mut bytes = vec![0; (self.version.size_bytes - offset).min(max_bytes as u64) as usize];
+        self.buffer.read_at(offset, &mut bytes).map(|()| bytes)
     }
-}
-
-/// Reads up to `max_bytes` from the start of `range`.
-pub(crate) fn read_buffer(buffer: &dyn Buffer, range: Range<u64>, max_bytes: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; (range.end - range.start).min(max_bytes as u64) as usize];
-    buffer.read_at(range.start, &mut bytes)?;
-    Ok(bytes)
 }

@@ -8,7 +8,8 @@ use tokio::sync::watch;
 use xorcast_phone_core::{AcceptedClip, ClipVersion, DownloadError};
 use xorcast_proto::RequestSerial;
 
-use super::clip::{Clip, read_buffer};
+use super::clip::Clip;
+use crate::buffer::read_buffer;
 use crate::error::RequestError;
 
 /// The calls from a request to the phone that runs it.
@@ -106,7 +107,7 @@ impl RequestHandle {
             control.request_range(self.serial, range.clone());
         }
         let (buffer, end) = self.wait_for_state(find_readable_end).await?;
-        Ok(read_buffer(&*buffer, range.start..end.min(range.end), max_bytes).map_err(DownloadError::from)?)
+        Ok(read_buffer(buffer, range.start..end.min(range.end), max_bytes).await.map_err(DownloadError::from)?)
     }
 
     pub fn seek_to(&self, position: Duration) {

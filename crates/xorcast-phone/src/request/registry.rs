@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use xorcast_phone_core::{Buffer, ClipVersion, CompletedClip, DownloadError};
 use xorcast_proto::{Hash, Rendition};
 
-use super::clip::{Clip, read_buffer};
+use super::clip::Clip;
 use super::handle::RequestHandle;
+use crate::buffer::read_buffer;
 use crate::error::RequestError;
 use crate::urls::{VersionKey, format_version_url};
 
@@ -23,10 +24,12 @@ pub(crate) enum VersionData {
 }
 
 impl VersionData {
-    /// Waits until the first byte of `range` is verified. The bytes were written recently, so the read does not block.
+    /// Waits until the first byte of `range` is verified.
     pub async fn read_bytes(&self, range: Range<u64>, max_bytes: usize) -> Result<Vec<u8>, RequestError> {
         match self {
-            Self::Buffer(buffer, _) => Ok(read_buffer(&**buffer, range, max_bytes).map_err(DownloadError::from)?),
+            Self::Buffer(buffer, _) => {
+                Ok(read_buffer(buffer.clone(), range, max_bytes).await.map_err(DownloadError::from)?)
+            }
             Self::Request(request) => request.read_bytes(range, max_bytes).await,
         }
     }
