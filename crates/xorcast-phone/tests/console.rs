@@ -76,7 +76,6 @@ async fn opt_out_takes_effect_while_the_parent_reads_no_events() {
 
 /// journal/bug-console-drops-errors.md
 #[tokio::test]
-#[should_panic(expected = "the console has dropped errors")]
 async fn each_invalid_command_yields_an_error_while_the_parent_reads() {
     let ((_directory, phone), command_count) = (start_offline_phone().await, 200_000);
     let input = format!("{}{}\n", "?\n".repeat(command_count), json!({"command": "set_consent", "is_sharing": false}));

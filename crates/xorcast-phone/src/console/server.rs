@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use crate::request_events::report_request;
 use crate::{Clip, ClipRequest, ClusterConfig, FillProgress, Phone, PlacementRecord, Status};
 
 const MAX_LINE_BYTES: usize = 64 << 10;
-/// While this many events are unread, the errors of invalid commands are dropped, and other events wait in their tasks.
+/// While this many events are unread, the errors of invalid commands are only counted, and other events wait in their tasks.
 /// The console never stops reading commands, because the next one can be an opt-out.
 const MAX_QUEUED_EVENTS: usize = 1 << 16;
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,10 +49,18 @@ impl Console<'_> {
     ) -> io::Result<()> {
         let Self { phone, placement_records, is_supervised, is_fault_injection_enabled } = self;
         let (events, queued_events) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let unqueued_error_count = &AtomicU64::new(0);
         let read_commands = async move {
             let consent_reporter = &ConsentReporter { events: events.clone(), last_report: Mutex::default() };
             let requests = BTreeMap::new();
-            let mut interpreter = Interpreter { phone, events, consent_reporter, requests, is_fault_injection_enabled };
+            let mut interpreter = Interpreter {
+                phone,
+                events,
+                unqueued_error_count,
+                consent_reporter,
+                requests,
+                is_fault_injection_enabled,
+            };
             let mut report_resets = pin!(consent_reporter.report_resets(phone));
             tokio::select! {
                 result = interpreter.read_commands(input) => result?,
@@ -62,7 +71,7 @@ impl Console<'_> {
             }
             Ok(())
         };
-        let mut writer = pin!(write_events(phone, placement_records, queued_events, output));
+        let mut writer = pin!(write_events(phone, placement_records, queued_events, unqueued_error_count, output));
         let result = tokio::select! {
             result = read_commands => result,
             () = shutdown_signal => Ok(()),
@@ -110,6 +119,7 @@ impl ConsentReporter {
 struct Interpreter<'a> {
     phone: &'a Phone,
     events: mpsc::Sender<Event>,
+    unqueued_error_count: &'a AtomicU64,
     consent_reporter: &'a ConsentReporter,
     requests: BTreeMap<RequestTag, Weak<RequestHandle>>,
     is_fault_injection_enabled: bool,
@@ -129,8 +139,10 @@ impl Interpreter<'_> {
                     .and_then(|command| self.execute_command(command)),
                 _ => Err(format!("a command line exceeds the limit of {MAX_LINE_BYTES} bytes")),
             };
-            if let Err(message) = result {
-                _ = self.events.try_send(Event::Error { message });
+            if let Err(message) = result
+                && self.events.try_send(Event::Error { message }).is_err()
+            {
+                self.unqueued_error_count.fetch_add(1, Ordering::Relaxed);
             }
             is_continuation = !line.ends_with(b"\n");
             line.clear();
@@ -206,6 +218,7 @@ async fn write_events(
     phone: &Phone,
     mut placement_records: mpsc::UnboundedReceiver<PlacementRecord>,
     mut queued_events: mpsc::Receiver<Event>,
+    unqueued_error_count: &AtomicU64,
     mut output: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let mut events = vec![Event::Ready { gateway_url: phone.get_gateway_url().to_owned() }];
@@ -223,10 +236,17 @@ async fn write_events(
             Some(PlacementRecord { role, sequence, is_full, holdings }) = placement_records.recv() => {
                 events.push(Event::PlacementRecorded { role, sequence, is_full, holdings });
             }
-            event = queued_events.recv() => match event {
-                Some(event) => events.push(event),
-                None => return Ok(()),
-            },
+            event = queued_events.recv() => {
+                let Some(event) = event else { return Ok(()) };
+                // The counted errors precede the events of later commands.
+                if queued_events.is_empty() || !matches!(event, Event::Error { .. }) {
+                    for _ in 0..unqueued_error_count.swap(0, Ordering::Relaxed) {
+                        let message = format!("invalid command: the cause was discarded, because {MAX_QUEUED_EVENTS} events were unread");
+                        output.write_all(&encode_line(&Event::Error { message })).await?;
+                    }
+                }
+                events.push(event);
+            }
             _ = status.changed() => reporter.report_changes(status.borrow_and_update().clone(), &mut events),
         }
     }
