@@ -114,7 +114,7 @@ impl Gateway {
     /// Serves until the future is dropped.
     pub async fn serve(self: Arc<Self>, listener: Listener, source: impl ClipSource) {
         let context = RouteContext::new(source, self.registry.clone(), self.pins.clone());
-        let router = Arc::new(Router { context, page_streams: Default::default() });
+        let router = Arc::new(Router { context, open_streams: Default::default() });
         let evict_pins = self.pins.run_eviction(router.context.source.get_catalog());
         tokio::join!(self.accept_connections(listener, &router), evict_pins);
     }

@@ -53,9 +53,10 @@ impl From<RequestError> for HttpError {
     fn from(error: RequestError) -> Self {
         let (status, retry_after_s) = match error {
             RequestError::Refused { reason: RefusalReason::UnknownClip, .. } => (StatusCode::NOT_FOUND, None),
-            RequestError::Refused { retry_after, .. } => {
-                (StatusCode::SERVICE_UNAVAILABLE, Some(retry_after.as_millis().div_ceil(1000).max(1)))
-            }
+            RequestError::Refused { .. } => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                error.get_retry_delay().map(|delay| delay.as_millis().div_ceil(1000).max(1)),
+            ),
             RequestError::Cancelled | RequestError::Stopped => (StatusCode::SERVICE_UNAVAILABLE, Some(1)),
             RequestError::Failed(DownloadError::Storage(_)) => (StatusCode::INSUFFICIENT_STORAGE, None),
             RequestError::Failed(_) | RequestError::Unauthorized(_) => (StatusCode::BAD_GATEWAY, None),
@@ -149,5 +150,19 @@ fn select_range(request: &Parts, size_bytes: u64, entity_tag: &str) -> Result<Op
             )
         }),
         _ => Ok(None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_by_a_closed_venue_has_no_retry_after() {
+        let error =
+            RequestError::Refused { reason: RefusalReason::Closed, retry_after: std::time::Duration::from_secs(2) };
+        let response = HttpError::from(error).into_response();
+        assert_eq!(response.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(response.headers().get(header::RETRY_AFTER), None);
     }
 }

@@ -8,13 +8,14 @@ use super::hints::prefetch_clip;
 use super::names::{decode_clip_id, serve_named_clip};
 use super::response::{HttpError, Response};
 use super::source::RouteContext;
-use super::streams::{PageStreams, serve_stream};
+use super::streams::{OpenStreams, serve_stream};
 use super::versions::serve_version;
+use crate::urls::parse_stream_id;
 
 /// The state of a running gateway's routes.
 pub(super) struct Router {
     pub context: RouteContext,
-    pub page_streams: PageStreams,
+    pub open_streams: OpenStreams,
 }
 
 impl Router {
@@ -35,13 +36,16 @@ impl Router {
             return Err(HttpError::new(StatusCode::METHOD_NOT_ALLOWED, message));
         }
         if let Some(version_path) = version_path {
+            if let Some(stream_id) = parse_stream_id(version_path).filter(|_| request.method == Method::DELETE) {
+                self.open_streams.end_stream(stream_id);
+            }
             serve_version(context, request, version_path, catalog_path.is_some()).await
         } else if let Some(encoded_id) = prefetch_id {
             Ok(prefetch_clip(context, &decode_clip_id(encoded_id)?))
         } else if let Some(encoded_name) = path.strip_prefix("/clips/") {
             serve_named_clip(context, request, &decode_clip_id(encoded_name)?).await
         } else if let Some(encoded_id) = path.strip_prefix("/streams/") {
-            serve_stream(context, &self.page_streams, request, decode_clip_id(encoded_id)?).await
+            serve_stream(context, &self.open_streams, request, decode_clip_id(encoded_id)?).await
         } else if let Some(catalog) = context.source.get_catalog()
             && let Some(result) = catalog::route_request(catalog.clone(), path).await
         {

@@ -4,7 +4,7 @@
 //! catalog's events, the posters and the video. The gateway therefore ends the older responses to pages, and takes over
 //! their pins.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures_util::stream::{self, StreamExt};
 use hyper::StatusCode;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::body::build_streamed_body;
-use super::pins::{Pin, PinKind};
+use super::pins::{Pin, PinKind, Pins};
 use super::response::{HttpError, Response, VALID_HEADERS, start_response};
 use super::source::RouteContext;
 use crate::messages::{Event, encode_line};
@@ -25,25 +25,41 @@ use crate::urls::insert_stream_id;
 /// Limit on the open responses to pages.
 pub const MAX_PAGE_STREAMS: usize = 3;
 
-/// One sender per open response to a page, from the oldest. Dropping a sender ends its response.
-#[derive(Default)]
-pub(super) struct PageStreams(Mutex<Vec<oneshot::Sender<()>>>);
+struct OpenStream {
+    id: u64,
+    is_for_page: bool,
+    /// The response has the strong reference.
+    pin: Weak<Pin>,
+    /// Dropping it ends the response.
+    end_sender: oneshot::Sender<()>,
+}
 
-impl PageStreams {
-    fn add_stream(&self) -> oneshot::Receiver<()> {
-        let ((sender, receiver), mut senders) = (oneshot::channel(), self.0.lock());
-        senders.retain(|sender| !sender.is_closed());
-        if senders.len() == MAX_PAGE_STREAMS {
-            senders.remove(0);
+/// The open responses, from the oldest.
+#[derive(Default)]
+pub(super) struct OpenStreams(Mutex<Vec<OpenStream>>);
+
+impl OpenStreams {
+    fn add_stream(&self, stream: OpenStream, pins: &Arc<Pins>) {
+        let mut streams = self.0.lock();
+        streams.retain(|stream| !stream.end_sender.is_closed());
+        streams.push(stream);
+        if streams.iter().filter(|stream| stream.is_for_page).count() > MAX_PAGE_STREAMS
+            && let Some(oldest) = streams.extract_if(.., |stream| stream.is_for_page).next()
+            && let Some(pin) = oldest.pin.upgrade()
+        {
+            drop(pins.acquire_pin(Pin::clone(&pin)));
         }
-        senders.push(sender);
-        receiver
+    }
+
+    /// Ends the response of the stream `id`, if it is open, and so releases its pin.
+    pub fn end_stream(&self, id: u64) {
+        self.0.lock().retain(|stream| stream.id != id);
     }
 }
 
 pub(super) async fn serve_stream(
     context: &RouteContext,
-    page_streams: &PageStreams,
+    open_streams: &OpenStreams,
     request: &Parts,
     clip_id: String,
 ) -> Result<Response, HttpError> {
@@ -72,16 +88,15 @@ pub(super) async fn serve_stream(
     // The page gets the URL even if the response is ended at once.
     let accepted = events.next().await;
 
-    let end_signal = request.headers.contains_key(ORIGIN).then(|| page_streams.add_stream());
-    let pin = Pin { kind: PinKind::Stream(stream_id), clip_id, version, data: VersionData::Request(clip_request) };
-    let pins = Arc::clone(&context.pins);
-    let transfer_pin = async move {
-        match end_signal {
-            Some(end_signal) => _ = end_signal.await,
-            None => std::future::pending().await,
-        }
-        drop(pins.acquire_pin(pin));
+    let pin =
+        Arc::new(Pin { kind: PinKind::Stream(stream_id), clip_id, version, data: VersionData::Request(clip_request) });
+    let ((end_sender, end_signal), is_for_page) = (oneshot::channel(), request.headers.contains_key(ORIGIN));
+    open_streams
+        .add_stream(OpenStream { id: stream_id, is_for_page, pin: Arc::downgrade(&pin), end_sender }, &context.pins);
+    let hold_pin = async move {
+        _ = end_signal.await;
+        drop(pin);
     };
-    let events = stream::iter(accepted).chain(events.chain(stream::pending()).take_until(transfer_pin));
+    let events = stream::iter(accepted).chain(events.chain(stream::pending()).take_until(hold_pin));
     Ok(builder.body(build_streamed_body(events.map(|event| Ok(encode_line(&event))))).expect(VALID_HEADERS))
 }

@@ -214,3 +214,20 @@ async fn gateway_binds_its_port_again_after_losing_its_socket() {
     };
     timeout(TIMEOUT, wait_for_response).await.unwrap();
 }
+
+#[tokio::test]
+async fn delete_releases_a_stream_whose_response_is_still_open() {
+    let ((gateway, source), origin) = (start_gateway(), "https://app.example");
+    gateway.allow_origin(origin).unwrap();
+    let url = format!("{}/streams/slow", gateway.get_url());
+    for headers in [&[("origin", origin)][..], &[]] {
+        let mut responses = vec![send_request(Method::GET, &url, headers).await];
+        let accepted: serde_json::Value = serde_json::from_slice(&read_until_silence(&mut responses[0]).await).unwrap();
+        let download = source.take_download();
+        assert_eq!(send_request(Method::DELETE, accepted["url"].as_str().unwrap(), headers).await.status(), 204);
+        for _ in 0..MAX_PAGE_STREAMS {
+            responses.push(send_request(Method::GET, &url, headers).await);
+        }
+        timeout(TIMEOUT, download.publisher.wait_until_dropped()).await.expect("the deleted stream is pinned");
+    }
+}
