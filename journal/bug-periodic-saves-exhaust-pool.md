@@ -7,7 +7,7 @@ An independent model tester (consent) froze the file system of a sharer without 
 **Cause.** The delivery timer started a save of the upload count every second, although one was pending. Each took one of the 512 threads of Tokio's blocking pool,
 which the console's input and the jobs need too.
 
-**Fix.** At most one periodic save is pending. Each change of a setting [still takes a thread](bug-stalled-storage-blocks-phone.md).
+**Fix.** At most one periodic save is pending. The changes of the settings [share one thread](bug-stalled-storage-blocks-phone.md).
 
 **Cost.** Without a budget, a crash loses the bytes counted during a slow sync.
 

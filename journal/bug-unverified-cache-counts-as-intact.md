@@ -1,16 +1,18 @@
-# A cache that is not verified within 2.8 s counts as intact
+# A cache that was not verified within 2.8 s counted as intact
 
-State: open
+State: fixed
 
-A model's audit of the promises found it. If a phone's storage is both damaged and that slow, the app hears of an acceptance that counted on the damaged pieces. They
-are discarded and fetched, so the bytes are correct, but no capacity is reserved for them, and the request can be late. That was not reproduced with real
-processes.
+A model's audit of the promises found it. With damaged and slow storage, the app heard of an acceptance that counted on the damaged pieces, and no capacity
+was reserved for them. On real processes, with a damaged cache whose reads stalled for 17.5 s, the request completed after 20.3 and 20.5 s.
 
-**Cause.** The decision is due after 2.8 s, and the check of the cache has not finished.
+**Cause.** The decision is due after 2.8 s, and the check of the cache had not finished.
 
-**Failed attempt.** 41b1dca refused a request whose check had read nothing by then. A reviewer showed that this refuses intact caches, which still have 17 s
-and may only have waited behind another download's jobs. It was undone.
+**Failed attempt.** 41b1dca refused every request whose check had read nothing by then, also in an idle cell. It was undone.
 
-**Left to try.** Admitting the unverified pieces as missing, early enough for a second decision. The phone must then also stop counting them in its progress reports.
+**Fix.** After about 2 s, the phone counts the unverified pieces as missing, also in its progress reports, and has the request admitted again. Each counts again once it is
+verified. The same request now completes after 17.7 and 17.9 s. If the first acceptance takes over 1.5 s, no time is left for a second admission. The pieces then count
+as missing from 2.8 s on, and the planner replaces them like damage that is found after the acceptance. A completed clip that is requested again still counts as intact.
 
-**Test.** `slow_and_damaged_cache_is_not_accepted_as_a_hit` in `xorcast-phone-core` is expected to fail.
+**Cost.** With a cache that is intact but that slow, a cell without capacity for the unverified pieces refuses the request or selects the low rendition. Other cells send those pieces needlessly.
+
+**Tests.** In xorcast-phone-core, `slow_and_damaged_cache_is_not_accepted_as_a_hit` and the three tests with `unverified` in their names.
