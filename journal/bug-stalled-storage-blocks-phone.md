@@ -8,8 +8,8 @@ An independent model tester (consent) stalled the file system of a phone's data 
 - With all operations stalled, requests had no decision for up to 24 s.
 
 **Cause.** The runtime's only thread read pieces, created, read and wrote the downloads' files, stored the upload count, and checked the data directory.
-A job or a scrub also held the cache's index lock during a read, and each acceptance locks the index for writing. That fits the futex on which the tester
-saw the thread wait, but was found by reading. Each change of a setting took a thread of the blocking pool until its write ended.
+A job or a scrub also held the cache's index lock during a read, and each acceptance locks the index for writing. The runtime's thread therefore waited on a futex
+while a job waited in `preadv`. Each change of a setting took a thread of the blocking pool until its write ended.
 
 **Failed attempts.** Polling the directory on another thread was not enough. A queue that held frames for the upload count was undone: the phone kept its lease,
 so with 7 of 12 sharers stalled, 5 of 12 runs had 7 to 22 late requests. It also counted dropped frames, and a phone that sent 1.0 MB exhausted a budget of 8 MB.
