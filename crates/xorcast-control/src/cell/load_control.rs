@@ -25,6 +25,9 @@ const BASE_ROUND_TRIP_DRIFT: Duration = Duration::from_millis(2);
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// The changes of the shed share after a window with and without overload.
 const SHEDDING_STEPS: (f64, f64) = (0.2, -0.05);
+/// The change after a window whose rounds and echoes all stayed within half of their limits. Nearer to the limits the
+/// share falls slowly, because an accepted request causes work for up to a deadline.
+const LOW_LOAD_STEP: f64 = -0.1;
 
 pub(super) struct LoadControl {
     pub(super) search_effort: f64,
@@ -107,6 +110,8 @@ impl LoadControl {
         let is_saturated = self.shed_share == 1.0 && (is_idling || queue_delay > 2 * MAX_QUEUE_DELAY);
         let (increase, decrease) = SHEDDING_STEPS;
         self.refused_share = add_step(self.refused_share, if is_saturated { increase } else { -increase });
+        let is_load_low =
+            round_delay < MAX_ROUND_DELAY / 2 && queue_delay < MAX_QUEUE_DELAY / 2 && self.paused_tick_count == 0;
         let is_paused = std::mem::take(&mut self.paused_tick_count) > MAX_PAUSED_TICK_COUNT;
         let has_queue = (std::mem::take(&mut self.has_late_answer) && is_paused) || queue_delay > MAX_QUEUE_DELAY;
         let is_overloaded = lacks_cpu || has_queue || self.refused_share > 0.0;
@@ -114,6 +119,8 @@ impl LoadControl {
             2.0 * increase
         } else if is_overloaded {
             increase
+        } else if is_load_low {
+            LOW_LOAD_STEP
         } else {
             decrease
         };
@@ -185,7 +192,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug: shedding outlasts a CPU shortage by more than 6 s")]
     fn shedding_ends_within_120_rounds_of_a_cpu_shortage() {
         let mut control = LoadControl::new();
         run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
@@ -193,6 +199,16 @@ mod tests {
         (0..2).for_each(|_| run_rounds(&mut control, 40, |_| Duration::ZERO));
         assert_eq!(control.search_effort, 1.0);
         assert_eq!(control.shed_share, 0.0, "known bug: shedding outlasts a CPU shortage by more than 6 s");
+    }
+
+    #[test]
+    fn shedding_ends_slowly_while_rounds_or_echoes_are_near_their_limits() {
+        for (round_trip_ms, delay) in [(40, MAX_ROUND_DELAY * 3 / 4), (220, Duration::ZERO)] {
+            let mut control = LoadControl::new();
+            run_rounds(&mut control, 40, |_| 2 * MAX_ROUND_DELAY);
+            (0..2).for_each(|_| run_rounds(&mut control, round_trip_ms, |_| delay));
+            assert!((0.4..=0.5).contains(&control.shed_share), "{}", control.shed_share);
+        }
     }
 
     #[test]
