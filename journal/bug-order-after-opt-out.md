@@ -21,7 +21,21 @@ Above a round trip of 0.25 s no phone can ever be ordered, so a delay that start
 origin that has not booked them. Renewals also become about 30 times as frequent, by arithmetic 220,000 a second for 28,000 sharers. The
 simulator charges no CPU time for them, and replicas are already short of it. The attempt was not kept.
 
-**Left to try.** A lease of one measured round trip plus 0.25 s, renewed at that rate only for a small set of current senders. It would
-shorten the bound from 5 s without refusing a slow venue.
+**Attempt: every order asks for a confirmation.** A sender that had not answered within the measured round trip and 0.1 s got no further order. One run of each on real
+processes, with 4 opt-outs behind a cut uplink and requests 0.5 s later:
+
+| | Opt-outs with orders | Orders | Latest order | Frames | Renewals in the simulated venue |
+| --- | --- | --- | --- | --- | --- |
+| Without | 4 | 17 | 0.84 s | 0 | 47,541 |
+| With | 4 | 14 | 0.64 s | 0 | 221,434 |
+
+The served share stayed the same. Sampled orders already find a silent sender, and the first order can still follow the opt-out by the whole lease. The attempt was not kept.
+
+**What no fix can reach.** Take two runs in which a phone confirms its consent, and in one of which it opts out just afterwards. The planner has the same input in both until the opt-out
+can arrive, and for ever if a cut of the uplink follows in both. Any order that it bases on that confirmation is thus sent in both, at least one uplink delay after the opt-out.
+So no planner that orders at all avoids every such order, and with an uplink delay above 0.25 s none keeps the test's bound. The phone's own check is what prevents the transmission.
+
+**What a fix could reach.** The time between that delay and 5 s, by asking before each order. The XOR search chooses among all sharers, so that needs the first attempt's renewals,
+or a small set of current senders and fewer XORs. The latter was not tried.
 
 **Test.** `phone_with_a_cut_uplink_gets_no_order_250_ms_after_its_opt_out` in xorcast-control is expected to fail.

@@ -14,8 +14,8 @@ A phone sends `Close` after the refusal of a request that it first sent in anoth
 **Not used.** A close by the refusing planner, which cannot know whether the former planner's `Accepted` has arrived.
 Subtracting each request only at its own admission served 4 of the 20 on real processes.
 
-**Limits.** In one run on real processes, 7 of the 20 were served and none stayed open. The gap to 11 was not analyzed.
-A request that is repeated after the warm-up can still be refused during the stall reserve. The refused request of a 0.3.0 phone stays open until the leader expires it.
+**Limits.** In one run on real processes, 7 of the 20 were served and none stayed open. The gap to 11 was [another bug](bug-repeated-requests-refused.md).
+The refused request of a 0.3.0 phone stays open until the leader expires it.
 
 **Tests**, seen failing without the fix. `repeated_requests_use_the_capacity_that_the_former_planner_has_booked_for_them` (xorcast-control)
 and `refused_request_is_closed_if_a_former_planner_can_have_admitted_it` (xorcast-phone-core).

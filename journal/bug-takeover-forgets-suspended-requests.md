@@ -17,7 +17,7 @@ and it cannot tell a suspended request from one that has ended.
 **Cost.** The estimate ignores progress, and also counts phones that have crashed silently ([measurements](bug-other-cell-takes-suspended-capacity.md)).
 Its first version [also counted those that had disconnected or moved](bug-takeover-books-dead-requests.md).
 
-**Limits.** The state drops a request 10 to 20 s after its deadline, so a still later takeover reserves nothing for it. A planner that the phone
+**Limits.** Expired requests needed [another fix](bug-late-takeover-ends-reservation.md). A planner that the phone
 has no session with does not find a request that another cell has admitted.
 
 **Tests**, seen failing without the fix. `next_planner_leaves_the_capacity_of_suspended_requests` (xorcast-planner) and

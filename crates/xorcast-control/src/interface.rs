@@ -84,6 +84,7 @@ pub enum CellInput {
     PhoneLeft {
         phone: PhoneId,
         session: SessionId,
+        has_moved: bool,
     },
     /// A connected phone has moved out of this cell or into it.
     PhoneMoved {

@@ -58,7 +58,7 @@ impl Session {
                         cell,
                         input: CellInput::PhoneMoved { is_departure },
                     }));
-                    self.leave_cell(outputs);
+                    self.leave_cell(true, outputs);
                     self.cell = Some(status.cell);
                     self.cell
                 }
@@ -70,12 +70,12 @@ impl Session {
 
     /// Call when the connection has ended, for whatever reason.
     pub fn close(mut self, outputs: &mut Vec<Output>) {
-        self.leave_cell(outputs);
+        self.leave_cell(false, outputs);
         outputs.push(Output::Replica(ReplicaInput::Disconnected { phone: self.phone, session: self.id }));
     }
 
-    fn leave_cell(&mut self, outputs: &mut Vec<Output>) {
-        let input = CellInput::PhoneLeft { phone: self.phone, session: self.id };
+    fn leave_cell(&mut self, has_moved: bool, outputs: &mut Vec<Output>) {
+        let input = CellInput::PhoneLeft { phone: self.phone, session: self.id, has_moved };
         outputs.extend(self.cell.take().map(|cell| Output::Cell { cell, input }));
     }
 

@@ -34,4 +34,5 @@ mod weights;
 
 pub use interface::*;
 pub use planner::Planner;
+pub use silent_requests::MAX_BRIEF_SUSPENSION;
 pub use tuning::Tuning;

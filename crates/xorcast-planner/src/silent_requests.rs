@@ -1,10 +1,14 @@
 //! The remaining work of the requests that are not in the schedule because their phones are silent.
 //!
 //! A phone that returns from a brief suspension gets its time back, ahead of the requests that were admitted meanwhile.
+//!
+//! After a takeover, some requests are *uncertain*: the ledger shows how much of their work the previous planner had
+//! reserved, but not whose. That much stays reserved for those that need the origin most, which covers any of the others.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_admission::Demand;
 use xorcast_proto::{ContentId, RequestId, Timestamp};
 
@@ -20,16 +24,76 @@ struct SilentRequest {
     expires_at: Timestamp,
     /// Their times run from the phone's return.
     demands: Vec<Demand>,
+    is_uncertain: bool,
+}
+
+impl SilentRequest {
+    fn count_pieces(&self) -> u64 {
+        self.demands.iter().map(|demand| demand.piece_count).sum::<f64>().ceil() as u64
+    }
+
+    /// Returns the origin's share of the pieces without a fault, plus its share after a sharer loss.
+    fn get_origin_need(&self) -> f64 {
+        let shortfall: f64 = self.demands.iter().map(|demand| demand.shortfall + demand.shortfall_after_loss).sum();
+        shortfall / self.count_pieces().max(1) as f64
+    }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct SilentRequests(Vec<SilentRequest>);
+pub struct SilentRequests {
+    requests: Vec<SilentRequest>,
+    /// Only the first uncertain requests that cover this many pieces are reserved. `None` is no limit.
+    pub uncertain_piece_limit: Option<u64>,
+}
 
 impl SilentRequests {
     pub fn insert_request(&mut self, request: &Request, content: ContentId, demands: Vec<Demand>) {
         self.remove_request(request.id);
         let expires_at = request.reported_at + MAX_BRIEF_SUSPENSION;
-        self.0.push(SilentRequest { id: request.id, content, expires_at, demands });
+        self.requests.push(SilentRequest { id: request.id, content, expires_at, demands, is_uncertain: false });
+    }
+
+    /// Marks `ids` as uncertain, and orders the uncertain requests by their need of the origin. Returns their pieces.
+    pub fn mark_uncertain(&mut self, ids: &[RequestId]) -> u64 {
+        let mut uncertain =
+            Vec::from_iter(self.requests.extract_if(.., |request| request.is_uncertain || ids.contains(&request.id)));
+        uncertain.sort_by_key(|request| Reverse(request.expires_at));
+        let piece_count = uncertain.iter().map(SilentRequest::count_pieces).sum();
+        let mut relayed_contents = FxHashSet::default();
+        let rank_request = |request: SilentRequest| {
+            // One relayed copy serves all requesters of a clip.
+            let is_shared =
+                request.demands.iter().all(|demand| demand.is_reachable) && !relayed_contents.insert(request.content);
+            (if is_shared { 0.0 } else { request.get_origin_need() }, SilentRequest { is_uncertain: true, ..request })
+        };
+        let mut ranked: Vec<_> = uncertain.into_iter().map(rank_request).collect();
+        ranked.sort_by(|left, right| right.0.total_cmp(&left.0));
+        self.requests.extend(ranked.into_iter().map(|(_, request)| request));
+        piece_count
+    }
+
+    /// Raises the limit to the end of the last reserved request, but not above `max_limit`.
+    pub fn round_up_limit(&mut self, max_limit: u64) {
+        let uncertain = self.list_reserved().filter(|request| request.is_uncertain);
+        self.uncertain_piece_limit = Some(max_limit.min(uncertain.map(SilentRequest::count_pieces).sum()));
+    }
+
+    /// Removes a request whose phone has returned. Only one that `was_suspended` had a part of the uncertain work.
+    pub fn remove_resumed_request(&mut self, id: RequestId, was_suspended: bool) {
+        for request in self.requests.extract_if(.., |request| request.id == id) {
+            if let Some(limit) = self.uncertain_piece_limit.as_mut().filter(|_| request.is_uncertain && was_suspended) {
+                *limit = limit.saturating_sub(request.count_pieces());
+            }
+        }
+    }
+
+    fn list_reserved(&self) -> impl Iterator<Item = &SilentRequest> {
+        let mut piece_count = 0;
+        self.requests.iter().filter(move |request| {
+            let is_below_limit = self.uncertain_piece_limit.is_none_or(|limit| piece_count < limit);
+            piece_count += if request.is_uncertain { request.count_pieces() } else { 0 };
+            is_below_limit || !request.is_uncertain
+        })
     }
 
     pub fn remove_request(&mut self, id: RequestId) {
@@ -37,24 +101,24 @@ impl SilentRequests {
     }
 
     pub fn retain_requests(&mut self, is_retained: impl Fn(RequestId) -> bool) {
-        self.0.retain(|request| is_retained(request.id));
+        self.requests.retain(|request| is_retained(request.id));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.list_reserved().next().is_none()
     }
 
     pub fn remove_expired(&mut self, now: Timestamp) {
-        self.0.retain(|request| now < request.expires_at);
+        self.requests.retain(|request| now < request.expires_at);
     }
 
     /// Returns `demands` and those of the silent requests in deadline order, or `None` if no request is silent.
     pub fn merge_demands(&self, demands: &[Demand]) -> Option<Vec<Demand>> {
-        self.0.first()?;
+        self.list_reserved().next()?;
         // The slots of the silent requests and of their clips have been reused, and their XOR partners have finished.
         let first_flow = demands.iter().map(|demand| demand.flow + 1).max().unwrap_or(0);
         let (mut merged, mut flows) = (demands.to_vec(), FxHashMap::default());
-        for (index, silent) in self.0.iter().enumerate() {
+        for (index, silent) in self.list_reserved().enumerate() {
             for demand in &silent.demands {
                 let next_flow = first_flow + flows.len();
                 let flow = *flows.entry((silent.content, demand.flow)).or_insert(next_flow);

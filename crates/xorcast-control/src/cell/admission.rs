@@ -80,13 +80,27 @@ impl OpenRequests {
         self.pending_requests.insert(id, request);
     }
 
+    /// Frees the capacity that a former planner has booked for the held requests.
+    pub(super) fn release_repeated_requests(&mut self, context: &Context) {
+        let is_held = |id: &RequestId| self.pending_requests.get(id).is_some_and(|held| held.proposal.is_none());
+        // Listing reads all open requests of the venue.
+        if !self
+            .pending_requests
+            .iter()
+            .any(|(&id, held)| held.proposal.is_none() && context.state.is_request_resumable(id))
+        {
+            return;
+        }
+        let booked = context.state.list_open_requests(|_, booked_cell| booked_cell == Some(context.shared.cell));
+        let specs = booked
+            .filter(|(id, ..)| is_held(id))
+            .map(|(id, version, deadline)| build_request_spec(id, version, deadline));
+        self.planner.release_repeated_requests(context.now, context.state, specs.collect());
+    }
+
     /// Admits the requests that arrived during the warm-up, oldest first.
     pub(super) fn admit_held_requests(&mut self, context: &mut Context) {
-        let booked = context.state.list_open_requests(|_, booked_cell| booked_cell == Some(context.shared.cell));
-        let repeated =
-            booked.filter(|(id, ..)| self.pending_requests.get(id).is_some_and(|held| held.proposal.is_none()));
-        let specs = repeated.map(|(id, version, deadline)| build_request_spec(id, version, deadline));
-        self.planner.release_repeated_requests(context.now, context.state, specs.collect());
+        self.release_repeated_requests(context);
         let mut held: Vec<_> = self.pending_requests.iter().map(|(&id, request)| (request.requested_at, id)).collect();
         held.sort_unstable();
         held.into_iter().for_each(|(_, id)| self.admit_held_request(context, id));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, Timestamp};
 
 use super::load_control::LoadControl;
@@ -20,7 +20,8 @@ pub(super) struct Shared {
     /// When the replica started. A correction of its clock restarts it.
     pub(super) started_at: Timestamp,
     /// The requesters that this replica has seen disconnect or move to another cell, and that have not returned.
-    pub(super) departed_phones: FxHashSet<PhoneId>,
+    /// Each has the time of its departure.
+    pub(super) departed_phones: FxHashMap<PhoneId, Timestamp>,
     /// The departed requesters that have returned. An app that has restarted resumes none of its requests.
     pub(super) returned_phones: FxHashSet<PhoneId>,
     pub(super) counters: CellCounters,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use xorcast_planner::Planner;
+use xorcast_planner::{MAX_BRIEF_SUSPENSION, Planner};
 use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
 use super::context::Context;
@@ -15,8 +15,8 @@ const SECOND_ESTIMATE_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct InheritedRequests {
     /// The requesters that had a session in the cell at the takeover. Another cell may have admitted their requests.
     connected_phones: FxHashSet<PhoneId>,
-    /// The requests that the predecessor's load did not include.
-    released_requests: FxHashSet<RequestId>,
+    /// The requests that had expired at the first estimate. The predecessor's reservation can have ended.
+    expired_requests: FxHashSet<RequestId>,
     estimate_count: u8,
     next_estimate_at: Timestamp,
 }
@@ -25,7 +25,7 @@ impl InheritedRequests {
     pub(super) fn new(connected_phones: FxHashSet<PhoneId>) -> Self {
         Self {
             connected_phones,
-            released_requests: FxHashSet::default(),
+            expired_requests: FxHashSet::default(),
             estimate_count: 0,
             next_estimate_at: Timestamp(0),
         }
@@ -42,23 +42,28 @@ impl InheritedRequests {
             return;
         }
         (self.estimate_count, self.next_estimate_at) = (self.estimate_count + 1, context.now + SECOND_ESTIMATE_DELAY);
-        let requests = context.state.list_open_requests(|phone, booked_cell| {
+        let is_listed = |phone, cell| {
             !has_answered(phone)
-                && !context.shared.departed_phones.contains(&phone)
-                && (booked_cell == Some(context.shared.cell) || self.connected_phones.contains(&phone))
-        });
-        let mut specs: Vec<_> = requests
-            .filter(|(id, ..)| !self.released_requests.contains(id))
-            .map(|(id, version, deadline)| build_request_spec(id, version, deadline))
-            .collect();
-        specs.sort_by_key(|spec| spec.deadline);
+                && !context.shared.departed_phones.contains_key(&phone)
+                && (cell == Some(context.shared.cell) || self.connected_phones.contains(&phone))
+        };
+        let expired =
+            Vec::from_iter(context.state.list_expired_requests(context.now - MAX_BRIEF_SUSPENSION, is_listed));
+        if self.estimate_count == 1 {
+            self.expired_requests.extend(expired.iter().map(|(id, ..)| id));
+        }
+        let requests = context.state.list_open_requests(is_listed).chain(expired);
+        let mut specs =
+            Vec::from_iter(requests.map(|(id, version, deadline)| build_request_spec(id, version, deadline)));
         // Without an unbroken session, a suspended request looks like one of a killed app, but the ledger shows their sum.
         let is_uncertain = |id: &RequestId| {
-            !self.connected_phones.contains(&id.phone) || context.shared.returned_phones.contains(&id.phone)
+            !self.connected_phones.contains(&id.phone)
+                || context.shared.returned_phones.contains(&id.phone)
+                || self.expired_requests.contains(id)
         };
+        specs.sort_by_key(|spec| (is_uncertain(&spec.id), spec.deadline));
         let uncertain_ids: Vec<_> = specs.iter().map(|spec| spec.id).filter(is_uncertain).collect();
         planner.reserve_unresumed_requests(context.now, context.state, specs);
-        let released_count = planner.release_unbooked_requests(context.now, context.state, &uncertain_ids);
-        self.released_requests.extend(&uncertain_ids[..released_count]);
+        planner.limit_uncertain_requests(context.now, context.state, &uncertain_ids);
     }
 }

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::hash_encoding;
-use xorcast_proto::{Acceptance, ContentId, Hash, MAX_OPEN_REQUESTS_PER_PHONE, RequestId, RequestSerial, Timestamp};
+use xorcast_proto::{
+    Acceptance, CellId, ContentId, Hash, MAX_OPEN_REQUESTS_PER_PHONE, PhoneId, RequestId, RequestSerial, Timestamp,
+};
 
 use super::VenueState;
+use crate::ClipVersion;
 
 /// Every crashed phone leaves its requests, so the oldest beyond this count are dropped.
 const MAX_EXPIRED_REQUEST_COUNT: usize = 1 << 16;
@@ -25,6 +28,23 @@ impl VenueState {
         let open_file = self.open_requests.get(&acceptance.request).and_then(|open| self.identify_file(open.content));
         let expired_file = self.expired_requests.get(&acceptance.request).map(|old| (old.content, old.encoding_hash));
         [open_file, expired_file].contains(&Some((acceptance.content, acceptance.encoding_hash)))
+    }
+
+    /// Lists the expired requests whose deadlines follow `min_deadline`, and that have not been reopened.
+    /// `is_listed` takes the phone and its ticket's cell.
+    pub(crate) fn list_expired_requests(
+        &self,
+        min_deadline: Timestamp,
+        is_listed: impl Fn(PhoneId, Option<CellId>) -> bool,
+    ) -> impl Iterator<Item = (RequestId, &ClipVersion, Timestamp)> {
+        let get_ticket_cell = |phone| self.phones.entries.get(&phone).map(|entry| entry.ticket_cell);
+        self.expired_requests
+            .iter()
+            .filter(move |(id, request)| {
+                request.deadline > min_deadline && is_listed(id.phone, get_ticket_cell(id.phone))
+            })
+            .filter(|(id, _)| !self.open_requests.contains_key(id))
+            .filter_map(|(&id, request)| Some((id, self.get_version(request.content)?, request.deadline)))
     }
 
     pub(super) fn close_requests(&mut self, ids: &[RequestId]) {

@@ -3,10 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use xorcast_admission::Scenario;
 use xorcast_control::Command;
-use xorcast_proto::{PhoneId, RequestId, RequestSerial};
+use xorcast_planner::PlacementView;
+use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, PhoneMessage, Progress, RequestId, RequestSerial};
 
-use crate::cluster::{Cluster, PHONES_PER_CELL};
+use crate::cluster::{Cluster, PHONES_PER_CELL, create_progress};
+use crate::venue::create_publication;
 
 const SUSPENDED_PHONES: Range<usize> = 0..PHONES_PER_CELL * 3 / 4;
 const OTHER_CELLS_PHONES: Range<usize> = 2 * PHONES_PER_CELL..3 * PHONES_PER_CELL;
@@ -188,9 +191,7 @@ fn count_acceptances_after_a_restart(departed_phones: Range<usize>) -> usize {
     send_requests(&mut cluster, OTHER_CELLS_PHONES)
 }
 
-/// See journal/bug-restart-releases-suspended-requests.md.
 #[test]
-#[should_panic(expected = "the suspended requests have lost their reservation")]
 fn restarted_planner_prefers_suspended_phones_to_departed_ones() {
     let expected_count = count_acceptances_after_a_restart(6..6);
     let accepted_count = count_acceptances_after_a_restart(6..12);
@@ -248,9 +249,7 @@ fn count_requests_after_output_loss(is_repeated: bool) -> (usize, usize) {
     (booked_count, decisions.iter().flatten().count())
 }
 
-/// See journal/bug-repeated-requests-refused.md.
 #[test]
-#[should_panic(expected = "the successor has refused booked requests")]
 fn successor_accepts_repeated_requests_that_were_booked_without_sharers() {
     let request_count = PHONES_PER_CELL * SERIALS.count();
     assert_eq!(count_requests_after_output_loss(false), (0, request_count), "the burst must fit without a booking");
@@ -260,4 +259,212 @@ fn successor_accepts_repeated_requests_that_were_booked_without_sharers() {
         accepted_count >= booked_count,
         "the successor has refused booked requests: accepted_count = {accepted_count}, booked_count = {booked_count}"
     );
+}
+
+/// Returns the origin rate that cell 0 has booked for the case without a fault, in bytes per second.
+fn get_nominal_rate(cluster: &Cluster) -> u64 {
+    cluster.state.get_origin_ledger().get_load(CellId(0), cluster.now).scenarios[Scenario::Nominal as usize].summed_rate
+}
+
+/// Restarts replica 0, and runs until it plans cell 0 again. The first `absent_count` phones do not connect to it.
+fn restart_planner(cluster: &mut Cluster, absent_count: usize) {
+    pause_replica(cluster, 0);
+    cluster.nodes[0] = cluster.create_node(0);
+    (absent_count..cluster.phones.len()).for_each(|phone| _ = cluster.connect_phone(phone, 0));
+    cluster.advance_ms(15_000);
+    assert_eq!(cluster.list_planners(0), [0]);
+}
+
+#[test]
+fn restarted_planner_prefers_uncached_clips_to_later_cached_ones() {
+    let mut cluster = Cluster::start();
+    for serial in SERIALS {
+        let clip_id = format!("uncached-{serial}");
+        cluster.state.apply(&Command::Publish(vec![create_publication(&clip_id, (100 + serial) as _, None)]));
+        cluster.send_request(0, serial, &clip_id);
+    }
+    cluster.advance_ms(200);
+    suspend_phones(&mut cluster, 0..1);
+    (1..6).for_each(|phone| SERIALS.for_each(|serial| cluster.send_request(phone, serial, &format!("clip-{serial}"))));
+    cluster.advance_ms(200);
+    assert_eq!(cluster.state.count_open_requests(), 6 * SERIALS.count());
+    disconnect_phones(&mut cluster, 1..6);
+    cluster.advance_ms(2000);
+    restart_planner(&mut cluster, 6);
+    let size_bytes =
+        cluster.state.get_current_version("uncached-1").unwrap().manifest.payload.size_bytes * SERIALS.count() as u64;
+    let (rate, min_rate) = (get_nominal_rate(&cluster), 0.8 * size_bytes as f64 / cluster.parameters.deadline_s);
+    assert!(rate as f64 >= min_rate, "rate = {rate}, min_rate = {min_rate}");
+}
+
+#[test]
+fn departed_phones_inherit_no_reservation_from_suspended_ones_that_have_returned() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    send_requests(&mut cluster, 0..6);
+    suspend_phones(&mut cluster, 0..6);
+    send_requests(&mut cluster, 6..12);
+    disconnect_phones(&mut cluster, 6..12);
+    cluster.advance_ms(2000);
+    restart_planner(&mut cluster, 12);
+    let suspended_rate = get_nominal_rate(&cluster);
+    for phone in 0..6 {
+        cluster.connect_phone(phone, 0);
+        for acceptance in std::mem::take(&mut cluster.phones[phone].acceptances) {
+            let (progress, acceptance) = (create_progress(&acceptance), Box::new(acceptance));
+            let close = PhoneMessage::Close { serial: progress.serial };
+            let resume = PhoneMessage::Resume { acceptance, progress, was_suspended: true, time_left: Duration::MAX };
+            [resume, close].into_iter().for_each(|message| cluster.send_message(phone, 0, message));
+        }
+    }
+    cluster.advance_ms(2000);
+    let rate = get_nominal_rate(&cluster);
+    assert!(rate < suspended_rate / 4, "rate = {rate}, suspended_rate = {suspended_rate}");
+}
+
+/// Commits the requests of `phones` with peering off, and replaces the planner before it answers. Returns their number.
+fn book_requests_and_replace_planner(cluster: &mut Cluster, phones: Range<usize>) -> usize {
+    cluster.state.apply(&Command::SetPeering(false));
+    for phone in phones.clone() {
+        SERIALS.for_each(|serial| cluster.send_request(phone, serial, &format!("clip-{}", 30 - serial)));
+    }
+    cluster.nodes[0].drops_phone_output = true;
+    cluster.advance_ms(20);
+    cluster.nodes[0].is_paused = true;
+    wait_for_takeover(cluster, phones);
+    cluster.state.count_open_requests()
+}
+
+#[test]
+fn requests_that_are_repeated_after_the_warm_up_use_their_booked_capacity() {
+    let [expected_count, accepted_count] = [0, 300].map(|delay_ms| {
+        let mut cluster = Cluster::start();
+        book_requests_and_replace_planner(&mut cluster, 0..PHONES_PER_CELL);
+        cluster.advance_ms(delay_ms);
+        send_requests(&mut cluster, 0..PHONES_PER_CELL)
+    });
+    assert!(
+        expected_count > 100 && accepted_count >= expected_count * 9 / 10,
+        "accepted_count = {accepted_count}, expected_count = {expected_count}"
+    );
+}
+
+#[test]
+fn repeated_requests_leave_the_inherited_load_of_other_requests() {
+    let mut cluster = Cluster::start();
+    let capacity = book_requests_and_replace_planner(&mut cluster, 0..PHONES_PER_CELL);
+    cluster.advance_ms(300);
+    assert!(send_requests(&mut cluster, 0..3) > 0);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
+#[test]
+fn repeated_requests_that_the_successor_refuses_end_with_their_closes() {
+    let mut cluster = Cluster::start();
+    let booked_count = book_requests_and_replace_planner(&mut cluster, 0..PHONES_PER_CELL);
+    cluster.advance_ms(4000);
+    let other_count = send_requests(&mut cluster, OTHER_CELLS_PHONES);
+    let accepted_count = send_requests(&mut cluster, 0..PHONES_PER_CELL);
+    assert!(accepted_count < booked_count / 2, "accepted_count = {accepted_count}, booked_count = {booked_count}");
+    for phone in 0..PHONES_PER_CELL {
+        for message in std::mem::take(&mut cluster.phones[phone].inbox) {
+            if let CoordinatorMessage::Refused { serial, .. } = message {
+                cluster.send_to_planner(phone, PhoneMessage::Close { serial });
+            }
+        }
+    }
+    cluster.advance_ms(1200);
+    assert_eq!(cluster.state.count_open_requests(), other_count + accepted_count);
+}
+
+/// The planner hears no phone, so it runs no round that would find the requests silent.
+#[test]
+fn reservation_outlasts_the_timeout_of_silent_connections() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    let sessions = Vec::from_iter(SUSPENDED_PHONES.map(|phone| cluster.nodes[0].sessions[&phone].clone()));
+    suspend_phones(&mut cluster, 0..PHONES_PER_CELL);
+    cluster.advance_ms(13_000);
+    sessions.into_iter().for_each(|session| cluster.close_session(session, 0));
+    cluster.connect_phone(SUSPENDED_PHONES.end, 0);
+    cluster.advance_ms(4000);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
+#[test]
+fn reservation_outlasts_a_disconnection_early_in_a_suspension() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    cluster.advance_ms(2000);
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(4000);
+    assert_reservation(&mut cluster, capacity, true);
+}
+
+/// The connections of `SUSPENDED_PHONES` close at the start of a suspension of 10 s. Just before its end, `later_phones`
+/// send requests. Returns the share of the origin cap that the venue then needs, and the longest postponement.
+fn resume_after_disconnection(later_phones: Range<usize>) -> (f64, Duration) {
+    let (mut cluster, _) = start_with_full_origin();
+    let deadline = cluster.phones[0].acceptances[0].payload.deadline;
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(9800);
+    send_requests(&mut cluster, later_phones);
+    for phone in SUSPENDED_PHONES {
+        cluster.connect_phone(phone, 0);
+        for acceptance in std::mem::take(&mut cluster.phones[phone].acceptances) {
+            let progress = Progress { stalled_ms: 10_000, ..create_progress(&acceptance) };
+            let acceptance = Box::new(acceptance);
+            let resume = PhoneMessage::Resume { acceptance, progress, was_suspended: true, time_left: Duration::MAX };
+            cluster.send_message(phone, 0, resume);
+        }
+    }
+    cluster.advance_ms(600);
+    let get_postponement = |message: &CoordinatorMessage| match message {
+        CoordinatorMessage::Rescheduled(acceptance) => Some(acceptance.payload.deadline - deadline),
+        _ => None,
+    };
+    let postponements = cluster.phones.iter().flat_map(|phone| &phone.inbox).filter_map(get_postponement);
+    let cap = xorcast_proto::to_bytes_per_second(cluster.parameters.origin_mbit_s);
+    let loads = (0..6).map(|cell| cluster.state.get_origin_ledger().get_load(CellId(cell), cluster.now));
+    let rate: u64 = loads.map(|load| load.scenarios[Scenario::Nominal as usize].summed_rate).sum();
+    (rate as f64 / cap, postponements.max().unwrap())
+}
+
+#[test]
+fn requests_that_return_without_a_reservation_leave_the_capacity_of_others() {
+    let (cap_share, _) = resume_after_disconnection(OTHER_CELLS_PHONES);
+    // The ledger's rates exclude the 2.7 s for a stall and two takeovers, of a delivery time of at least 10 s.
+    assert!(cap_share <= 1.27, "cap_share = {cap_share}");
+}
+
+/// See journal/bug-closed-connection-ends-reservation.md.
+#[test]
+#[should_panic(expected = "known bug: the postponement exceeds the suspension")]
+fn suspension_that_starts_with_a_disconnection_postpones_by_at_most_its_duration() {
+    let suspension = Duration::from_secs(10);
+    assert!(resume_after_disconnection(0..0).1 <= suspension, "an idle venue must keep the bound");
+    let (_, postponement) = resume_after_disconnection(OTHER_CELLS_PHONES);
+    assert!(postponement <= suspension, "known bug: the postponement exceeds the suspension: {postponement:?}");
+}
+
+#[test]
+fn reservation_outlasts_a_takeover_after_the_expiry_of_the_requests() {
+    let (mut cluster, _) = start_with_full_origin();
+    for _ in 0..75 {
+        for phone in SUSPENDED_PHONES {
+            for acceptance in cluster.phones[phone].acceptances.clone() {
+                let mut progress = create_progress(&acceptance);
+                progress.segments[0].deficit = 100;
+                cluster.send_to_planner(phone, PhoneMessage::Progress(progress));
+            }
+        }
+        cluster.advance_ms(200);
+    }
+    suspend_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(16_000);
+    // The leader does so as soon as any request of the venue is 20 s overdue.
+    cluster.state.apply(&Command::ExpireRequests { deadline_before: cluster.now - Duration::from_secs(10) });
+    assert_eq!(cluster.state.count_open_requests(), 0);
+    let expected_rate = get_nominal_rate(&cluster);
+    pause_replica(&mut cluster, 0);
+    let rate = get_nominal_rate(&cluster);
+    assert!(rate.abs_diff(expected_rate) < expected_rate / 10, "rate = {rate}, expected_rate = {expected_rate}");
 }

@@ -40,6 +40,8 @@ const PIECE_SET_INTERVAL: Duration = Duration::from_secs(1);
 struct DepartedRequest {
     id: RequestId,
     allowances: Allowances,
+    /// Its connection closed while it was reporting, so other requests can have its capacity.
+    is_released: bool,
 }
 
 /// Plans one cell for one epoch. All of its state is soft: phones resend it to a new planner.
@@ -251,9 +253,11 @@ impl Planner {
         let Some(phone) = self.cell.phones.find_slot(spec.id.phone) else { return spec.deadline };
         let known_slot = self.cell.find_request(spec.id);
         let slot = known_slot.unwrap_or_else(|| self.cell.insert_request(now, view, phone, &spec));
-        self.admission.silent_requests.remove_request(spec.id);
+        self.admission.silent_requests.remove_resumed_request(spec.id, was_suspended);
+        let mut is_released = false;
         for departed in self.departed_requests.extract_if(.., |departed| departed.id == spec.id) {
             self.cell.requests[slot].allowances = departed.allowances;
+            is_released = departed.is_released;
         }
         if !self.cell.requests[slot].is_active() {
             self.cell.requests[slot].stage = Stage::Activated;
@@ -266,7 +270,8 @@ impl Planner {
         self.handle_progress(now, slot, progress);
         // A report that has crossed an earlier postponement still includes it.
         self.cell.requests[slot].stalled_ms = progress.stalled_ms;
-        let is_late = if was_suspended { !self.absorb_suspension(now, view, slot) } else { spec.deadline <= now };
+        let is_late =
+            if was_suspended { !self.absorb_suspension(now, view, slot, is_released) } else { spec.deadline <= now };
         if is_late {
             self.postpone_late_request(now, view, slot);
         }
@@ -279,7 +284,14 @@ impl Planner {
     /// Postpones the request by at most the part of its suspension beyond the stall reserve, and returns whether it
     /// fits. While the planner has the request, [`Cell::update_estimates`] reserves its capacity at that time. For a
     /// removed one, admission leaves what it needs without faults, so it takes the reserves for those.
-    fn absorb_suspension(&mut self, now: Timestamp, view: &dyn PlacementView, slot: RequestSlot) -> bool {
+    /// It leaves nothing for one that `is_released`.
+    fn absorb_suspension(
+        &mut self,
+        now: Timestamp,
+        view: &dyn PlacementView,
+        slot: RequestSlot,
+        is_released: bool,
+    ) -> bool {
         let Request { deadline, stalled_ms, .. } = self.cell.requests[slot];
         let (stalled_time, parameters) = (Duration::from_millis(stalled_ms.into()), &self.cell.parameters);
         if deadline + stalled_time <= now {
@@ -293,7 +305,7 @@ impl Planner {
             }
             self.cell.postpone_request(slot, deadline + max_postponement.mul_f64(share));
         }
-        stalled_time <= MAX_BRIEF_SUSPENSION
+        (stalled_time <= MAX_BRIEF_SUSPENSION && !is_released)
             || self.admission.fits_without_faults(now, view, (&mut self.cell, &self.clock))
     }
 
@@ -413,8 +425,11 @@ impl Planner {
     /// Removes requests, and keeps their allowances for a resumption.
     fn suspend_requests(&mut self, is_suspended: impl Fn(&Request) -> bool) {
         let requests = self.cell.requests.iter().filter(|(_, request)| is_suspended(request));
-        self.departed_requests
-            .extend(requests.map(|(_, &Request { id, allowances, .. })| DepartedRequest { id, allowances }));
+        self.departed_requests.extend(requests.map(|(_, &Request { id, allowances, .. })| DepartedRequest {
+            id,
+            allowances,
+            is_released: false,
+        }));
         self.departed_requests.drain(..self.departed_requests.len().saturating_sub(MAX_OPEN_REQUESTS));
         self.remove_requests(is_suspended);
     }

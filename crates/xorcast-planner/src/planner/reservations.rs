@@ -1,7 +1,7 @@
 //! Starts and ends the reservations for requests whose phones are silent.
 
 use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
-use xorcast_proto::{PhoneStatus, RequestId, Timestamp};
+use xorcast_proto::{PhoneId, PhoneStatus, RequestId, Timestamp};
 
 use super::{MAX_OPEN_REQUESTS, Planner};
 use crate::request::{Request, Stage};
@@ -47,29 +47,39 @@ impl Planner {
         added_phones.into_iter().for_each(|phone| self.remove_phone(phone));
     }
 
-    /// Ends the reservations of the longest prefix of `ids` without which the cell still has the load that the ledger
-    /// records for it. Returns the length of that prefix.
-    pub fn release_unbooked_requests(&mut self, now: Timestamp, view: &dyn PlacementView, ids: &[RequestId]) -> usize {
-        self.admission.release_unbooked_requests(now, view, (&self.cell, &self.clock), ids)
+    /// Limits the reservations of `ids` to the work with which the cell has the load that the ledger records for it.
+    /// That work stays reserved while any of them can need it.
+    pub fn limit_uncertain_requests(&mut self, now: Timestamp, view: &dyn PlacementView, ids: &[RequestId]) {
+        self.admission.limit_uncertain_requests(now, view, (&self.cell, &self.clock), ids);
     }
 
     /// Frees the inherited load of `specs`, which an earlier planner has booked, and whose phones repeat them as undecided.
     pub fn release_repeated_requests(&mut self, now: Timestamp, view: &dyn PlacementView, mut specs: Vec<RequestSpec>) {
         specs.retain(|spec| !self.has_request(spec.id));
+        specs.iter().for_each(|spec| self.admission.silent_requests.remove_resumed_request(spec.id, true));
         specs.truncate(MAX_OPEN_REQUESTS.saturating_sub(self.cell.requests.len()));
-        if specs.is_empty() {
+        if specs.is_empty() || !self.admission.has_inherited_load(now, &self.cell) {
             return;
         }
-        for spec in &specs {
-            if let Some(phone) = self.cell.phones.find_slot(spec.id.phone) {
-                let slot = self.cell.insert_request(now, view, phone, spec);
-                self.cell.requests[slot].is_resumed = true;
-                self.admission.silent_requests.remove_request(spec.id);
-            }
-        }
+        let insert_request = |spec: &RequestSpec| {
+            let phone = self.cell.phones.find_slot(spec.id.phone)?;
+            Some(self.cell.insert_request(now, view, phone, spec))
+        };
+        let slots: Vec<_> = specs.iter().filter_map(insert_request).collect();
         self.cell.update_estimates(now);
-        self.admission.record_resumed_load(now, view, (&self.cell, &self.clock));
-        self.remove_requests(|request| specs.iter().any(|spec| spec.id == request.id));
+        self.admission.record_repeated_requests(now, (&self.cell, &self.clock), &slots);
+        slots.into_iter().for_each(|slot| self.remove_request(slot));
+    }
+
+    /// Like [`Self::remove_phone`], for a phone whose connection has closed. A killed app reports until then, so a request
+    /// that was already silent can be suspended, and keeps a reservation.
+    pub fn remove_disconnected_phone(&mut self, now: Timestamp, phone: PhoneId) {
+        self.remove_silent_requests(now, |request| {
+            request.id.phone == phone && request.is_active() && !request.is_reporting(now)
+        });
+        let released_count = self.cell.requests.iter().filter(|(_, request)| request.id.phone == phone).count();
+        self.remove_phone(phone);
+        self.departed_requests.iter_mut().rev().take(released_count).for_each(|request| request.is_released = true);
     }
 
     /// Removes an overdue request whose phone is silent. Unlike [`Self::close_request`], it keeps a reservation.
