@@ -10,4 +10,4 @@ An independent model tester (media) had the clips `save` and `save `, and publis
 
 **Cost.** One more API request for a publication with a CSV file.
 
-**Test.** `editor::media::integrity::publication_sets_the_weight_of_the_stored_clip_with_the_exact_id` has the steps of the tester's script, which failed without the fix.
+**Test.** `editor::media::integrity::publication_sets_the_weight_of_the_stored_clip_with_the_exact_id` has the steps of the tester's script. Without the fix, it finds the weights 7 and 1 instead of 1 and 7.

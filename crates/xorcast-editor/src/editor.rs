@@ -59,6 +59,7 @@ impl Editor {
         let mut unsegmented_count = 0;
         for clip in &mut batch.clips {
             self.check_video_tracks(clip, allows_type_change, self.geometry).await?;
+            self.check_unread_video(clip, allows_type_change).await?;
             let (Some(file), Some(current)) = (&mut clip.original, &clip.current) else { continue };
             if clip.is_unchanged {
                 unsegmented_count += usize::from(

@@ -108,19 +108,21 @@ impl FileFilter {
         if self.media_names.is_empty() {
             return Ok(SKIPPED_SIGNATURES.iter().any(|signature| prefix.starts_with(signature)));
         }
-        let has_signature = |&(offset, bytes): &(usize, &[u8])| prefix.get(offset..offset + bytes.len()) == Some(bytes);
-        Ok(!UNREAD_VIDEO_SIGNATURES.iter().any(has_signature)
-            && identify_media(&mut File::open(path)?, None)? == MediaType::Opaque)
+        Ok(!has_unread_video_signature(&prefix) && identify_media(&mut File::open(path)?, None)? == MediaType::Opaque)
     }
 }
 
-fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
+pub(crate) fn has_unread_video_signature(prefix: &[u8]) -> bool {
+    UNREAD_VIDEO_SIGNATURES.iter().any(|&(offset, bytes)| prefix.get(offset..offset + bytes.len()) == Some(bytes))
+}
+
+pub(crate) fn read_prefix(path: &Path) -> std::io::Result<Vec<u8>> {
     let mut prefix = Vec::new();
     File::open(path)?.take(PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
 }
 
 /// A text has a line break, and no control characters but white space.
-fn is_text(prefix: &[u8]) -> bool {
+pub(crate) fn is_text(prefix: &[u8]) -> bool {
     prefix.contains(&b'\n') && prefix.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
 }
 

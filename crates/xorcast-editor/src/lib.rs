@@ -21,6 +21,7 @@ mod source_file;
 mod table;
 mod take_down;
 mod truncation;
+mod unread_video;
 mod video_track;
 
 pub use batch::Batch;

@@ -11,10 +11,16 @@ use super::boxes::Container;
 use super::recorder::SampleRecorder;
 use crate::{MAX_PADDING_BYTES, MediaError, read_range};
 
-/// Formats in which no sample consists of zeros, as uncompressed silence or black does.
-const COMPRESSED_FORMATS: [&[u8]; 16] = [
-    b"avc1", b"avc3", b"hvc1", b"hev1", b"dvh1", b"av01", b"vp09", b"mp4v", b"encv", b"mp4a", b".mp3", b"Opus",
-    b"fLaC", b"ac-3", b"ec-3", b"enca",
+/// Formats in which no sample consists of zeros, as uncompressed silence or black does. Each group is a list of prefixes.
+const COMPRESSED_FORMATS: [&str; 4] = [
+    // Video for delivery.
+    "avc hvc1 hev1 dvh dva vvc1 av01 vp0 mp4v s263 h263 SVQ encv",
+    // ProRes, Motion JPEG and JPEG 2000, PNG, DNxHD, CineForm, DV and AVC-Intra.
+    "apc ap4 apr jpeg mjp png AVd CFHD dvc dvp dv5 ai1 ai5",
+    // MPEG-1 and MPEG-2, with XDCAM, HDV and IMX.
+    "m1v m2v xd hdv mx",
+    // Audio.
+    "mp4a .mp3 Opus fLaC alac ac-3 ec-3 enca",
 ];
 
 pub(super) struct Track {
@@ -81,7 +87,7 @@ impl Track {
             first_decode_time: 0,
             fragment_runs: Vec::new(),
             has_fragment_annotations: false,
-            is_compressed: read_format(&stbl).is_some_and(|format| COMPRESSED_FORMATS.contains(&format)),
+            is_compressed: read_format(&stbl).is_some_and(is_compressed_format),
             last_sample: 0..0,
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
@@ -227,6 +233,10 @@ pub(super) fn read_chunk_offsets(stbl: &Container) -> Result<Vec<u64>, Mp4Error>
 /// Returns the format of a track's first sample description.
 pub(super) fn read_format<'a>(stbl: &Container<'a>) -> Option<&'a [u8]> {
     stbl.list_bodies(FourCC::new(b"stsd")).next()?.get(12..16)
+}
+
+fn is_compressed_format(format: &[u8]) -> bool {
+    COMPRESSED_FORMATS.iter().flat_map(|group| group.split(' ')).any(|prefix| format.starts_with(prefix.as_bytes()))
 }
 
 /// Returns a track's kind. The rest of the `hdlr` box is a name, whose encoding varies.
