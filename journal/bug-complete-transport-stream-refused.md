@@ -10,7 +10,17 @@ A regression of [the check for cut files](bug-cut-transport-stream-replaces.md).
 interrupted a frame. The tester's script now passes.
 
 **Still open.** ffmpeg states no PES length for video, so about one in 184 of its files without audio after the last frame is still refused, until it is remuxed to
-MP4. Only decoding the frame could tell it from a cut file; that was not tried. The check stays, because without it a truncated file replaces the complete version.
+MP4, as the error says. Only decoding the frame can tell it from a cut file.
+
+**Failed attempts**, outside the product.
+
+| Evidence | Result |
+| --- | --- |
+| Decoding with rust_h264 0.6 | It reports no error for 1,750 of 2,340 cuts |
+| The same, and the picture must not depend on appended bytes | It accepts all 96 whole frames, but also 20 of the cuts, most of them with several slices. It reads neither 4:4:4, H.265 nor MPEG-2, which is ffmpeg's default. |
+| `ffmpeg -xerror -err_detect explode` | It finds 100 of 100 cuts of H.264 and of MPEG-2, but 38 of H.265. The command does not depend on ffmpeg. |
+
+Refusing only a prefix of the current version would accept a cut copy of a new export. Left to try: a decoder for each codec that reports missing macroblocks.
 
 **Tests.** In `file_ends` of `xorcast-media`, `pes_length_or_later_audio_confirms_a_frame_that_fills_its_last_packet` failed without the fix.
 `silent_video_without_pes_lengths_is_complete_if_it_fills_its_last_packet` is expected to fail.

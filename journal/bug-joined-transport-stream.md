@@ -6,7 +6,7 @@ An independent model tester (media) got an error on the fan page after a seek to
 
 **Cause.** The playlist did not mark where the timestamps restart.
 
-**Fix.** A complete clip's playlist has `EXT-X-DISCONTINUITY` before each key frame whose timestamp steps backward. A forward step is not marked, because it can be
-a still picture; its playback was not tested. [An estimated playlist](bug-transport-stream-estimated-playlist.md) still has no tag, and the fan page keeps that one until a seek.
+**Fix.** A complete clip's playlist has `EXT-X-DISCONTINUITY` before each key frame whose timestamp steps backward. Later fixes cover
+[forward steps](bug-transport-stream-forward-step.md) and [the download](bug-transport-stream-estimated-playlist.md).
 
 **Test.** `playlist_of_concatenated_recordings_marks_the_discontinuity` in `xorcast-phone` failed without the fix. The tester's script passes in Chromium.

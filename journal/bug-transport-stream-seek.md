@@ -9,7 +9,7 @@ An independent model tester (clients) found it on the fan page, in Chromium. A s
 **Fix.** The playlist of a complete clip has one range for each key frame, from the program table before it, with its real time. At the first seek, the fan page
 waits for the download and loads the playlist again.
 
-**Still open.** [The playlist is an estimate](bug-transport-stream-estimated-playlist.md) during the download, and for a file without random access indicators.
+[A later fix](bug-transport-stream-estimated-playlist.md) covers the download, and files without random access indicators.
 
 **Cost.** Each read of a complete clip's playlist scans the clip. The phone depends on xorcast-media.
 

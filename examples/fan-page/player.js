@@ -121,7 +121,8 @@ function reportPlayback(describeStart, signal) {
 }
 
 /**
- * The playlist of an MPEG-TS clip has its key frames only after the download. A seek therefore loads it again, once.
+ * The playlist of an MPEG-TS clip that version 0.3 published has all its key frames only after the download. A seek
+ * therefore loads it again, once.
  * @param {Promise<void>} download
  * @param {AbortSignal} signal
  * @returns {Promise<void>}

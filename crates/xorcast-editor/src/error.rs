@@ -77,7 +77,7 @@ pub enum DraftError {
     #[error("{} has changed during the command; repeat the command when the file is complete", .0.display())]
     Changed(PathBuf),
     #[error(
-        "{cause}, but the current version lasts {current_s:.1} s; if the file is complete, correct that sign, or take the clip down first"
+        "{cause}, but the current version lasts {current_s:.1} s; if the file is complete, publish a copy without that sign, or take the clip down first"
     )]
     Truncated { cause: PossibleTruncation, current_s: f64 },
     #[error("cannot write a temporary file: {0}")]

@@ -42,7 +42,8 @@ pub(crate) struct MediaFile {
     has_no_samples: bool,
     /// Not set for an HLS video.
     is_audio_only: bool,
-    start_offset: Duration,
+    /// The duration that version 0.3 stored for such a file.
+    former_duration: Option<Duration>,
     truncations: Vec<PossibleTruncation>,
     /// The files that the clip's bytes come from, as they were before the checks.
     sources: Vec<SourceFile>,
@@ -75,6 +76,7 @@ impl MediaFile {
             has_no_samples,
             is_audio_only,
             start_offset,
+            frames_duration,
             index_edits,
         } = probe_media(&mut file, Some(named_type), geometry).map_err(wrap_error)?;
         let is_timed =
@@ -92,10 +94,10 @@ impl MediaFile {
             has_slow_start,
             has_no_samples,
             is_audio_only,
-            start_offset,
+            former_duration: frames_duration.or(duration.map(|duration| duration.saturating_add(start_offset))),
             truncations: Vec::from_iter(has_unconfirmed_end.then(|| PossibleTruncation {
                 path: path.to_owned(),
-                sign: TruncationSign::UnmarkedEnd,
+                sign: TruncationSign::UnmarkedEnd(media_type),
                 duration: duration.unwrap_or_default(),
             })),
             content: None,
@@ -116,7 +118,7 @@ impl MediaFile {
             has_slow_start: false,
             has_no_samples: false,
             is_audio_only: false,
-            start_offset: Duration::ZERO,
+            former_duration: None,
             truncations: archive.truncations,
             clip_hash: hash_content(path, &mut archive.content, &archive.sources)?,
             sources: archive.sources,
@@ -215,13 +217,16 @@ impl MediaFile {
         self.truncations.drain(..).map(|truncation| truncation.check_replacement(replaced)).collect()
     }
 
-    /// A duration that version 0.3 has stored includes the start offset. A low rendition of such an `original` gets a
-    /// duration that includes its own.
+    /// A duration that version 0.3 has stored includes an MP4 file's start offset, and lacks an MPEG-TS file's longer
+    /// audio. A low rendition of such an `original` gets its duration by the same rules.
     pub(crate) fn match_stored_duration(&mut self, original: FileSummary) {
-        let Some((playback, original)) = self.playback.as_mut().zip(original.duration) else { return };
-        let end_time = playback.duration.saturating_add(self.start_offset);
-        if end_time.abs_diff(original) < playback.duration.abs_diff(original) {
-            (playback.duration, self.summary.duration) = (end_time, Some(end_time));
+        let (Some(playback), Some(original), Some(former)) =
+            (&mut self.playback, original.duration, self.former_duration)
+        else {
+            return;
+        };
+        if former.abs_diff(original) < playback.duration.abs_diff(original) {
+            (playback.duration, self.summary.duration) = (former, Some(former));
         }
     }
 

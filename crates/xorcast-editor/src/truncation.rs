@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use xorcast_api::Clip;
+use xorcast_proto::MediaType;
 
 use crate::DraftError;
 
@@ -12,8 +13,12 @@ const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TruncationSign {
-    #[error("it does not mark its end, as the output of `ffmpeg -i INPUT -c copy OUTPUT.mp4` does")]
-    UnmarkedEnd,
+    /// With the file's type.
+    #[error(
+        "it does not mark its end, as the output of `ffmpeg -i INPUT -c copy OUTPUT.{}` does",
+        select_remux_type(*.0).get_extension()
+    )]
+    UnmarkedEnd(MediaType),
     #[error("it has no EXT-X-ENDLIST tag")]
     MissingEndTag,
     #[error("its timestamps cover less than its EXTINF tag states")]
@@ -39,4 +44,9 @@ impl PossibleTruncation {
             _ => Ok(self.to_string()),
         }
     }
+}
+
+/// Returns a container that marks its end, and can hold the codecs of a file of `media_type`.
+fn select_remux_type(media_type: MediaType) -> MediaType {
+    if media_type == MediaType::MpegTs { MediaType::Mp4 } else { media_type }
 }

@@ -2,10 +2,12 @@
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
 mod audio_only;
+mod key_frame;
 mod matroska;
 mod mp4;
 mod packed_audio;
 mod read_order;
+mod seek_points;
 mod segment;
 mod signature;
 mod transport_stream;
@@ -17,9 +19,10 @@ pub use audio_only::has_only_audio;
 pub use matroska::MatroskaError;
 pub use mp4::{Edit, MAX_INDEX_BOX_BYTES, Mp4Error};
 pub use read_order::ReadOrder;
+pub use seek_points::SeekPoints;
 pub use segment::{SegmentRole, SegmentSummary, check_segment, summarize_segment};
 use signature::Signature;
-pub use transport_stream::{SeekPoints, list_seek_points};
+pub use transport_stream::list_seek_points;
 use xorcast_proto::{Geometry, MediaType, Playback};
 
 /// A tool that writes whole blocks appends fewer zero bytes than this. More are the rest of an unfinished copy.
@@ -44,6 +47,8 @@ pub struct Media {
     pub is_audio_only: bool,
     /// The empty time before the first sample of an MP4 file, which is no part of the duration.
     pub start_offset: Duration,
+    /// The time that the frames of an MPEG-TS file cover, without longer audio and without steps of over 10 s.
+    pub frames_duration: Option<Duration>,
     /// For a fragmented MP4 file without an index, the edits that add one, in file order.
     pub index_edits: Option<Vec<Edit>>,
 }
@@ -58,6 +63,7 @@ impl From<MediaType> for Media {
             has_no_samples: false,
             is_audio_only: false,
             start_offset: Duration::ZERO,
+            frames_duration: None,
             index_edits: None,
         }
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES};
+use xorcast_proto::{Geometry, MAX_EXTENTS, Playback, SEGMENT_END_TIMES, merge_adjacent_ranges};
 
 /// Chromium requests aligned blocks of this size, and passes only complete ones to its demuxer.
 const BLOCK_BYTES: u64 = 32 << 10;
@@ -75,12 +75,7 @@ impl ReadOrder {
             let is_needed = |run: &&Run| time >= duration || run.segment <= find_segment(time);
             runs.iter().filter(is_needed).map(get_extent).map(|extent| extent.end - extent.start).sum()
         };
-        let mut extents: Vec<_> = runs.iter().map(get_extent).collect();
-        extents.dedup_by(|next, previous| {
-            let is_adjacent = previous.end == next.start;
-            previous.end = if is_adjacent { next.end } else { previous.end };
-            is_adjacent
-        });
+        let extents = merge_adjacent_ranges(runs.iter().map(get_extent).collect());
         (Playback::new(geometry, duration, extents, count_needed_bytes), is_in_file_order)
     }
 

@@ -9,8 +9,9 @@ use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
 use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
 use xorcast_proto::{Geometry, MediaType};
 
+use crate::key_frame::{START_CODE_PREFIX, detect_key_frame};
 use crate::segment::Counter;
-use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SegmentSummary, read_range};
+use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SeekPoints, SegmentSummary, read_range};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
 const DURATION_PROBE_BYTES: u64 = 250_000;
@@ -19,13 +20,16 @@ const ANALYSIS_DURATION: Duration = Duration::from_secs(5);
 const ANALYSIS_BYTES: u64 = 5_500_000;
 /// ISO 13818-1 lets a multiplexer send one stream this much earlier than another.
 const MAX_STREAM_SKEW: Duration = Duration::from_secs(1);
-/// A larger step between timestamps is a discontinuity, such as the joint of two recordings.
+/// A larger step between timestamps is a discontinuity, such as the joint of two recordings, unless another stream
+/// continues during it.
 const MAX_STEP_TICKS: u64 = 10 * Timestamp::TIMEBASE;
 /// The tables before the first frame have fewer bytes.
 const MAX_TABLE_BYTES: u64 = 8 << 10;
 const M2TS_PACKET_BYTES: usize = M2TS_PREFIX_BYTES + Packet::SIZE;
+const NULL_PACKET_ID: u16 = 0x1fff;
 const COUNTER_MODULUS: u32 = 16;
-const PES_START_CODE: [u8; 3] = [0, 0, 1];
+/// The headers that tell the type of a frame are within this many of its first bytes.
+const MAX_FRAME_HEADER_BYTES: usize = 4 << 10;
 /// The length that a PES packet states excludes these bytes.
 const PES_PREFIX_BYTES: usize = 6;
 /// VC-1 and VC-2 video share this stream ID with Blu-ray audio.
@@ -38,14 +42,24 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 struct Timeline {
     is_video: bool,
     last_timestamp: u64,
-    /// The last step that was no discontinuity.
+    /// The last step of at most [`MAX_STEP_TICKS`].
     step_ticks: u64,
+    /// The sum of all steps, with `step_ticks` in place of each that exceeds [`MAX_STEP_TICKS`].
+    frame_ticks: u64,
+    /// The ticks since the last discontinuity.
+    continuous_ticks: u64,
+    /// The ticks from the decoding to the presentation of the first frame since the last discontinuity.
+    first_delay_ticks: u64,
     /// Each packet's offset, and its ticks since the first one.
     points: Vec<(u64, u64)>,
-    /// For each key frame, the offset of the last program table before it, and the frame's ticks.
+    /// For each key frame, the offset of the last program table before it, and its presentation time in ticks.
     seek_points: Vec<(u64, u64)>,
-    /// The offsets of the seek points at which the timestamps step backward.
+    /// The offsets of the seek points at which the timestamps are discontinuous.
     restart_offsets: Vec<u64>,
+    /// A packet since the last discontinuity has had the random access indicator.
+    marks_key_frames: bool,
+    /// The seek point and the first bytes of the last frame, until they tell whether it is a key frame.
+    unclassified_frame: Option<((u64, u64), Vec<u8>)>,
     /// The continuity counters.
     counter: Counter,
     is_last_packet_stuffed: bool,
@@ -58,15 +72,55 @@ struct Timeline {
 }
 
 impl Timeline {
-    /// Returns whether `timestamp` precedes the last one.
-    fn add_timestamp(&mut self, offset: u64, timestamp: u64) -> bool {
-        let step_ticks = timestamp.wrapping_sub(self.last_timestamp) & Timestamp::MAX.value();
-        if step_ticks <= MAX_STEP_TICKS && !self.points.is_empty() {
-            self.step_ticks = step_ticks;
+    /// Returns whether the step to `timestamp` is backward, or is a large one that no stream of `timelines` spans.
+    fn is_discontinuity(&self, timestamp: u64, timelines: &BTreeMap<u16, Self>) -> bool {
+        let step_ticks = subtract_timestamps(timestamp, self.last_timestamp);
+        let spans_step = |other: &Self| {
+            measure_distance(timestamp, other.last_timestamp) <= MAX_STEP_TICKS
+                && step_ticks <= other.continuous_ticks + MAX_STEP_TICKS
+        };
+        step_ticks > MAX_STEP_TICKS && !timelines.values().any(spans_step)
+    }
+
+    /// Returns whether the step to `timestamp` skips frames, and the file has other streams of which none continues
+    /// during it. Chromium stalls at such a gap in the audio.
+    fn is_gap_of_all_streams(&self, timestamp: u64, timelines: &BTreeMap<u16, Self>) -> bool {
+        let has_continued = |other: &Self| {
+            let lead_ticks = subtract_timestamps(other.last_timestamp, self.last_timestamp);
+            lead_ticks <= other.continuous_ticks && convert_ticks(lead_ticks) > MAX_STREAM_SKEW
+        };
+        let skips_frames =
+            self.step_ticks > 0 && subtract_timestamps(timestamp, self.last_timestamp) > 2 * self.step_ticks;
+        skips_frames && timelines.len() > 1 && !timelines.values().any(has_continued)
+    }
+
+    /// The packet is presented `delay_ticks` after `timestamp`. Returns the ticks since the first one's presentation.
+    fn add_timestamp(&mut self, offset: u64, timestamp: u64, delay_ticks: u64, is_discontinuity: bool) -> u64 {
+        let mut step_ticks = subtract_timestamps(timestamp, self.last_timestamp);
+        if !self.points.is_empty() {
+            self.frame_ticks += if step_ticks <= MAX_STEP_TICKS { step_ticks } else { self.step_ticks };
         }
-        self.points.push((offset, self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks)));
+        if is_discontinuity || self.points.is_empty() {
+            (step_ticks, self.continuous_ticks, self.first_delay_ticks) = (self.step_ticks, 0, delay_ticks);
+        } else {
+            self.step_ticks = if step_ticks <= MAX_STEP_TICKS { step_ticks } else { self.step_ticks };
+            self.continuous_ticks += step_ticks;
+        }
+        let ticks = self.get_last_ticks() + step_ticks;
+        self.points.push((offset, ticks));
         self.last_timestamp = timestamp;
-        self.points.len() > 1 && step_ticks > Timestamp::MAX.value() / 2
+        ticks + delay_ticks.saturating_sub(self.first_delay_ticks)
+    }
+
+    /// Adds `bytes` to the unclassified frame, if there is one.
+    fn classify_frame(&mut self, bytes: &[u8]) {
+        let Some((point, mut frame_start)) = self.unclassified_frame.take() else { return };
+        frame_start.extend(bytes);
+        match detect_key_frame(&frame_start) {
+            Some(true) => self.seek_points.push(point),
+            None if frame_start.len() < MAX_FRAME_HEADER_BYTES => self.unclassified_frame = Some((point, frame_start)),
+            _ => {}
+        }
     }
 
     /// Returns whether the last PES packet has its stated length, or precedes a whole one of another stream in a file
@@ -80,13 +134,33 @@ impl Timeline {
 
     /// Returns whether the last timestamp follows that of `other`, allowing for wraparound.
     fn has_later_timestamp(&self, other: &Self) -> bool {
-        other.last_timestamp.wrapping_sub(self.last_timestamp) & Timestamp::MAX.value() > Timestamp::MAX.value() / 2
+        subtract_timestamps(other.last_timestamp, self.last_timestamp) > Timestamp::MAX.value() / 2
     }
 
     /// The last packet is taken to last as long as the one before.
     fn get_duration(&self) -> Duration {
-        convert_ticks(self.points.last().map_or(0, |(_, ticks)| ticks + self.step_ticks))
+        convert_ticks(self.get_last_ticks() + self.step_ticks)
     }
+
+    fn get_last_ticks(&self) -> u64 {
+        self.points.last().map_or(0, |&(_, ticks)| ticks)
+    }
+
+    /// Returns the stream that gives the file its duration: this one, unless another outlasts it by more than the skew.
+    fn select_longest<'a>(&'a self, timelines: &'a BTreeMap<u16, Self>) -> &'a Self {
+        let is_longer = |other: &&Self| convert_ticks(other.get_last_ticks()) > self.get_duration() + MAX_STREAM_SKEW;
+        timelines.values().max_by_key(|other| other.get_last_ticks()).filter(is_longer).unwrap_or(self)
+    }
+}
+
+/// Allows for wraparound, so a backward step gives over half of the range of timestamps.
+fn subtract_timestamps(timestamp: u64, previous: u64) -> u64 {
+    timestamp.wrapping_sub(previous) & Timestamp::MAX.value()
+}
+
+/// Returns the ticks between two timestamps in either order.
+fn measure_distance(left: u64, right: u64) -> u64 {
+    subtract_timestamps(left, right).min(subtract_timestamps(right, left))
 }
 
 fn convert_ticks(ticks: u64) -> Duration {
@@ -106,25 +180,23 @@ pub(crate) fn summarize_packets(file: &mut (impl Read + Seek), size_bytes: u64) 
     })
 }
 
-#[derive(Default)]
-pub struct SeekPoints {
-    /// The offsets and times from which a player can start, the first being the file's start. Both increase.
-    pub starts: Vec<(u64, Duration)>,
-    /// The ascending offsets at which the timestamps step backward, as between concatenated recordings.
-    pub restart_offsets: Vec<u64>,
+/// The result is empty unless the first `size_bytes` of the file have video with key frames.
+pub fn list_seek_points(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<SeekPoints> {
+    Ok(collect_seek_points(&read_timelines(file, size_bytes)?))
 }
 
-/// The result is empty unless the file has video with marked key frames.
-pub fn list_seek_points(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<SeekPoints> {
-    let videos = read_timelines(file, size_bytes)?.into_values().filter(|timeline| timeline.is_video);
-    let Timeline { seek_points: mut points, restart_offsets, .. } =
-        videos.max_by_key(|timeline| timeline.points.len()).unwrap_or_default();
-    if !points.is_empty() {
-        points.insert(0, (0, 0));
+fn collect_seek_points(timelines: &BTreeMap<u16, Timeline>) -> SeekPoints {
+    let video = timelines.values().filter(|timeline| timeline.is_video).max_by_key(|timeline| timeline.points.len());
+    let Some(video) = video.filter(|video| !video.seek_points.is_empty()) else { return SeekPoints::default() };
+    let mut points = [&[(0, 0)], &video.seek_points[..]].concat();
+    let duration = video.select_longest(timelines).get_duration();
+    points.retain(|&(_, ticks)| ticks == 0 || convert_ticks(ticks) < duration);
+    points.dedup_by(|next, previous| next.0 <= previous.0 || next.1 <= previous.1);
+    SeekPoints {
+        starts: points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect(),
+        restart_offsets: video.restart_offsets.clone(),
+        duration,
     }
-    points.dedup_by(|next, previous| next.0 == previous.0 || next.1 == previous.1);
-    let starts = points.into_iter().map(|(offset, ticks)| (offset, convert_ticks(ticks))).collect();
-    Ok(SeekPoints { starts, restart_offsets })
 }
 
 /// Only the last packet of a frame has an adaptation field that is longer than its flags require.
@@ -162,18 +234,21 @@ pub(crate) fn read_media(
     let timeline =
         timelines.values().max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or(&empty);
     let is_last_frame_whole = timeline.is_last_packet_stuffed || timeline.has_confirmed_end(&timelines);
-    let (duration, is_audio_only) = (timeline.get_duration(), !timeline.is_video && !timeline.points.is_empty());
-    if duration.is_zero() || duration > MAX_DURATION {
-        let is_still_with_audio = is_last_frame_whole
-            && timelines.values().any(|other| !other.get_duration().is_zero() && other.has_later_timestamp(timeline));
-        // A longer file without a timestamp can be scrambled.
-        let has_no_samples =
-            duration.is_zero() && !is_still_with_audio && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);
+    let (longest, is_audio_only) =
+        (timeline.select_longest(&timelines), !timeline.is_video && !timeline.points.is_empty());
+    let is_still_with_audio = is_last_frame_whole
+        && timelines.values().any(|other| !other.get_duration().is_zero() && other.has_later_timestamp(timeline));
+    // A longer file without a timestamp can be scrambled.
+    let has_no_samples = timeline.get_duration().is_zero()
+        && !is_still_with_audio
+        && (!timeline.points.is_empty() || size_bytes < MAX_TABLE_BYTES);
+    let duration = longest.get_duration();
+    if has_no_samples || duration.is_zero() || duration > MAX_DURATION {
         return Ok(Media { has_no_samples, is_audio_only, ..MediaType::MpegTs.into() });
     }
     let (mut order, mut start) = (ReadOrder::new(size_bytes), 0);
-    let ends = timeline.points.iter().skip(1).map(|&(offset, _)| offset).chain([size_bytes]);
-    for (&(_, ticks), end) in timeline.points.iter().zip(ends) {
+    let ends = longest.points.iter().skip(1).map(|&(offset, _)| offset).chain([size_bytes]);
+    for (&(_, ticks), end) in longest.points.iter().zip(ends) {
         let time = convert_ticks(ticks).saturating_sub(MAX_STREAM_SKEW);
         let is_analyzed = time <= ANALYSIS_DURATION && start < ANALYSIS_BYTES;
         order.record_samples(start..end, |_| if is_analyzed { Duration::ZERO } else { time });
@@ -181,7 +256,9 @@ pub(crate) fn read_media(
     }
     order.record_header(size_bytes.saturating_sub(DURATION_PROBE_BYTES)..size_bytes, Duration::ZERO);
     Ok(Media {
-        playback: Some(order.build_playback(geometry, duration).0),
+        playback: Some(collect_seek_points(&timelines).add_to_playback(order.build_playback(geometry, duration).0)),
+        frames_duration: Some(convert_ticks(timeline.frame_ticks + timeline.step_ticks))
+            .filter(|duration| !duration.is_zero()),
         // Some multiplexers pad the payload instead.
         has_unconfirmed_end: !is_last_frame_whole && 2 * timeline.stuffed_packet_count > timeline.points.len(),
         is_audio_only,
@@ -196,6 +273,8 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
     let (mut timelines, mut offset, mut bytes) = (BTreeMap::<_, Timeline>::new(), prefix_bytes, [0; Packet::SIZE]);
     let (mut table_offset, mut previous_pid) = (0, None);
+    // The continuity counters skip at the joint of two recordings.
+    let (mut counters, mut counter_gap_offset) = (BTreeMap::new(), 0);
     while offset + Packet::SIZE as u64 <= size_bytes {
         reader.read_exact(&mut bytes[..1])?;
         if !Packet::is_sync_byte(bytes[0]) {
@@ -204,22 +283,41 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
         }
         reader.read_exact(&mut bytes[1..])?;
         let packet = Packet::new(&bytes);
+        let (id, count) = (u16::from(packet.pid()), u32::from(packet.continuity_counter().count()));
+        if id != NULL_PACKET_ID
+            && counters.insert(id, count).is_some_and(|last| count != last && count != (last + 1) % COUNTER_MODULUS)
+        {
+            counter_gap_offset = offset;
+        }
         if packet.pid() == mpeg2ts_reader::psi::pat::PAT_PID && packet.payload_unit_start_indicator() {
             table_offset = offset - prefix_bytes;
         }
         if let Some(payload) = packet.payload_unit_start_indicator().then(|| packet.payload()).flatten()
-            && let Some(timestamp) = read_decode_time(payload)
+            && let Some((timestamp, delay_ticks)) = read_timestamps(payload)
         {
-            let timeline = timelines.entry(packet.pid().into()).or_default();
+            let is_discontinuity = timelines.get(&id).is_some_and(|own| {
+                own.is_discontinuity(timestamp, &timelines)
+                    || (counter_gap_offset > own.last_packet_offset && own.is_gap_of_all_streams(timestamp, &timelines))
+            });
+            let timeline = timelines.entry(id).or_default();
             if timeline.points.is_empty() {
                 timeline.counter.first = packet.continuity_counter().count().into();
             }
             timeline.is_video = is_video_pes(payload);
-            let is_restart = timeline.add_timestamp(offset, timestamp.value());
-            if packet.adaptation_field().is_some_and(|field| field.random_access_indicator()) {
-                timeline.seek_points.extend(timeline.points.last().map(|&(_, ticks)| (table_offset, ticks)));
-                timeline.restart_offsets.extend(is_restart.then_some(table_offset));
-            }
+            let is_marked = packet.adaptation_field().is_some_and(|field| field.random_access_indicator());
+            // Reordered frames without a decode time step backward a little.
+            let is_restart = is_discontinuity
+                && (is_marked || convert_ticks(measure_distance(timestamp, timeline.last_timestamp)) > MAX_STREAM_SKEW);
+            // The bytes from a restart on must hold no frame of the previous recording.
+            let lacks_table = is_restart && table_offset < timeline.last_packet_offset;
+            let start = if lacks_table { offset - prefix_bytes } else { table_offset };
+            let point = (start, timeline.add_timestamp(offset, timestamp, delay_ticks, is_discontinuity));
+            timeline.restart_offsets.extend(is_restart.then_some(start));
+            timeline.seek_points.extend((is_marked || is_restart).then_some(point));
+            timeline.marks_key_frames = is_marked || (timeline.marks_key_frames && !is_restart);
+            timeline.unclassified_frame =
+                (timeline.is_video && !timeline.marks_key_frames).then(|| (point, Vec::new()));
+            timeline.classify_frame(skip_pes_header(payload));
         }
         if let Some(timeline) = timelines.get_mut(&packet.pid().into())
             && let Some(payload) = packet.payload()
@@ -228,6 +326,7 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
                 timeline.missing_pes_bytes = read_pes_size(payload);
             } else {
                 timeline.is_interleaved |= previous_pid != Some(packet.pid());
+                timeline.classify_frame(payload);
             }
             timeline.missing_pes_bytes = timeline.missing_pes_bytes.and_then(|count| count.checked_sub(payload.len()));
             (timeline.last_packet_offset, previous_pid) = (offset, Some(packet.pid()));
@@ -243,25 +342,34 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
 }
 
 /// `payload` starts with a PES header that has a timestamp.
+fn skip_pes_header(payload: &[u8]) -> &[u8] {
+    payload.get(9 + usize::from(payload[8])..).unwrap_or_default()
+}
+
 fn is_video_pes(payload: &[u8]) -> bool {
-    let frame = payload.get(9 + usize::from(payload[8])..).unwrap_or_default();
-    let has_video_start_code = frame.starts_with(VC2_START_CODE) || frame.starts_with(&PES_START_CODE);
+    let frame = skip_pes_header(payload);
+    let has_video_start_code = frame.starts_with(VC2_START_CODE) || frame.starts_with(&START_CODE_PREFIX);
     matches!(payload[3], 0xe0..=0xef) || (payload[3] == EXTENDED_STREAM_ID && has_video_start_code)
 }
 
 /// Returns the bytes of the PES packet that starts in `payload`. Video need not state them.
 fn read_pes_size(payload: &[u8]) -> Option<usize> {
-    let &[_, high, low] = payload.strip_prefix(&PES_START_CODE)?.first_chunk()?;
+    let &[_, high, low] = payload.strip_prefix(&START_CODE_PREFIX)?.first_chunk()?;
     let length = usize::from(u16::from_be_bytes([high, low]));
     (length != 0).then_some(PES_PREFIX_BYTES + length)
 }
 
-fn read_decode_time(payload: &[u8]) -> Option<Timestamp> {
+/// Returns the decode time, and the ticks from then to the presentation.
+fn read_timestamps(payload: &[u8]) -> Option<(u64, u64)> {
     // The parser would log a warning for each table.
-    payload.strip_prefix(&PES_START_CODE)?;
+    payload.strip_prefix(&START_CODE_PREFIX)?;
     let PesContents::Parsed(contents) = PesHeader::from_bytes(payload)?.contents() else { return None };
     match contents?.pts_dts().ok()? {
-        PtsDts::PtsOnly(timestamp) | PtsDts::Both { dts: timestamp, .. } => timestamp.ok(),
+        PtsDts::PtsOnly(timestamp) => Some((timestamp.ok()?.value(), 0)),
+        PtsDts::Both { pts, dts } => {
+            let timestamp = dts.ok()?.value();
+            Some((timestamp, pts.map_or(0, |pts| measure_distance(pts.value(), timestamp))))
+        }
         PtsDts::None | PtsDts::Invalid => None,
     }
 }

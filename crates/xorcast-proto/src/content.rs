@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{ContentId, Geometry, PerSegment, PieceIndex, PieceMap, Playback, Segment};
+use crate::{ContentId, Geometry, PerSegment, PieceIndex, PieceMap, Playback, Segment, merge_adjacent_ranges};
 
 /// A BLAKE3 hash.
 pub type Hash = [u8; 32];
@@ -77,7 +77,7 @@ impl Manifest {
         get_offset(segment)..get_offset(segment + 1)
     }
 
-    /// Returns the parts of the file whose concatenation is `stream_range`.
+    /// Returns the parts of the file whose concatenation is `stream_range`. Adjacent extents are one part.
     pub fn list_file_ranges(&self, stream_range: Range<u64>) -> Vec<Range<u64>> {
         let Some(playback) = &self.playback else { return vec![stream_range] };
         let mut offset = 0;
@@ -87,7 +87,7 @@ impl Manifest {
             let to_file = |position: u64| extent.start + position.saturating_sub(extent_start).min(extent_bytes);
             to_file(stream_range.start)..to_file(stream_range.end)
         };
-        playback.extents.iter().map(select_part).filter(|part| !part.is_empty()).collect()
+        merge_adjacent_ranges(playback.extents.iter().map(select_part).filter(|part| !part.is_empty()).collect())
     }
 
     /// Returns the position in the stream of the longest prefix of `file_range` that is within one extent, if any.

@@ -31,6 +31,7 @@ pub type PerSegment<T> = ArrayVec<T, MAX_SEGMENTS>;
 pub struct Playback {
     pub duration: Duration,
     /// A partition of the file's bytes. Their concatenation is the *stream*, which the segments divide.
+    /// Splits between adjacent extents encode the seek points of an MPEG-TS clip (`xorcast_media::SeekPoints`).
     pub extents: Vec<Range<u64>>,
     pub segments: PerSegment<Segment>,
 }
@@ -71,6 +72,16 @@ impl Playback {
         let count_needed_bytes = |time: Duration| (size_bytes as f64 * time.div_duration_f64(duration)).ceil() as u64;
         Self::new(geometry, duration, std::iter::once(0..size_bytes).collect(), count_needed_bytes)
     }
+}
+
+/// Joins each of `ranges` with the next one if that starts at its end.
+pub fn merge_adjacent_ranges(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = previous.end == next.start;
+        previous.end = if is_adjacent { next.end } else { previous.end };
+        is_adjacent
+    });
+    ranges
 }
 
 /// Converts between a version's piece indexes and those of its segments' codewords. Stored pieces depend on it.

@@ -60,6 +60,20 @@ fn zeros_in_place_of_compressed_samples_are_damage_but_silence_is_not() {
 }
 
 #[test]
+fn zeros_in_place_of_intra_frame_video_with_uncompressed_audio_are_damage() {
+    let codecs = ["prores", "mjpeg", "png", "dnxhd -profile:v dnxhr_lb -s 256x144 -pix_fmt yuv422p", "mpeg2video"];
+    let is_accepted = |codec: &&str| {
+        let bytes =
+            encode_file("a.mov", &format!("{AUDIO_INPUT} -t 1 -c:v {codec} -c:a pcm_s16le -movflags faststart"));
+        probe_bytes(&bytes).unwrap();
+        probe_bytes(&zero_second_half(bytes)).is_ok()
+    };
+    assert_eq!(Vec::from_iter(codecs.into_iter().filter(is_accepted)), [""; 0]);
+    let black = "-t 1 -vf format=rgb24,lutrgb=0:0:0 -c:v rawvideo -movflags faststart";
+    probe_bytes(&encode_file("a.mov", black)).unwrap();
+}
+
+#[test]
 fn zeros_in_place_of_the_samples_of_a_cmaf_segment_are_damage() {
     let directory = tempfile::tempdir().unwrap();
     run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=4:s=160x90 -hls_segment_type fmp4 a.m3u8");
@@ -105,10 +119,10 @@ fn transport_stream_that_is_cut_between_packets_has_an_unconfirmed_end_or_no_sam
     }
 }
 
-const AUDIO_INPUT: &str = "-f lavfi -i sine=d=4";
+pub(super) const AUDIO_INPUT: &str = "-f lavfi -i sine=d=4";
 
 /// `options` can start with further inputs.
-fn encode_file(name: &str, options: &str) -> Vec<u8> {
+pub(super) fn encode_file(name: &str, options: &str) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     run_program("ffmpeg", directory.path(), &format!("-f lavfi -i testsrc2=d=4:s=160x90 {options} {name}"));
     std::fs::read(directory.path().join(name)).unwrap()
@@ -193,6 +207,25 @@ fn piped_matroska_recut_that_states_the_duration_of_its_input_is_complete() {
     assert!(!media.has_unconfirmed_end, "known bug: a complete piped recut counts as truncated");
 }
 
+/// No check can accept the complete file and refuse the cut one. Neither is a prefix of the version that it replaces.
+#[test]
+fn piped_webm_recut_has_the_same_bytes_as_an_export_that_was_cut_between_clusters() {
+    let directory = tempfile::tempdir().unwrap();
+    let export_video = |arguments: &str, name: &str| {
+        run_program("ffmpeg", directory.path(), &format!("{arguments} -threads 1 -bitexact {name}"));
+        std::fs::read(directory.path().join(name)).unwrap()
+    };
+    export_video("-f lavfi -i testsrc2=d=4:s=160x90 -c:v ffv1", "a.mkv");
+    let swap_halves = "[0]trim=start=2,setpts=PTS-STARTPTS[end];[1]trim=end=2[start];[end][start]concat";
+    export_video(&format!("-i a.mkv -i a.mkv -filter_complex {swap_halves} -c:v ffv1"), "b.mkv");
+    let [published, recut, export] =
+        [("a.mkv", "published.webm"), ("a.mkv -ss 2", "recut.webm"), ("b.mkv", "export.webm")]
+            .map(|(input, name)| export_video(&format!("-i {input} -c:v libvpx -g 25 -seekable 0"), name));
+    assert!(export.strip_prefix(&recut[..]).is_some_and(|rest| rest.starts_with(b"\x1f\x43\xb6\x75")));
+    assert!(!published.starts_with(&recut));
+    assert!(probe_bytes(&export[..recut.len()]).unwrap().has_unconfirmed_end);
+}
+
 /// Asserts that `bytes`, at most the first half of a Matroska file of 4 s, have the duration of their frames.
 fn assert_matroska_is_truncated(bytes: &[u8]) {
     let media = probe_bytes(bytes).unwrap();
@@ -237,7 +270,6 @@ fn list_restart_offsets(bytes: &[u8]) -> Vec<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a forward discontinuity")]
 fn forward_timestamp_step_between_concatenated_recordings_is_a_discontinuity() {
     let recordings =
         [0, 600].map(|offset_s| encode_file("a.ts", &format!("{AUDIO_INPUT} -output_ts_offset {offset_s}")));

@@ -5,6 +5,7 @@ mod generated;
 mod indexing;
 mod movie_builder;
 mod real_files;
+mod seek_points;
 mod signatures;
 
 use std::io::Cursor;

@@ -1,6 +1,7 @@
 //! An HLS playlist for an MPEG-TS clip, because browsers and AVPlayer play that format only through one.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::stream;
@@ -16,15 +17,17 @@ use super::hls::{describe_entry, read_range};
 use super::response::{HttpError, Representation, Response, VALID_HEADERS, build_response_head, start_response};
 use crate::buffer::BufferReader;
 use crate::files::run_blocking;
+use crate::request::VersionData;
 
 /// The packets of an M2TS file without their prefixes, which no browser accepts.
 pub(super) const PACKETS_NAME: &str = "xorcast.ts";
 const PACKET_BYTES: u64 = transport_stream::PACKET_BYTES as u64;
-/// A player waits for a whole range, so this bounds the startup time.
+/// A browser waits for a whole range, so this bounds the startup time during a download.
 const RANGE_DURATION_S: f64 = 0.5;
+/// This bounds it for a complete clip, whose ranges the browser only has to copy and parse.
+const MAX_RANGE_BYTES: u64 = 2 << 20;
 
-/// It waits for the clip's first bytes, which tell M2TS from a plain transport stream. Only a complete clip tells where
-/// its key frames are.
+/// It waits for the clip's first bytes, which tell M2TS from a plain transport stream.
 pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -> Result<Response, HttpError> {
     let duration = reader.data.get_duration().ok_or_else(build_no_playlist_error)?;
     if request.method == Method::HEAD {
@@ -35,23 +38,12 @@ pub(super) async fn serve_playlist(request: &Parts, mut reader: VersionReader) -
         PACKET_BYTES => ("clip.ts", size_bytes),
         _ => (PACKETS_NAME, size_bytes / stride * PACKET_BYTES),
     };
-    let SeekPoints { mut starts, mut restart_offsets } =
-        match reader.data.get_buffer().filter(|_| reader.data.is_complete()) {
-            Some(buffer) => {
-                run_blocking(move || list_seek_points(&mut BufferReader::new(buffer, size_bytes), size_bytes))
-                    .await
-                    .map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?
-            }
-            None => SeekPoints::default(),
-        };
-    let offsets = starts.iter_mut().map(|(offset, _)| offset).chain(&mut restart_offsets);
+    let is_complete = reader.data.is_complete();
+    let mut points = find_seek_points(&reader.data, is_complete, (size_bytes, duration), stride).await?;
+    let offsets = points.starts.iter_mut().map(|(offset, _)| offset).chain(&mut points.restart_offsets);
     offsets.for_each(|offset| *offset -= *offset / stride * (stride - PACKET_BYTES));
-    let playlist = format_playlist(
-        name,
-        if starts.is_empty() { estimate_starts(end, duration) } else { starts },
-        &restart_offsets,
-        (end, duration),
-    );
+    let is_video_element = request.headers.get("sec-fetch-dest").is_some_and(|value| value == "video");
+    let playlist = format_playlist(name, &points, end, is_video_element, is_complete);
     let builder = start_response(StatusCode::OK, MediaType::HlsPlaylist.as_str());
     Ok(builder.body(build_full_body(playlist)).expect(VALID_HEADERS))
 }
@@ -88,26 +80,90 @@ async fn read_stride(reader: &mut VersionReader) -> Result<u64, HttpError> {
     Ok(PACKET_BYTES + find_prefix_bytes(&start).unwrap_or(0) as u64)
 }
 
-/// The times assume a constant bit rate, and the offsets are not those of key frames.
-fn estimate_starts(size_bytes: u64, duration: Duration) -> Vec<(u64, Duration)> {
-    let range_count = (duration.as_secs_f64() / RANGE_DURATION_S).ceil().max(1.0) as u64;
-    let range_bytes = size_bytes.div_ceil(range_count).next_multiple_of(PACKET_BYTES);
-    let offsets = (0..size_bytes).step_by(range_bytes as usize);
-    offsets.map(|offset| (offset, duration.mul_f64(offset as f64 / size_bytes as f64))).collect()
+/// A download has the seek points of its manifest. If an earlier release published the clip, the manifest has none, so
+/// only the verified prefix has exact ones. `end` has the clip's size and duration.
+async fn find_seek_points(
+    data: &VersionData,
+    is_complete: bool,
+    end: (u64, Duration),
+    stride: u64,
+) -> Result<SeekPoints, HttpError> {
+    let mut verified_bytes = end.0;
+    if let (VersionData::Request(request), false) = (data, is_complete) {
+        let state = request.state.borrow();
+        let playback = state.acceptance.as_ref().and_then(|clip| clip.manifest.payload.playback.as_ref());
+        if let Some(points) = playback.and_then(SeekPoints::from_playback) {
+            return Ok(points);
+        }
+        verified_bytes = state.readable_ranges.iter().find(|range| range.start == 0).map_or(0, |range| range.end);
+    }
+    let mut points = match data.get_buffer() {
+        Some(buffer) => {
+            run_blocking(move || list_seek_points(&mut BufferReader::new(buffer, verified_bytes), verified_bytes))
+                .await
+                .map_err(|error| HttpError::new(StatusCode::BAD_GATEWAY, error))?
+        }
+        None => SeekPoints::default(),
+    };
+    points.duration = points.duration.max(end.1);
+    if verified_bytes < end.0 || points.starts.is_empty() {
+        let start = points.starts.pop().unwrap_or_default();
+        points.starts.extend(estimate_starts(start, (end.0, points.duration), stride));
+    }
+    Ok(points)
 }
 
-/// `starts` has each range's offset and time, and `end` those of the file's end.
-fn format_playlist(name: &str, starts: Vec<(u64, Duration)>, restart_offsets: &[u64], end: (u64, Duration)) -> String {
-    let ranges = starts.iter().zip(starts.iter().skip(1).chain([&end]));
-    let ranges = ranges.map(|(start, end)| (start.0, end.0 - start.0, end.1.saturating_sub(start.1).as_secs_f64()));
+/// The times assume a constant bit rate from `start` to `end`, and the offsets are not those of key frames.
+fn estimate_starts(start: (u64, Duration), end: (u64, Duration), stride: u64) -> impl Iterator<Item = (u64, Duration)> {
+    let duration = end.1 - start.1;
+    let get_time = move |offset| start.1 + duration.mul_f64((offset - start.0) as f64 / (end.0 - start.0) as f64);
+    split_range(start.0..end.0, count_download_ranges(duration), stride)
+        .map(move |range| (range.start, get_time(range.start)))
+}
+
+fn count_download_ranges(duration: Duration) -> u64 {
+    (duration.as_secs_f64() / RANGE_DURATION_S).ceil() as u64
+}
+
+/// Returns at most `part_count` parts of whole packets, but at least one unless `range` is empty.
+fn split_range(range: Range<u64>, part_count: u64, stride: u64) -> impl Iterator<Item = Range<u64>> {
+    let part_bytes = range.end.saturating_sub(range.start).div_ceil(part_count.max(1)).max(1).next_multiple_of(stride);
+    range.clone().step_by(part_bytes as usize).map(move |start| start..range.end.min(start + part_bytes))
+}
+
+/// Each seek point has one range, because hls.js cannot decode a frame that spans two. Only a browser's video element
+/// gets smaller ones. It starts a seek at the range with the target's time, so the first states nearly all of the
+/// duration, and each further one 1 µs.
+fn format_playlist(
+    name: &str,
+    points: &SeekPoints,
+    size_bytes: u64,
+    is_video_element: bool,
+    is_complete: bool,
+) -> String {
+    let ends = points.starts.iter().copied().skip(1).chain([(size_bytes, points.duration)]);
+    // Rounding the times down, and not the durations, keeps each range's stated time at or before its key frame.
+    let round_time = |time: Duration| Duration::from_micros(time.as_micros() as u64);
+    let ranges =
+        points.starts.iter().zip(ends).map(|(start, end)| (start.0..end.0, round_time(end.1) - round_time(start.1)));
     let mut text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n".to_owned();
-    let max_duration_s = ranges.clone().map(|(.., duration_s)| duration_s).fold(0.0, f64::max);
-    _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", max_duration_s.ceil());
-    for (offset, byte_count, duration_s) in ranges {
-        if restart_offsets.binary_search(&offset).is_ok() {
+    let max_duration = ranges.clone().map(|(_, duration)| duration).max().unwrap_or_default();
+    _ = writeln!(text, "#EXT-X-TARGETDURATION:{}", max_duration.as_secs_f64().ceil());
+    for (range, duration) in ranges {
+        if points.is_restart(range.start) {
             text += "#EXT-X-DISCONTINUITY\n";
         }
-        _ = writeln!(text, "#EXTINF:{duration_s:.6},\n#EXT-X-BYTERANGE:{byte_count}@{offset}\n{name}");
+        let part_count = match (is_video_element, is_complete) {
+            (true, false) => count_download_ranges(duration),
+            (true, true) => range.end.saturating_sub(range.start).div_ceil(MAX_RANGE_BYTES),
+            (false, _) => 1,
+        };
+        let parts = Vec::from_iter(split_range(range.clone(), part_count, PACKET_BYTES));
+        for &Range { start, end } in &parts {
+            let first_duration = duration.saturating_sub(Duration::from_micros(parts.len() as u64 - 1));
+            let duration_s = if start == range.start { first_duration } else { Duration::from_micros(1) }.as_secs_f64();
+            _ = writeln!(text, "#EXTINF:{duration_s:.6},\n#EXT-X-BYTERANGE:{}@{start}\n{name}", end - start);
+        }
     }
     text + "#EXT-X-ENDLIST\n"
 }

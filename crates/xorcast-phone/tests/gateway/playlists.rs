@@ -15,9 +15,19 @@ fn encode_transport_stream() -> Vec<u8> {
 
 /// Unless `is_complete`, the download stays open after the first half of `content`.
 async fn fetch_playlist(content: &[u8], duration_s: u64, is_complete: bool) -> String {
+    let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
+    let playback = Playback::at_constant_rate(geometry, content.len() as u64, Duration::from_secs(duration_s));
+    fetch_playlist_with_playback(content, playback, is_complete, &[]).await
+}
+
+async fn fetch_playlist_with_playback(
+    content: &[u8],
+    playback: Playback,
+    is_complete: bool,
+    headers: &[(&str, &str)],
+) -> String {
     let ((gateway, _), size_bytes) = (start_gateway(), content.len() as u64);
     let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
-    let playback = Playback::at_constant_rate(geometry, size_bytes, Duration::from_secs(duration_s));
     let payload = build_manifest(content, geometry, Some(playback)).unwrap();
     let manifest = Arc::new(Signed { payload, signature: Default::default() });
     let clip = ClipVersion { size_bytes, media_type: xorcast_proto::MediaType::MpegTs, ..build_clip().clip };
@@ -36,7 +46,7 @@ async fn fetch_playlist(content: &[u8], duration_s: u64, is_complete: bool) -> S
             source_bytes: SourceBytes::default(),
         }));
     }
-    let response = send_request(Method::GET, &stream.url.replace("clip.ts", "xorcast.m3u8"), &[]).await;
+    let response = send_request(Method::GET, &stream.url.replace("clip.ts", "xorcast.m3u8"), headers).await;
     response.error_for_status().unwrap().text().await.unwrap()
 }
 
@@ -52,7 +62,6 @@ async fn playlist_of_concatenated_recordings_marks_the_discontinuity() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: the playlist of an open download is an estimate")]
 async fn playlist_of_an_open_download_has_ranges_that_start_at_key_frames() {
     let playlist = fetch_playlist(&encode_transport_stream(), 7, false).await;
     assert_eq!(
@@ -63,7 +72,6 @@ async fn playlist_of_an_open_download_has_ranges_that_start_at_key_frames() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: key frames without the random access indicator are not found")]
 async fn playlist_has_the_key_frames_of_a_file_without_random_access_indicators() {
     let mut content = encode_transport_stream();
     for packet in content.chunks_mut(188).filter(|packet| packet[3] & 0x20 != 0 && packet[4] > 0) {
@@ -74,5 +82,56 @@ async fn playlist_has_the_key_frames_of_a_file_without_random_access_indicators(
         list_durations(&playlist),
         KEY_FRAME_INTERVALS,
         "known bug: key frames without the random access indicator are not found"
+    );
+}
+
+#[tokio::test]
+async fn playlist_of_an_open_download_has_the_key_frames_and_discontinuities_of_its_missing_part() {
+    let (content, geometry) = (encode_transport_stream().repeat(3), Geometry::for_clip_size(CLIP_BYTES as u64));
+    let media = xorcast_media::probe_media(&mut std::io::Cursor::new(&content), None, geometry).unwrap();
+    let playback = media.playback.unwrap();
+    let playlist = fetch_playlist_with_playback(&content, playback.clone(), false, &[]).await;
+    assert_eq!(playlist, fetch_playlist(&content, 21, true).await);
+
+    // A video element gets ranges with the bytes of 0.5 s, so that it starts early.
+    let playlist = fetch_playlist_with_playback(&content, playback, false, &[("sec-fetch-dest", "video")]).await;
+    let expected = [("0.999999,", 1), ("3.999993,", 7), ("1.999997,", 3)]
+        .map(|(first, further_count)| [vec![first], vec!["0.000001,"; further_count]].concat());
+    assert_eq!(
+        Vec::from_iter(playlist.split("#EXT-X-DISCONTINUITY\n").map(list_durations)),
+        vec![expected.concat(); 3]
+    );
+    assert_eq!(list_range_sizes(&playlist).iter().sum::<usize>(), content.len());
+}
+
+/// Also asserts that each range starts at the end of the previous one.
+fn list_range_sizes(playlist: &str) -> Vec<usize> {
+    let mut sizes = Vec::new();
+    for (size, offset) in playlist.lines().filter_map(|line| line.strip_prefix("#EXT-X-BYTERANGE:")?.split_once('@')) {
+        assert_eq!(offset.parse(), Ok(sizes.iter().sum::<usize>()));
+        sizes.push(size.parse().unwrap());
+    }
+    sizes
+}
+
+#[tokio::test]
+async fn video_element_gets_small_ranges_of_a_complete_clip_with_rare_key_frames() {
+    let null_packet = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; 184]].concat();
+    let content = [encode_transport_stream(), null_packet.repeat(25_000)].concat();
+    let geometry = Geometry::for_clip_size(CLIP_BYTES as u64);
+    let playback = Playback::at_constant_rate(geometry, content.len() as u64, Duration::from_secs(7));
+    let playlist = fetch_playlist_with_playback(&content, playback, true, &[("sec-fetch-dest", "video")]).await;
+    assert_eq!(list_durations(&playlist), ["1.000000,", "4.000000,", "1.999998,", "0.000001,", "0.000001,"]);
+    assert_eq!(list_range_sizes(&playlist).iter().sum::<usize>(), content.len());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a manifest of an earlier release has no seek points")]
+async fn playlist_of_an_open_download_is_exact_for_a_clip_of_an_earlier_release() {
+    let playlist = fetch_playlist(&encode_transport_stream(), 7, false).await;
+    assert_eq!(
+        list_durations(&playlist),
+        KEY_FRAME_INTERVALS,
+        "known bug: a manifest of an earlier release has no seek points"
     );
 }

@@ -305,6 +305,48 @@ async fn audio_in_a_video_container_is_no_rendition_of_a_video() -> Result<()> {
 }
 
 #[tokio::test]
+async fn text_zeros_or_an_image_do_not_replace_a_video_of_an_unread_container() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    for (name, options) in [("goal.avi", ""), ("recut.flv", ""), ("recut.mp4", ""), ("still.jpg", "-frames:v 1")] {
+        editor.create_video(name, 1, options)?;
+    }
+    let (page, zeros) = ("<html>404 Not Found</html>", "\0".repeat(9000));
+    let files = [("page.mp4", page), ("page.avi", page), ("error.avi", r#"{"error":1}"#), ("zeros.avi", &zeros)];
+    files.iter().try_for_each(|(name, content)| editor.write_file(name, content))?;
+    editor.run_line("publish goal.avi").await?;
+    for name in files.map(|(name, _)| name).into_iter().chain(["still.jpg"]) {
+        let (replace, update) = (format!("replace goal {name}"), format!("update goal --low-rendition {name}"));
+        let publish = format!("publish recut.flv --low-rendition {name}");
+        let cases = [(&*replace, "--allow-type-change"), (&update, "low rendition"), (&publish, "low rendition")];
+        editor.assert_failures(&cases).await;
+    }
+    for file in ["recut.flv", "page.avi --allow-type-change", "error.avi", "goal.avi", "recut.mp4"] {
+        editor.run_line(&format!("replace goal {file}")).await?;
+    }
+    assert_eq!(editor.list_entries().await?[0].version, 6);
+    Ok(())
+}
+
+#[tokio::test]
+async fn complete_file_that_looks_truncated_replaces_a_longer_version_after_the_command_in_the_error() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    // MP4 can hold none of these codecs.
+    for (extension, codec) in [("webm", "-c:v libvpx"), ("mkv", "-c:v ffv1")] {
+        editor.create_video(&format!("goal.{extension}"), 4, codec)?;
+        editor.run_ffmpeg(&format!("-i goal.{extension} -ss 2 {codec} -seekable 0 recut.{extension}"))?;
+        editor.run_line(&format!("publish goal.{extension}")).await?;
+        let message = editor.run_line(&format!("replace goal recut.{extension}")).await.unwrap_err().to_string();
+        let arguments = message.split('`').find_map(|text| text.strip_prefix("ffmpeg ")).expect(&message);
+        editor.run_ffmpeg(&arguments.replace("INPUT", &format!("recut.{extension}")))?;
+        editor.run_line(&format!("replace goal {}", arguments.rsplit(' ').next().unwrap())).await?;
+        assert_eq!(editor.list_entries().await?[0].duration_s, Some(2.0));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn publication_sets_the_weight_of_the_stored_clip_with_the_exact_id() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await?;

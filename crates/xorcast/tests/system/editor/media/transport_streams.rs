@@ -84,3 +84,32 @@ async fn playlist_of_a_downloaded_clip_has_one_range_for_each_key_frame() -> Res
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn clip_of_an_earlier_release_takes_a_low_rendition_and_gets_seek_points_from_clip_segment() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let (setup, api) = (&editor.cluster.setup, &editor.cluster.operator.api);
+    editor.create_video("goal.ts", 4, "-f lavfi -i sine=d=9")?;
+    editor.create_video("low.ts", 4, "-f lavfi -i sine=d=9 -s 32x18")?;
+    // Version 0.3 stored the duration of the video alone.
+    let (path, geometry) = (editor.get_path("goal.ts"), setup.config.venue.geometry);
+    let playback = xorcast_proto::Playback::at_constant_rate(geometry, path.metadata()?.len(), Duration::from_secs(4));
+    let publisher =
+        xorcast_origin_client::Publisher::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    let manifest = publisher.upload_clip(&xorcast_origin_client::ClipContent::File(path), Some(&playback)).await?;
+    let details = xorcast_api::ClipDetails { media_type: Some(MediaType::MpegTs), ..Default::default() };
+    let clip_id = "goal".to_owned();
+    let publication =
+        xorcast_api::Publication { clip_id, manifest, forecast_weight: None, details, expected_version: None };
+    api.publish_clips(&[publication]).await?;
+    editor.run_line("update goal --low-rendition low.ts").await?;
+
+    editor.run_line("segment goal").await?;
+    let clip = editor.list_entries().await?.remove(0);
+    for content in [clip.content, clip.low_rendition.unwrap().content] {
+        let playback = api.get_playback(content).await?.unwrap();
+        assert!(playback.duration.as_secs_f64().round() == 9.0 && playback.extents.len() >= 8, "{playback:?}");
+    }
+    Ok(())
+}
