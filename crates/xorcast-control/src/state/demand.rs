@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use xorcast_api::ViewerCounts;
 use xorcast_proto::{ContentId, RefusalReason, Rendition, RequestStage, Timestamp};
@@ -180,9 +181,16 @@ fn correct_share(prior_share: f64, (clip_count, venue_count): (f64, f64)) -> f64
 impl VenueState {
     /// `versions` have just been published, and those from `first_content` on did not exist before.
     pub(super) fn record_new_clips(&mut self, first_content: ContentId, versions: &[ClipVersion]) {
-        let is_new = |version: &&ClipVersion| version.content >= first_content && version.version == 1;
-        for version in versions.iter().filter(is_new).filter(|_| self.phase == Phase::Live) {
-            self.totals.demand.record_publication(self.catalog.versions[&version.content].clip_id.clone());
+        if self.phase != Phase::Live {
+            return;
+        }
+        // After a restore, the number of a version does not show whether it is the first.
+        let earlier_entries = self.catalog.versions.iter().filter(|(content, _)| **content < first_content);
+        let earlier_clip_ids = FxHashSet::from_iter(earlier_entries.map(|(_, entry)| &entry.clip_id));
+        for clip_id in versions.iter().map(|version| &self.catalog.versions[&version.content].clip_id) {
+            if !earlier_clip_ids.contains(clip_id) && self.catalog.clips[clip_id].taken_down_version == 0 {
+                self.totals.demand.record_publication(clip_id.clone());
+            }
         }
     }
 

@@ -203,3 +203,17 @@ fn report_that_arrives_after_a_takedown_counts_for_its_clip() {
     send_report(&mut cluster, (1, 1), 0, RequestStage::Refused(RefusalReason::UnknownClip));
     assert_eq!(get_viewers(&cluster.state, false), [1, 1, 0, 0]);
 }
+
+#[test]
+fn only_a_new_clip_is_popular_after_a_restore() {
+    let (mut state, now) = (start_match(), Timestamp(1_800_000_000_000_000));
+    state.apply(&Command::TakeDown { clip_ids: vec!["2".to_owned()] });
+    state.apply(&Command::Restore { restored_at: now, now });
+    state.apply(&Command::ConfirmRestore);
+    state.apply(&Command::SetPhase(Phase::Live));
+    let publications = [("goal", 100), ("1", 101), ("2", 102)];
+    state.apply(&Command::Publish(publications.map(|(id, seed)| create_publication(id, seed, Some(0.0))).into()));
+    assert_share(&state, "goal", 0.049..0.051);
+    assert_share(&state, "1", 0.0..1e-9);
+    assert_share(&state, "2", 0.0..1e-9);
+}
