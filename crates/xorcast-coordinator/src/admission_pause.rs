@@ -1,13 +1,14 @@
 //! The leader's part in a rollout: it pauses admission for a server that no other replaces, and resumes it at the end.
 //!
-//! A pause begins only while no request is open, so it interrupts none.
+//! A pause begins only while no request is open, so it interrupts none. Outside a match, new requests are refused
+//! until then.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use xorcast_api::Phase;
 use xorcast_control::Command;
-use xorcast_net::{ClusterSampler, ConfigError, Dependency, ROLLOUT_POLL_INTERVAL};
+use xorcast_net::{ClusterSampler, ConfigError, Dependency, ROLLOUT_POLL_INTERVAL, get_timestamp};
 
 use crate::context::Context;
 
@@ -50,11 +51,20 @@ pub async fn control_admission(context: &Context) -> Result<Infallible, ConfigEr
                     false
                 }
             };
-            if needs_pause && !is_paused && context.venue.read_state().count_open_requests() == 0 {
+            if !needs_pause || is_paused {
+                continue;
+            } else if context.venue.read_state().count_open_requests() == 0 {
                 // The repeated commit makes the pause depend on the revision.
                 let command = Box::new(Command::SetConfig { config: stored_config, needs_allocation: false });
                 context.proposer.submit_command(&Command::WhileIdle { command, pauses_admission: true }, drop);
+            } else if phase == Phase::Placement {
+                context.proposer.submit_command(&build_refusal_command(context, STALL_TIMEOUT), drop);
             }
         }
     }
+}
+
+/// Returns the command that refuses the requests of the next `duration`, so that the cluster becomes idle.
+pub fn build_refusal_command(context: &Context, duration: Duration) -> Command {
+    Command::RefuseRequests { deadline_before: get_timestamp() + context.config.venue.get_deadline() + duration }
 }

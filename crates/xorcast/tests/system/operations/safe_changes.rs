@@ -135,3 +135,28 @@ async fn change_that_waits_for_open_requests_refuses_new_ones() {
     )
     .await;
 }
+
+/// The last running origin has no replacement, so even a higher cap needs an idle cluster.
+#[tokio::test]
+async fn rollout_without_a_replacement_refuses_new_requests() {
+    run_cluster_script(
+        r#"
+        sed -i 's/^origin_mbit_s = .*/origin_mbit_s = 0.4/; s/^tolerated_moving_share = .*/tolerated_moving_share = 0.0/' cluster.toml
+        start_hosts
+        publish_clip goal
+        xorcast token issue phone --phone-id 1 > phone.token
+        head -c 200000 /dev/urandom > save.bin; xorcast clip publish save.bin
+        xorcast token issue phone --phone-id 2 > second.token
+        phone=second start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio
+        start_phone --config hosts/app/cluster.toml --quota-bytes 0 --no-radio
+        stop_process ${pids[origin-1]}; wait_for_status 'Origins: +1 of 2'
+        watch_clip save --retry 20 & request_pid=$!
+        wait_for_status 'Open requests: +1'; kill -STOP $phone_pid
+        expect_error 'waiting for origin 1' xorcast config set origin_mbit_s=0.5 --timeout 12s
+        phone=second expect_error 503 watch_clip goal
+        kill -CONT $phone_pid; wait $request_pid
+        phone=second watch_clip goal --retry 20
+        "#,
+    )
+    .await;
+}
