@@ -55,6 +55,10 @@ impl VenueState {
         self.open_requests.values().filter(|request| request.deadline <= deadline).count()
     }
 
+    pub fn has_staff_token(&self, token_id: u64) -> bool {
+        self.operations.staff_tokens.contains_key(&token_id)
+    }
+
     /// Oldest first.
     pub fn list_valid_tokens(&self, now_unix_s: u64, token_key: &VerifyingKey) -> Vec<StaffToken> {
         let is_trusted = |signer: VerifyingKey| {
@@ -73,6 +77,23 @@ impl VenueState {
 
     pub(super) fn list_recorded_tokens(&self) -> Vec<RecordedToken> {
         self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
+    }
+
+    /// Returns the IDs of the staff tokens that were known before.
+    pub(super) fn insert_recorded_tokens(&mut self, tokens: &[RecordedToken]) -> Vec<u64> {
+        let known_token_ids = self.operations.staff_tokens.keys().copied().collect();
+        tokens.iter().for_each(|recorded| self.operations.insert_token(&recorded.token, recorded.signer));
+        known_token_ids
+    }
+
+    /// Applies the earlier revocations to `tokens`, except to `known_token_ids`, which they have already revoked or kept.
+    pub(super) fn extend_revocations(&mut self, tokens: &[RecordedToken], known_token_ids: &[u64]) {
+        for RecordedToken { token, .. } in tokens {
+            if self.revoked_token_ids.contains(&token.issuer_token_id) && !known_token_ids.contains(&token.token_id) {
+                let keeps_phone_tokens = !self.revoked_token_ids.contains(&get_phone_group_id(token.issuer_token_id));
+                self.revoke_token_tree(token.token_id, known_token_ids, keeps_phone_tokens);
+            }
+        }
     }
 
     pub(super) fn apply_while_idle(

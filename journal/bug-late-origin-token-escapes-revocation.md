@@ -1,0 +1,16 @@
+# After a restore, a token that a late origin remembered survived the revocation of its issuer
+
+State: fixed
+
+An independent model tester (operator) restored a backup without origins, revoked a token, and then started the origins. An operator token that it had issued since the backup was listed as valid, and took a clip down.
+
+**Cause.** A revocation walks the tree once, and the merge of an origin's memory added tokens without looking at their issuers.
+
+**Fix.** The merge revokes each unknown token whose issuer was already revoked, with its descendants. Phone tokens follow the issuer's `--keep-phone-tokens`.
+
+**Rejected.** Revoking every child of a revoked token would lock out an operator who has replaced a token by its own child. So a revocation that the origin brings does not count,
+and a revocation after a restore first records its caller's token.
+
+**Cost.** Until an origin brings its record, `token list` shows that caller's token as its own issuer.
+
+**Test.** `remembered_tokens::revocation_before_the_return_of_an_origin_covers_its_tokens_except_the_callers` in xorcast-control failed without the fix. The tester's script passes.
