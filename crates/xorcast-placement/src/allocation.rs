@@ -62,6 +62,12 @@ impl Allocation {
         Self { piece_bytes, typical_quota_bytes, prefers_whole_clips, clips, ..Self::default() }
     }
 
+    /// Like [`allocate_storage`] with this previous allocation, but adds an increase of the typical quota to the limit.
+    pub fn revise_with_quota_increase(&self, parameters: &VenueParameters, clips: &[ClipForecast]) -> Self {
+        let added_bytes = parameters.typical_quota_bytes.saturating_sub(self.typical_quota_bytes);
+        Revision::new(parameters, allocate_storage(parameters, clips, None), self).revise_between_matches(added_bytes)
+    }
+
     /// Renews the download limit of [`allocate_storage`]. Call it when a match goes live. It changes no assignment.
     pub fn reset_download_limit(&mut self) {
         self.ledger = DownloadLedger::default();
@@ -81,7 +87,7 @@ pub fn allocate_storage(
 ) -> Allocation {
     let optimum = find_optimum(parameters, clips, |optimizer| optimizer.find_best_allocation());
     match previous {
-        Some(previous) => Revision::new(parameters, optimum, previous).revise_between_matches(),
+        Some(previous) => Revision::new(parameters, optimum, previous).revise_between_matches(0),
         None => optimum,
     }
 }

@@ -92,7 +92,8 @@ impl<'a> Revision<'a> {
         Self { parameters, allocation, amounts, previous_ranks }
     }
 
-    pub(crate) fn revise_between_matches(mut self) -> Allocation {
+    /// Downloads of up to `exempt_bytes` do not count against the limit.
+    pub(crate) fn revise_between_matches(mut self, exempt_bytes: u64) -> Allocation {
         self.allocation.ledger.added_clip_count += self.sum_amounts(|clip| clip.is_new.into());
         let ledger = self.allocation.ledger;
         let replaced_share = ledger.added_clip_count as f64 / self.amounts.len().max(1) as f64;
@@ -107,12 +108,13 @@ impl<'a> Revision<'a> {
         };
         let (spread_reserve, optimal_reserve) =
             (reserve_for(|clip| clip.spread * 5 / 4), reserve_for(|clip| clip.optimal));
-        let initial_limit = total_limit.saturating_sub(ledger.downloaded_amount);
+        let exempt_amount = exempt_bytes / piece_bytes * u64::from(MILLIPIECES_PER_PIECE);
+        let initial_limit = total_limit.saturating_sub(ledger.downloaded_amount).saturating_add(exempt_amount);
         let mut limit = initial_limit;
         limit -= self.raise_amounts(limit, |clip| clip.spread.min(clip.optimal) * u64::from(clip.is_new));
         limit -= self.raise_amounts(limit.saturating_sub(spread_reserve), |clip| clip.optimal * u64::from(clip.is_new));
         limit -= self.raise_amounts(limit.saturating_sub(optimal_reserve), |clip| clip.optimal);
-        self.allocation.ledger.downloaded_amount += initial_limit - limit;
+        self.allocation.ledger.downloaded_amount += (initial_limit - limit).saturating_sub(exempt_amount);
         self.build_allocation()
     }
 

@@ -35,7 +35,7 @@ pub struct AllocationJob {
     parameters: VenueParameters,
     clips: Vec<ClipForecast>,
     /// Some phone may have stored pieces, so the layouts must not change.
-    has_frozen_layouts: bool,
+    has_enrolled_phones: bool,
     /// These never change, because a restore can have lost the enrolments of phones that have their pieces.
     restored_layouts: FxHashMap<ContentId, Layout>,
     /// Holds the previous allocation.
@@ -47,8 +47,11 @@ impl AllocationJob {
         let previous = &self.update.allocation;
         let mut allocation = if self.update.is_top_up {
             allocate_top_up(&self.parameters, &self.clips, previous)
+        } else if self.has_enrolled_phones || self.restored_layouts.is_empty() {
+            allocate_storage(&self.parameters, &self.clips, self.has_enrolled_phones.then_some(previous))
         } else {
-            allocate_storage(&self.parameters, &self.clips, self.has_frozen_layouts.then_some(previous))
+            // The limit on downloads also protects phones whose enrolments are lost, but must not keep a larger quota empty.
+            previous.revise_with_quota_increase(&self.parameters, &self.clips)
         };
         for clip in &mut allocation.clips {
             clip.layout = *self.restored_layouts.get(&clip.layout.content).unwrap_or(&clip.layout);
@@ -123,10 +126,8 @@ impl VenueState {
         let layouts = self.get_allocation().clips.iter().map(|clip| (clip.layout.content, clip.layout));
         let restored_layouts: FxHashMap<_, _> =
             layouts.filter(|&(content, _)| self.is_content_restored(content)).collect();
-        // The limit on downloads also protects phones whose enrolments are lost, but must not keep a larger quota empty.
-        let is_quota_raised = parameters.typical_quota_bytes > self.get_allocation().typical_quota_bytes;
-        let has_frozen_layouts = self.count_enrolled_phones() > 0 || !(restored_layouts.is_empty() || is_quota_raised);
-        AllocationJob { parameters: parameters.clone(), clips, has_frozen_layouts, restored_layouts, update }
+        let has_enrolled_phones = self.count_enrolled_phones() > 0;
+        AllocationJob { parameters: parameters.clone(), clips, has_enrolled_phones, restored_layouts, update }
     }
 
     pub(super) fn set_allocation(&mut self, update: &AllocationUpdate) -> Result<(), CommandError> {

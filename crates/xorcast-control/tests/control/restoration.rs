@@ -256,7 +256,6 @@ fn record_from_before_a_restore_by_format_version_3_shows_no_loss_before_the_fir
 
 /// See journal/bug-raised-quota-lifts-download-limit.md. Phones that enrolled after the backup store its allocation.
 #[test]
-#[should_panic(expected = "known bug: a slightly larger quota lifts the download limit")]
 fn slightly_larger_quota_keeps_the_download_limit_after_a_restore_without_phones() {
     let [first_parameters, raised_parameters] =
         [10_000_000, 10_100_000].map(|typical_quota_bytes| xorcast_proto::VenueParameters {
