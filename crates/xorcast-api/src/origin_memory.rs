@@ -64,6 +64,9 @@ pub struct OriginMemory {
     pub origin_index: u8,
     /// The origin's `cluster.toml`.
     pub config: String,
+    /// `config` with the changes of the revisions that it has replaced at the origin, if it lacks any.
+    #[serde(default)]
+    pub superseded_config: Option<String>,
     pub revoked_token_ids: Vec<u64>,
     pub catalog: CatalogRecord,
 }

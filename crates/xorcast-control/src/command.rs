@@ -150,6 +150,11 @@ pub enum Command {
     RefuseRequests {
         deadline_before: Timestamp,
     },
+    /// Sets a configuration with the changes that an origin remembers, unless another has replaced `base_revision`.
+    MergeConfig {
+        base_revision: u64,
+        config: StoredConfig,
+    },
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

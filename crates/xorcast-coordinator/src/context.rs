@@ -157,7 +157,13 @@ impl Context {
         let is_ready = is_caught_up && self.is_available() && self.has_majority();
         // Until the replica has caught up, its state can be that of an earlier rollout.
         let is_admission_paused = is_ready && self.venue.read_state().is_paused_for_rollout();
-        let report = NodeReport::new(self.get_config_revision(), &self.get_latest_config(), self.started_at);
+        let config = self.get_latest_config();
+        let report = NodeReport::new(self.get_config_revision(), &config, self.started_at);
+        let is_merged = |origin_index| {
+            let state = self.venue.read_state();
+            state.get_config().revision <= config.revision && state.get_unmerged_restore_time(origin_index).is_none()
+        };
+        let is_origin_merged = (0..config.origins.len() as u8).filter(|_| is_ready).map(is_merged).collect();
         let connected_replicas = self.replica_view.borrow().reachable_peers.iter().map(|peer| peer.0.into()).collect();
         let is_origin_alive = match is_ready {
             true => self.venue.read_state().get_origin_health().iter().map(|origin| origin.is_alive).collect(),
@@ -169,6 +175,7 @@ impl Context {
             is_admission_paused,
             connected_replicas,
             is_origin_alive,
+            is_origin_merged,
             applied_log_index: self.raft.get_status().applied_log_index,
             log_write_s: self.raft.get_write_duration().as_secs_f64(),
             ..report

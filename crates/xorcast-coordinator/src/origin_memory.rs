@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures_util::future::{join_all, select_all};
 use serde::de::DeserializeOwned;
 use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, REVOKED_TOKENS_PATH};
-use xorcast_control::{Command, StoredConfig};
+use xorcast_control::{Command, Response, StoredConfig};
 use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, build_https_client, get_timestamp};
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
 use crate::context::Context;
-use crate::restore::is_config_usable;
+use crate::restore::merge_lost_config;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The memory of a full catalog has a few megabytes.
@@ -33,6 +33,16 @@ pub async fn merge_all_origin_memories(context: &Context) -> bool {
         .await
         .iter()
         .any(Result::is_ok)
+}
+
+/// Merges the memories of the origins that have just returned, so that a change of the configuration builds on theirs.
+pub async fn merge_returned_origins(context: &Context) {
+    let origin_health = context.venue.read_state().get_origin_health().to_vec();
+    let is_alive = |&index: &u8| origin_health.get(usize::from(index)).is_some_and(|origin| origin.is_alive);
+    let origin_indexes = list_unmerged_origins(context).into_iter().filter(is_alive);
+    let merges = join_all(origin_indexes.map(|origin_index| merge_origin_memory(context, origin_index)));
+    // An origin that this replica cannot read must not block the command that moves it.
+    _ = tokio::time::timeout(CONNECT_TIMEOUT, merges).await;
 }
 
 pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
@@ -104,24 +114,35 @@ async fn fetch_json<T: DeserializeOwned>(client: &reqwest::Client, url: &str) ->
 }
 
 async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()> {
-    let OriginMemory { origin_index, config, revoked_token_ids, catalog } = memory;
+    let OriginMemory { origin_index, config, superseded_config, revoked_token_ids, catalog } = memory;
     if !context.venue.read_state().needs_origin_memory(origin_index, catalog.revision) {
         return Ok(());
     }
-    let current = context.get_committed_config().map_err(io::Error::other)?;
-    let config = ClusterConfig::parse(&config).map_err(io::Error::other)?;
-    let min_revision = context.venue.read_state().get_min_config_revision();
-    let config = config.add_lost_cells(&current, min_revision).unwrap_or(config);
-    let config_command =
-        (current.is_superseded_by(&config) && is_config_usable(context, &current, &config)).then(|| {
-            let config = StoredConfig { revision: config.revision, text: config.to_toml() };
-            Command::SetConfig { config, needs_allocation: true }
-        });
-    let merge_command = Command::MergeOriginMemory { now: get_timestamp(), origin_index, revoked_token_ids, catalog };
-    for command in config_command.into_iter().chain([merge_command]) {
-        let response = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_command(&command)).await?;
-        response.ok_or_else(|| io::Error::other("the command has expired before its commit"))?;
+    for text in [config].into_iter().chain(superseded_config) {
+        commit_lost_changes(context, &ClusterConfig::parse(&text).map_err(io::Error::other)?).await?;
     }
+    let command = Command::MergeOriginMemory { now: get_timestamp(), origin_index, revoked_token_ids, catalog };
+    commit_command(context, &command).await?;
     tracing::info!(origin_index, "merged an origin's revocations and catalog into the restored state");
     Ok(())
+}
+
+/// Commits the changes of an origin's configuration that the cluster's lacks.
+async fn commit_lost_changes(context: &Context, remembered: &ClusterConfig) -> io::Result<()> {
+    loop {
+        let base_revision = context.venue.read_state().get_config().revision;
+        let current = context.get_committed_config().map_err(io::Error::other)?;
+        let Some(next) = merge_lost_config(context, &current, remembered) else { return Ok(()) };
+        let config = StoredConfig { revision: next.revision, text: next.to_toml() };
+        if commit_command(context, &Command::MergeConfig { base_revision, config }).await? == Response::Done {
+            let changes = current.list_changes(&next).join(", ");
+            tracing::warn!(revision = next.revision, changes, "committed the configuration that an origin remembers");
+            return Ok(());
+        }
+    }
+}
+
+async fn commit_command(context: &Context, command: &Command) -> io::Result<Response> {
+    let response = tokio::time::timeout(COMMIT_TIMEOUT, context.proposer.commit_command(command)).await?;
+    response.ok_or_else(|| io::Error::other("the command has expired before its commit"))
 }

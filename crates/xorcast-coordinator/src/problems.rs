@@ -54,6 +54,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
             remedy: format!("Start origin {origin_index} before you confirm the restore, unless its disk is lost"),
         }));
     }
+    problems.extend(config.trust.is_retirement_partial().then(describe_lost_retirement));
     problems.extend(list_lost_changes(&context.venue.read_state()));
     problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
     let ClusterSurvey { replicas, origins } = survey;
@@ -99,6 +100,13 @@ pub fn describe_unconfirmed_restore() -> Problem {
             "Run `xorcast token recover > recovery.token`. With `--token-file recovery.token`, repeat the takedowns, \
                  replacements and revocations made since the backup, and then confirm with `xorcast phase PHASE`"
                 .to_owned(),
+    }
+}
+
+pub fn describe_lost_retirement() -> Problem {
+    Problem {
+        summary: "An origin remembers a `xorcast keys retire` that the restore has undone".to_owned(),
+        remedy: "Restore a later backup, or run `xorcast config pull` and repeat `xorcast keys retire`".to_owned(),
     }
 }
 

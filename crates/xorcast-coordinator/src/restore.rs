@@ -28,14 +28,17 @@ pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_direct
     let mut latest_config = None;
     let check_state = async |venue: &SharedVenue| {
         let stored = ClusterConfig::parse(&venue.read_state().get_config().text).ok();
-        let add_lost_cells =
-            |later: &ClusterConfig| later.add_lost_cells(stored.as_ref()?, get_timestamp().0 / 1_000_000).map(Arc::new);
-        latest_config = add_lost_cells(config);
+        // A later revision can be from after the restore of an earlier backup, and lack changes of this one.
+        let add_lost_changes = |later: &ClusterConfig| {
+            let stored = stored.as_ref().filter(|stored| stored.is_superseded_by(later))?;
+            later.merge_changes(stored, get_timestamp().0 / 1_000_000).map(Arc::new)
+        };
+        latest_config = add_lost_changes(config);
         check_backup(&venue.read_state(), latest_config.as_deref().unwrap_or(config)).map_err(io::Error::other)?;
         let survey = ClusterSampler::new(config).map_err(io::Error::other)?.fetch_survey().await;
         let later_configs = [survey.replicas, survey.origins].map(|servers| servers.find_later_config(config));
         if let Some(later) = later_configs.into_iter().flatten().max_by_key(|config| config.revision) {
-            latest_config = add_lost_cells(&later).or(Some(later));
+            latest_config = add_lost_changes(&later).or(Some(later));
         }
         let Some(latest) = &latest_config else { return Ok(()) };
         check_backup(&venue.read_state(), latest).map_err(|cause| {
@@ -149,10 +152,37 @@ async fn check_clock(context: &Context, successors: &mut impl Iterator<Item = Re
     !is_clock_wrong
 }
 
+/// Returns the successor of `current` with the changes that only an origin's `remembered` configuration has, if any.
+pub fn merge_lost_config(
+    context: &Context,
+    current: &ClusterConfig,
+    remembered: &ClusterConfig,
+) -> Option<ClusterConfig> {
+    let min_revision = context.venue.read_state().get_min_config_revision();
+    let merged = current.merge_changes(remembered, min_revision)?;
+    if is_config_usable(context, current, &merged) {
+        return Some(merged);
+    }
+    let mut next = ClusterConfig { revision: current.revision, trust: current.trust.clone(), ..merged.clone() };
+    let retired = ClusterConfig { trust: current.trust.with_partial_retirement(), ..next.clone() };
+    if merged.trust.has_retired_key_of(&current.trust)
+        && retired.trust.is_retirement_partial()
+        && is_config_usable(context, current, &retired)
+    {
+        next = retired;
+    } else if remembered.revision > current.revision && !current.trust.is_retirement_partial() {
+        // `xorcast status` reports the origin's revision, which a successor would replace.
+        return None;
+    }
+    let revision = min_revision.max(current.revision.max(remembered.revision) + 1);
+    (next != *current).then_some(ClusterConfig { revision, ..next })
+}
+
 /// A configuration that has retired the key of the restored manifests would make every clip unplayable.
-pub fn is_config_usable(context: &Context, current: &ClusterConfig, next: &ClusterConfig) -> bool {
+/// One that does not trust the replica's keys would stop it.
+fn is_config_usable(context: &Context, current: &ClusterConfig, next: &ClusterConfig) -> bool {
     next.trust == current.trust || {
         let state = context.venue.read_state().clone();
-        check_manifests(&state, next).is_ok()
+        context.secrets.check_keys(next).is_ok() && check_manifests(&state, next).is_ok()
     }
 }

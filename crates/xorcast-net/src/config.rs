@@ -1,5 +1,6 @@
 //! The cluster configuration. It holds no secret, so every node and every phone can have a copy.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::Write;
 use std::ops::Range;
@@ -39,6 +40,9 @@ pub struct ClusterConfig {
     /// The simulated buses. Empty in a venue with another radio back end.
     #[serde(default)]
     pub radios: Vec<RadioConfig>,
+    /// The revision of the last change of each setting that has had one. See [`Self::merge_changes`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub setting_revisions: BTreeMap<String, u64>,
     pub trust: TrustAnchors,
 }
 

@@ -13,6 +13,8 @@ use crate::{ClusterConfig, ConfigError, InvalidSetting, ServerId, ServerRole, Su
 
 /// File name of a node's copy within its data directory.
 const LATEST_CONFIG_FILE: &str = "latest-cluster.toml";
+/// File name of the merge of the revisions that an origin has replaced with one that lacks their changes.
+const SUPERSEDED_CONFIG_FILE: &str = "superseded-cluster.toml";
 /// A disk that takes longer for that copy counts as stalled.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -90,7 +92,7 @@ impl ClusterConfig {
     }
 
     /// Checks the settings that all revisions of a cluster share.
-    fn check_fixed_settings(&self, next: &Self) -> Result<(), InvalidSetting> {
+    pub(crate) fn check_fixed_settings(&self, next: &Self) -> Result<(), InvalidSetting> {
         let (cluster_id, next_id) = (self.get_cluster_id(), next.get_cluster_id());
         check_setting(next_id == cluster_id, "trust", "that of another cluster", "that of this cluster")?;
         let [geometry, next_geometry] = [self, next].map(|config| format!("{:?}", config.venue.geometry));
@@ -124,18 +126,6 @@ impl ClusterConfig {
         }
     }
 
-    /// If a restore has lost cells of `earlier`, returns a successor with them, whose revision is at least `min_revision`.
-    pub fn add_lost_cells(&self, earlier: &Self, min_revision: u64) -> Option<Self> {
-        if !earlier.is_superseded_by(self) || self.venue.cell_count >= earlier.venue.cell_count {
-            return None;
-        }
-        let mut next = Self { revision: min_revision.max(self.revision + 1), ..self.clone() };
-        next.venue.cell_count = earlier.venue.cell_count;
-        next.extend_last_radio(self.venue.cell_count);
-        // Parsing validates the combination of settings.
-        Self::parse(&next.to_toml()).ok()
-    }
-
     /// Returns the first later revision that a replica reports with other addresses of the replicas.
     pub async fn wait_for_replica_move(&self) -> Arc<Self> {
         if let Ok(mut surveyor) = Surveyor::spawn(self, ServerRole::Coordinator) {
@@ -151,29 +141,52 @@ impl ClusterConfig {
 
     /// Returns the copy in `data_directory` if that is a later revision, and otherwise this configuration.
     pub fn load_latest(&self, data_directory: &Path) -> Self {
-        let path = data_directory.join(LATEST_CONFIG_FILE);
-        let load_copy =
-            || Self::load(&path).inspect_err(|error| tracing::warn!(%error, "ignoring the stored configuration"));
-        path.exists()
-            .then(load_copy)
-            .and_then(Result::ok)
-            .filter(|copy| self.is_superseded_by(copy))
-            .unwrap_or_else(|| self.clone())
+        match load_copy(&data_directory.join(LATEST_CONFIG_FILE)) {
+            Some(copy) if self.is_superseded_by(&copy) => copy,
+            // A file that a client of the API has written lacks the `setting_revisions` of its commit.
+            Some(copy)
+                if copy.revision == self.revision && copy.revision > 0 && self.check_fixed_settings(&copy).is_ok() =>
+            {
+                Self { setting_revisions: copy.setting_revisions, ..self.clone() }
+            }
+            _ => self.clone(),
+        }
+    }
+
+    /// Returns the merge of this configuration with the revisions in `data_directory`, if those have other changes.
+    pub fn load_stored_changes(&self, data_directory: &Path) -> Option<Self> {
+        let copies = [LATEST_CONFIG_FILE, SUPERSEDED_CONFIG_FILE].map(|name| load_copy(&data_directory.join(name)));
+        let merged = copies.iter().flatten().fold(self.clone(), Self::add_changes);
+        (merged != *self).then_some(merged)
+    }
+
+    /// Keeps the revision, because only a commit assigns one.
+    fn add_changes(self, other: &Self) -> Self {
+        let revision = self.revision;
+        Self { revision, ..self.merge_changes(other, 0).unwrap_or(self) }
+    }
+
+    /// Stores the changes that this revision lacks, from `previous` and from the copy that it is about to replace.
+    fn save_superseded_changes(&self, previous: &Self, data_directory: &Path) -> Result<(), ConfigError> {
+        let merged = self.load_stored_changes(data_directory).unwrap_or_else(|| self.clone()).add_changes(previous);
+        if merged == *self { Ok(()) } else { merged.save(&data_directory.join(SUPERSEDED_CONFIG_FILE)) }
     }
 
     /// Like [`Self::save_latest`], but leaves the write to the background after `SAVE_TIMEOUT`: a server that kept its
     /// revision while its disk stalls would hold up the rollout. A write that fails after that timeout is repeated.
     pub async fn save_latest_with_timeout(&self, data_directory: &Path) -> Result<(), ConfigError> {
-        self.save_in_background(data_directory, false).await
+        self.save_in_background(data_directory, None).await
     }
 
     /// Like [`Self::save_latest_with_timeout`], but creates `data_directory`, and repeats every write that fails.
-    pub async fn save_latest_with_retries(&self, data_directory: &Path) {
+    /// It keeps the changes of `previous` that this revision lacks, for [`Self::load_stored_changes`].
+    pub async fn save_latest_with_retries(&self, previous: &Self, data_directory: &Path) {
         // The thread logs the error.
-        _ = self.save_in_background(data_directory, true).await;
+        _ = self.save_in_background(data_directory, Some(previous.clone())).await;
     }
 
-    async fn save_in_background(&self, data_directory: &Path, always_retries: bool) -> Result<(), ConfigError> {
+    async fn save_in_background(&self, data_directory: &Path, previous: Option<Self>) -> Result<(), ConfigError> {
+        let always_retries = previous.is_some();
         static SAVE_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
         let (config, directory) = (self.clone(), data_directory.to_owned());
         let save_config = move || {
@@ -183,7 +196,12 @@ impl ClusterConfig {
                 _ = std::fs::create_dir_all(&directory);
             }
             // Another thread can have stored a later revision.
-            config.load_latest(&directory).save_latest(&directory)
+            let latest = Some(config.load_latest(&directory)).filter(|stored| stored.revision > config.revision);
+            let latest = latest.as_ref().unwrap_or(&config);
+            if let Some(previous) = &previous {
+                latest.save_superseded_changes(previous, &directory)?;
+            }
+            latest.save_latest(&directory)
         };
         let (sender, receiver) = tokio::sync::oneshot::channel();
         // A runtime would wait for its blocking tasks when the server stops.
@@ -205,4 +223,9 @@ impl ClusterConfig {
     pub fn save_latest(&self, data_directory: &Path) -> Result<(), ConfigError> {
         self.save(&data_directory.join(LATEST_CONFIG_FILE))
     }
+}
+
+fn load_copy(path: &Path) -> Option<ClusterConfig> {
+    let result = path.exists().then(|| ClusterConfig::load(path))?;
+    result.inspect_err(|error| tracing::warn!(%error, "ignoring the stored configuration")).ok()
 }

@@ -115,6 +115,7 @@ impl ClusterSetup {
         };
         let config = ClusterConfig {
             revision: 0,
+            setting_revisions: Default::default(),
             emulate_control_rtt: false,
             replicas_per_phone: None,
             venue,

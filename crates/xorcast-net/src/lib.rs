@@ -5,6 +5,7 @@ mod address;
 mod backoff;
 mod certificates;
 mod config;
+mod config_merge;
 mod config_revision;
 mod connection;
 mod datagram;

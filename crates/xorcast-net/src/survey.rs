@@ -73,6 +73,10 @@ pub struct NodeReport {
     /// For each origin, whether its reports reach any replica. Empty unless the server is a ready replica.
     #[serde(default)]
     pub is_origin_alive: Vec<bool>,
+    /// For each origin, whether `latest_config` accounts for the changes that it remembers from before the last restore.
+    /// Empty unless the server is a ready replica.
+    #[serde(default)]
+    pub is_origin_merged: Vec<bool>,
     /// Zero for an origin.
     #[serde(default)]
     pub applied_log_index: u64,
@@ -100,6 +104,7 @@ impl NodeReport {
             token_key: None,
             connected_replicas: Vec::new(),
             is_origin_alive: Vec::new(),
+            is_origin_merged: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,
             disk_fault: None,

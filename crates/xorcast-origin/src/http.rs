@@ -123,6 +123,7 @@ async fn get_memory(
     Ok(Json(OriginMemory {
         origin_index,
         config: context.config.to_toml(),
+        superseded_config: context.memory.superseded_config.clone(),
         revoked_token_ids: context.access.list_revoked_token_ids(),
         catalog: (*context.memory.get_record()).clone(),
     }))

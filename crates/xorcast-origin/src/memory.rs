@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 use xorcast_api::{ApiClient, CatalogRecord, CatalogRecordQuery, ORIGIN_REPORT_INTERVAL};
+use xorcast_net::ClusterConfig;
 use xorcast_proto::Hash;
 
 use crate::state_file::StateFile;
@@ -22,6 +23,8 @@ struct StoredRecord<R> {
 }
 
 pub struct CatalogMemory {
+    /// See [`xorcast_api::OriginMemory::superseded_config`].
+    pub superseded_config: Option<String>,
     cluster_id: String,
     file: StateFile,
     record: Mutex<Arc<CatalogRecord>>,
@@ -29,11 +32,18 @@ pub struct CatalogMemory {
 
 impl CatalogMemory {
     /// A missing or damaged file, or that of another cluster, counts as the record of an empty catalog.
-    pub fn open(data_directory: &Path, cluster_id: String) -> Self {
+    pub fn open(data_directory: &Path, config: &ClusterConfig) -> Self {
+        let cluster_id = config.get_cluster_id();
+        let superseded_config = config.load_stored_changes(data_directory).map(|merged| merged.to_toml());
         let path = data_directory.join(RECORD_FILE);
         let stored = serde_json::from_slice::<StoredRecord<_>>(&std::fs::read(&path).unwrap_or_default()).ok();
         let record = stored.filter(|stored| stored.cluster_id == cluster_id).map(|stored| stored.record);
-        Self { cluster_id, file: StateFile::new(path), record: Mutex::new(Arc::new(record.unwrap_or_default())) }
+        Self {
+            superseded_config,
+            cluster_id,
+            file: StateFile::new(path),
+            record: Mutex::new(Arc::new(record.unwrap_or_default())),
+        }
     }
 
     pub fn get_record(&self) -> Arc<CatalogRecord> {

@@ -102,7 +102,7 @@ impl OriginServer {
         let library =
             Arc::new(Library::new(store, config.venue.geometry, origin_client.clone(), peer_addresses.clone()));
         let access = Arc::new(AccessControl::new(config.clone(), &data_directory));
-        let memory = Arc::new(CatalogMemory::open(&data_directory, config.get_cluster_id()));
+        let memory = Arc::new(CatalogMemory::open(&data_directory, &config));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());

@@ -1,5 +1,6 @@
 //! Commits a change of the cluster configuration, and waits until the servers run it.
 
+use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,7 @@ impl<'a> ConfigChange<'a> {
     /// Returns the committed configuration and the text for the operator.
     pub async fn commit_config(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
         config.revision = self.committed.revision;
+        config.setting_revisions.clone_from(&self.committed.setting_revisions);
         let sampler = ClusterSampler::new(&config)?;
         let first_survey = sampler.fetch_survey().await;
         if config != self.committed {
@@ -62,6 +64,7 @@ impl<'a> ConfigChange<'a> {
         }
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
         config.revision = self.client.set_config(config.to_toml()).await?;
+        config.record_changes(&self.committed);
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);
@@ -135,4 +138,15 @@ impl<'a> ConfigChange<'a> {
 pub fn save_public_files(config: &ClusterConfig, config_path: &Path) -> anyhow::Result<()> {
     replace_file(&config_path.with_file_name(CA_FILE), &config.trust.ca_certificate, 0o644)?;
     Ok(config.save(config_path)?)
+}
+
+/// Two commands in one directory would replace each other's secret or pending files. The lock ends with the returned file.
+pub fn lock_directory(config_path: &Path) -> anyhow::Result<File> {
+    let path = std::path::absolute(config_path)?.with_file_name("");
+    let directory = File::open(&path).with_context(|| format!("cannot access {}", path.display()))?;
+    if let Err(TryLockError::WouldBlock) = directory.try_lock() {
+        eprintln!("waiting for another `xorcast keys` command or `xorcast config add-cell` in {}", path.display());
+        directory.lock()?;
+    }
+    Ok(directory)
 }

@@ -50,7 +50,7 @@ impl Server<'_> {
             let mut shutdown = std::pin::pin!(wait_for_shutdown_signal());
             let survey = self.fetch_first_survey(&config).await?;
             let mut clock_step_s = self.find_clock_step(&survey).unwrap_or(0.0);
-            if let Some(next) = survey.find_later_config(&config) {
+            if let Some(next) = self.find_next_config(&survey, &config) {
                 self.adopt_config(&config, &next).await?;
                 config = next;
             }
@@ -98,10 +98,25 @@ impl Server<'_> {
         Ok(surveyor.surveys.borrow().clone())
     }
 
+    /// An origin whose move or addition a restore has lost would exit with the replicas' revision, so it keeps its own
+    /// until they have merged that.
+    fn find_next_config(&self, survey: &Survey, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+        let next = survey.find_later_config(config)?;
+        let is_merged =
+            survey.list_samples().any(|(_, sample)| sample.report.is_origin_merged.get(self.index) == Some(&true));
+        let addresses = config.list_addresses(self.role, self.index);
+        let keeps_addresses = |other: &ClusterConfig| other.list_addresses(self.role, self.index) == addresses;
+        let awaits_merge = self.role == ServerRole::Origin
+            && !is_merged
+            && !keeps_addresses(&next)
+            && next.merge_changes(config, 0).is_some_and(|merged| keeps_addresses(&merged));
+        (!awaits_merge).then_some(next)
+    }
+
     /// Stores `next`, and fails if it has moved this server.
     async fn adopt_config(&self, config: &ClusterConfig, next: &ClusterConfig) -> Result<(), ConfigError> {
         tracing::info!(revision = next.revision, "the cluster configuration has changed");
-        next.save_latest_with_retries(self.data_directory).await;
+        next.save_latest_with_retries(config, self.data_directory).await;
         config.check_server_addresses(next, self.role, self.index)
     }
 
@@ -134,7 +149,7 @@ impl Server<'_> {
             if self.role != ServerRole::Radio {
                 survey.check_agreement(config)?;
             }
-            if let Some(next) = survey.find_later_config(&latest) {
+            if let Some(next) = self.find_next_config(&survey, &latest) {
                 if self.is_affected(config, &next) {
                     return Ok(Change::Config(next));
                 }

@@ -224,6 +224,7 @@ impl VenueState {
                 self.correct_times(now, deadline);
             }
             Command::SetConfig { ref config, needs_allocation } => self.set_config(config, needs_allocation)?,
+            Command::MergeConfig { base_revision, ref config } => self.merge_config(base_revision, config)?,
             Command::ReplaceSignatures(ref manifests) => self.replace_signatures(manifests),
             Command::ApiWrite { base_revision, ref conditions, ref command } => {
                 return self.apply_api_write(base_revision, conditions, command);

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use serde::Deserialize;
-use xorcast_api::Phase;
+use xorcast_api::{Phase, Problem};
 use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
@@ -22,7 +22,9 @@ use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::context::Context;
+use crate::origin_memory::merge_returned_origins;
 use crate::origin_tokens::TOKEN_REMEDY;
+use crate::problems::describe_lost_retirement;
 use crate::restore::check_manifests;
 
 /// A change that waits for open requests refuses new ones for this long, which covers the client's next attempt.
@@ -37,6 +39,7 @@ pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
 }
 
 pub async fn get_config(State(context): ContextState) -> Result<String, HttpError> {
+    merge_returned_origins(&context).await;
     Ok(get_committed_config(&context)?.to_toml())
 }
 
@@ -49,8 +52,10 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
         let state = context.venue.read_state();
         (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
     };
+    next.setting_revisions.clone_from(&current.setting_revisions);
     if next != *current {
         next.revision = next.revision.max(min_revision);
+        next.record_changes(&current);
     }
     if committer.is_repeated() {
         return Ok(Json(next.revision));
@@ -128,20 +133,10 @@ fn is_key_trusted(key: VerifyingKey, trusted: VerifyingKey) -> bool {
 
 /// Fails if `config` trusts keys that an origin knows as retired, as it can after a restore.
 pub fn check_lost_retirement(survey: &ClusterSurvey, config: &ClusterConfig) -> Result<(), HttpError> {
-    for (index, sample) in survey.origins.list_samples() {
-        if sample
-            .config
-            .trust
-            .retired_coordinator_keys
-            .iter()
-            .any(|&key| is_key_trusted(key, config.trust.coordinator_key))
-        {
-            let cause = format!(
-                "origin {index} remembers a `xorcast keys retire` that the restore has undone; restore a later backup, \
-                 or run `xorcast config pull` and repeat `xorcast keys retire`"
-            );
-            return Err(HttpError::new(StatusCode::CONFLICT, cause));
-        }
+    let mut origin_trusts = survey.origins.list_samples().map(|(_, sample)| &sample.config.trust);
+    if config.trust.is_retirement_partial() || origin_trusts.any(|trust| trust.has_retired_key_of(&config.trust)) {
+        let Problem { summary, remedy } = describe_lost_retirement();
+        return Err(HttpError::new(StatusCode::CONFLICT, format!("{summary}. {remedy}")));
     }
     Ok(())
 }

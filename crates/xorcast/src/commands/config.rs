@@ -8,7 +8,7 @@ use xorcast_api::ApiError;
 use xorcast_net::{Address, ClusterConfig, replace_file};
 
 use crate::api_command::{ApiArguments, block_on};
-use crate::config_change::{ConfigChange, save_public_files};
+use crate::config_change::{ConfigChange, lock_directory, save_public_files};
 use crate::wait_arguments::WaitArguments;
 
 /// Holds the number of cells that `add-cell` sets, until that command has succeeded.
@@ -61,14 +61,15 @@ enum Role {
 }
 
 pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
+    let adds_cell = matches!(action, Action::AddCell);
+    let _lock = adds_cell.then(|| lock_directory(&api.config)).transpose()?;
     block_on(async {
         let change = ConfigChange::load_committed(&api, &wait).await?;
         let mut config = change.committed.clone();
         if !matches!(action, Action::Apply | Action::Pull) {
             change.check_unedited()?;
         }
-        let (pending_path, adds_cell) =
-            (api.config.with_file_name(PENDING_CELL_FILE), matches!(action, Action::AddCell));
+        let pending_path = api.config.with_file_name(PENDING_CELL_FILE);
         match action {
             Action::Pull => {
                 save_public_files(&config, &api.config)?;
@@ -78,7 +79,9 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
             Action::Apply => {
                 let (revision, expected) = (change.local.revision, config.revision);
                 // An interruption after the commit leaves the file with its old revision.
-                let is_committed = ClusterConfig { revision: expected, ..change.local.clone() } == config;
+                let setting_revisions = config.setting_revisions.clone();
+                let is_committed =
+                    ClusterConfig { revision: expected, setting_revisions, ..change.local.clone() } == config;
                 ensure!(
                     revision >= expected || is_committed,
                     "the file has revision {revision}, and the cluster {expected}; run `xorcast config pull`, and edit it again"

@@ -1,6 +1,5 @@
 //! `xorcast keys`
 
-use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -9,7 +8,7 @@ use xorcast_net::{ClusterConfig, ClusterSetup, CoordinatorSecrets, SecretFile, f
 use xorcast_proto::ContentId;
 
 use crate::api_command::{ApiArguments, block_on};
-use crate::config_change::ConfigChange;
+use crate::config_change::{ConfigChange, lock_directory};
 use crate::pending_keys::PendingKeys;
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
@@ -66,17 +65,6 @@ async fn load_change<'a>(api: &'a ApiArguments, wait: &WaitArguments) -> anyhow:
         }
         result => result,
     }
-}
-
-/// Two commands in one directory would replace each other's secret files. The lock ends with the returned file.
-fn lock_directory(config_path: &Path) -> anyhow::Result<File> {
-    let path = std::path::absolute(config_path)?.with_file_name("");
-    let directory = File::open(&path).with_context(|| format!("cannot access {}", path.display()))?;
-    if let Err(TryLockError::WouldBlock) = directory.try_lock() {
-        eprintln!("waiting for another `xorcast keys` command in {}", path.display());
-        directory.lock()?;
-    }
-    Ok(directory)
 }
 
 fn load_current_secrets(change: &ConfigChange, config_path: &Path) -> anyhow::Result<ClusterSetup> {

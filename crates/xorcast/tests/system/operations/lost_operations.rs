@@ -103,7 +103,6 @@ async fn restore_keeps_a_cell_that_the_restore_of_an_earlier_backup_has_lost() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a change of the configuration erases a lost retirement")]
 async fn returning_origins_show_a_lost_retirement_after_a_change_of_the_configuration() {
     let output = run_restore_script(
         r#"
@@ -169,7 +168,6 @@ async fn empty_cluster_keeps_the_cells_that_the_revision_of_a_used_origin_lacks(
 
 /// See journal/bug-restored-cell-reverts-configuration.md.
 #[tokio::test]
-#[should_panic(expected = "known bug: a restore that adds a lost cell reverts the origins' configuration")]
 async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_origins() {
     let output = run_restore_script(
         r#"
@@ -202,4 +200,100 @@ async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_
     .await;
     let is_kept = output.contains("setting: kept");
     assert!(is_kept, "known bug: a restore that adds a lost cell reverts the origins' configuration: {output}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_origin_remembers() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        move_server origin 0; xorcast config set bus_mbit_s=2000 origin_mbit_s=13000
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000
+        start_server origin-0; wait_until "! kill -0 ${pids[origin-0]} || xorcast status | grep -E 'Origins: +1 of 2'"
+        xorcast config pull
+        grep -x 'bus_mbit_s = 2000.0' cluster.toml; grep -x 'origin_mbit_s = 12000.0' cluster.toml
+        wait_until "cmp cluster.toml hosts/origin-0/origin-0/latest-cluster.toml"
+        grep 'http_address = "127.0.0.2:' cluster.toml; kill -0 ${pids[origin-0]}
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn lost_retirement_rejects_its_tokens_and_its_repetition_keeps_a_lost_cell() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast keys rotate
+        for server in ${servers[@]}; do kill -KILL ${pids[$server]}; wait ${pids[$server]} || true; install_files $server; start_server $server; done
+        wait_for_servers; xorcast keys retire; xorcast config add-cell
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore placement
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_servers; xorcast config pull
+        expect_error 'not issued by this cluster' xorcast clip list --token-file hosts/app/secrets/operator.token
+        wait_for_status 'keys retire'; xorcast keys retire
+        grep -x 'cell_count = 4' cluster.toml; check_catalogs goal
+        if xorcast status | grep 'keys retire'; then false; fi
+        "#,
+    )
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn restore_keeps_an_origin_that_the_restore_of_an_earlier_backup_has_lost() {
+    run_restore_script(&format!(
+        r#"{ADD_ORIGIN}
+        xorcast backup first.backup
+        for index in 0 1; do stop_process ${{pids[origin-$index]}}; done
+        add_origin; xorcast backup second.backup
+        restore_cluster 0 first.backup; confirm_restore placement
+        xorcast config pull; xorcast config move origin 1 127.0.0.3; install_files coordinator-0
+        restore_cluster 0 second.backup; confirm_restore placement; xorcast config pull
+        grep 'http_address = "127.0.0.3:' cluster.toml; grep 'http_address = "127.0.0.2:' cluster.toml
+        "#
+    ))
+    .await;
+}
+
+/// The new origin has the ports of origin 0 on another loopback address, and does not run.
+#[cfg(target_os = "linux")]
+const ADD_ORIGIN: &str = r#"
+    add_origin() {
+        local table=$(grep -m1 -A2 -Fx '[[origins]]' cluster.toml)
+        echo "${table//127.0.0.1/127.0.0.2}" >> cluster.toml; xorcast config apply
+    }
+"#;
+
+#[tokio::test]
+async fn concurrent_commands_add_one_cell_each() {
+    run_restore_script(
+        r#"
+        xorcast config add-cell & first_pid=$!
+        xorcast config add-cell; wait $first_pid
+        xorcast config pull; grep -x 'cell_count = 5' cluster.toml
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn empty_cluster_keeps_the_edits_of_a_file_whose_revision_is_reset() {
+    run_restore_script(
+        r#"
+        publish_clip trial; wait_for_record trial; xorcast config set origin_mbit_s=12000
+        sed -i 's/^revision = .*/revision = 0/; s/^bus_mbit_s = .*/bus_mbit_s = 700.0/' cluster.toml
+        for server in ${servers[@]}; do stop_process ${pids[$server]}; install_files $server; done
+        rm -r hosts/coordinator-?/coordinator-?; start_replicas 0 1 2
+        for index in 0 1 2; do wait_for_replica $index; done
+        for index in 0 1; do start_server origin-$index; done
+        wait_until "xorcast config pull && grep '^revision = [1-9]' cluster.toml"
+        grep -x 'bus_mbit_s = 700.0' cluster.toml
+        "#,
+    )
+    .await;
 }
