@@ -69,6 +69,10 @@ impl FetchClient {
 
     /// Queues `request` without waiting. Any failure appears as [`FetchEvent::Disconnected`].
     pub fn send_request(&mut self, origin_index: usize, request: OriginRequest) {
+        // A fetch can name an origin of an earlier revision, whose addition a restore has lost.
+        while self.origins.len() <= origin_index {
+            self.origins.push((self.origins[0].0.clone(), None));
+        }
         let (address, connection) = &mut self.origins[origin_index];
         let connection = connection.get_or_insert_with(|| {
             let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);

@@ -96,10 +96,7 @@ impl Driver {
         // The lock orders the updates of several replicas.
         self.update_delivery(|delivery, _, _| {
             let current = self.get_credentials();
-            // Open fetches name origins by their indexes, so a running phone drops none.
-            let is_later =
-                current.cluster.is_superseded_by(&offered) && offered.origins.len() >= current.cluster.origins.len();
-            let cluster = if is_later { offered } else { current.cluster.clone() };
+            let cluster = if current.cluster.is_superseded_by(&offered) { offered } else { current.cluster.clone() };
             let token = choose_token(&cluster, &current.token);
             if cluster.revision > current.cluster.revision || token != current.token {
                 let credentials = Credentials::new(cluster, token)?;

@@ -297,3 +297,21 @@ async fn empty_cluster_keeps_the_edits_of_a_file_whose_revision_is_reset() {
     )
     .await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn phone_that_knows_a_lost_origin_follows_the_next_revision() {
+    let script = r#"
+        publish_clip goal; xorcast token issue phone --phone-id 1 > phone.token; xorcast backup venue.backup
+        start_phone --config hosts/app/cluster.toml
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        add_origin; wait_until 'grep 127.0.0.2 phone/latest-cluster.toml'
+        restore_cluster 0 venue.backup
+        for index in 0 1; do start_server origin-$index; done
+        confirm_restore placement; wait_for_servers; xorcast config pull; xorcast keys rotate
+        for attempt in {1..100}; do cmp cluster.toml phone/latest-cluster.toml && break; sleep 0.2; done
+        cmp cluster.toml phone/latest-cluster.toml
+        publish_clip save; watch_clip save --retry 20 --retry-all-errors
+    "#;
+    run_restore_script(&format!("{ADD_ORIGIN}{script}")).await;
+}
