@@ -30,7 +30,7 @@ pub struct RecordedToken {
 pub struct CatalogRecord {
     /// The write revision of the state.
     pub revision: u64,
-    /// The Raft history of the state.
+    /// The ID of the state's Raft history, or a later term of it. A new history must exceed it.
     #[serde(default)]
     pub history_id: u64,
     /// The state's last write revision from before its upgrade to format version 4, or zero.

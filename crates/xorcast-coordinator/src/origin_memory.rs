@@ -118,6 +118,7 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     if !context.venue.read_state().needs_origin_memory(origin_index, catalog.revision) {
         return Ok(());
     }
+    context.raft.skip_remembered_terms(catalog.history_id).await?;
     for text in [config].into_iter().chain(superseded_config) {
         commit_lost_changes(context, &ClusterConfig::parse(&text).map_err(io::Error::other)?).await?;
     }

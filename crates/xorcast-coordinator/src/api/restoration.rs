@@ -44,8 +44,11 @@ pub async fn get_catalog_record(
     if revision >= context.venue.read_state().get_write_revision() {
         return Ok(Json(None));
     }
+    // After skipping the terms of an abandoned history, this one's ID no longer bounds its terms.
+    let term = context.raft.get_status().term;
     query_state(context, move |_, state| {
-        state.get_unmerged_restore_time(origin_index).is_none().then(|| state.build_catalog_record())
+        let record = state.get_unmerged_restore_time(origin_index).is_none().then(|| state.build_catalog_record())?;
+        Some(CatalogRecord { history_id: record.history_id.max(term), ..record })
     })
     .await
 }

@@ -5,17 +5,24 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
+use openraft::raft::VoteRequest;
 use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use xorcast_net::get_timestamp;
 
 use super::node::RaftNode;
+use super::recovery_plan::raise_history_id;
 use super::restore_marker::RestoreMarker;
 use super::storage::{
-    ClusterIdentity, LogStore, PendingBackup, StateMachine, decode_snapshot, encode_snapshot, restore_application,
+    ClusterIdentity, LogPosition, LogStore, PendingBackup, StateMachine, decode_snapshot, encode_snapshot,
+    restore_application,
 };
 use super::types::{Application, LogId, SnapshotMeta, Vote};
+
+/// A follower waits this long for the leader to raise the term. It covers five polls of an origin.
+const TERM_RAISE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<A: Application> RaftNode<A> {
     /// Returns a backup of everything that this replica has applied. It needs no space on the replica's disk.
@@ -24,6 +31,38 @@ impl<A: Application> RaftNode<A> {
         let builder = raft.with_state_machine(|machine| Box::pin(std::future::ready(machine.capture_snapshot())));
         let builder = builder.await.map_err(io::Error::other)?;
         Ok(tokio::task::spawn_blocking(move || encode_snapshot(&builder.encode_state())).await?)
+    }
+
+    /// Starts an election above the terms of the abandoned history that an origin remembers as `remembered_id`, so that
+    /// no directory of that history counts as later than this one.
+    ///
+    /// The replica enters the term by voting for a node outside the membership, which elects nobody. A follower first
+    /// leaves this to the leader, whose election needs no timeout.
+    pub async fn skip_remembered_terms(&self, remembered_id: u64) -> io::Result<()> {
+        if remembered_id <= self.get_status().term.max(self.get_history_id()) {
+            return Ok(());
+        }
+        let min_term = raise_history_id(self.get_history_id(), remembered_id);
+        let raft = self.raft.get().ok_or_else(|| io::Error::other("Raft has not started"))?;
+        if !raft.is_leader() {
+            _ = raft.wait(Some(TERM_RAISE_TIMEOUT)).metrics(|metrics| metrics.current_term >= min_term, "term").await;
+        }
+        let LogPosition { vote, last_log_id, .. } = self.log_store.get_position();
+        if vote.is_some_and(|vote| vote.leader_id.term >= min_term) {
+            return Ok(());
+        }
+        // The present leader's lease would reject any other request.
+        let request = VoteRequest {
+            vote: Vote::new(min_term, self.network.peers.count_replicas() as u64),
+            last_log_id,
+            leadership_transfer_from: vote,
+        };
+        let is_catching_up = self.log_floor.lock().is_some();
+        if is_catching_up || !raft.vote(request).await.map_err(io::Error::other)?.vote_granted {
+            return Err(io::Error::other(format!("the replica cannot campaign in term {min_term} yet")));
+        }
+        tracing::warn!(min_term, "an origin remembers a history with later terms; skipping them");
+        raft.trigger().elect(false).await.map_err(io::Error::other)
     }
 
     /// Makes the pending backup the replica's state, as the last entry of `term`.

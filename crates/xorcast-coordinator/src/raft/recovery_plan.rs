@@ -104,6 +104,7 @@ pub fn select_plan(positions: &[ReplicaPosition]) -> RecoveryPlan {
 
 /// A term in the future does not show when its history ran. So if a majority has kept the directories of one history
 /// without such terms, the logs and backups with one count as empty, unless they continue that history.
+/// So do the logs that had ended before that majority's last appends: their terms can have been in the future at its restore.
 fn discard_future_positions(positions: &[ReplicaPosition]) -> Vec<ReplicaPosition> {
     let unix_time_ms = find_cluster_time(positions).0 / 1000;
     let is_future = |log_id: LogId| log_id.leader_id.term > unix_time_ms;
@@ -117,8 +118,15 @@ fn discard_future_positions(positions: &[ReplicaPosition]) -> Vec<ReplicaPositio
     let Some(members) = memberships.find(|members| members.len() > positions.len() / 2) else {
         return positions.to_vec();
     };
+    let has_ended_earlier = |position: &ReplicaPosition, log_id: LogId| {
+        let ended_at = position.log.appended_at.max(Timestamp(log_id.leader_id.term.saturating_mul(1000)));
+        let is_later = |time: &Timestamp| *time > ended_at && time.0 / 1000 <= unix_time_ms;
+        let later_count = members.iter().map(|member| member.log.appended_at).filter(is_later).count();
+        position.log.appended_at > Timestamp(0) && later_count > positions.len() / 2
+    };
     let is_discarded = |position: &ReplicaPosition| {
-        position.log.last_log_id.max(position.get_backup_log_id()).is_some_and(is_future)
+        let log_id = position.log.last_log_id.max(position.get_backup_log_id());
+        log_id.is_some_and(|log_id| is_future(log_id) || has_ended_earlier(position, log_id))
             && !members.iter().any(|member| member.belongs_to(&position.lineage.history))
     };
     positions
@@ -139,6 +147,7 @@ pub fn find_floor(positions: &[ReplicaPosition], history: &History) -> LogPositi
     logs.fold(LogPosition::default(), |floor, log| LogPosition {
         vote: if log.vote > floor.vote { log.vote } else { floor.vote },
         last_log_id: floor.last_log_id.max(log.last_log_id),
+        ..floor
     })
 }
 
@@ -199,7 +208,7 @@ mod tests {
 
     fn create_position(history: &History, last_log_id: LogId) -> ReplicaPosition {
         ReplicaPosition {
-            log: LogPosition { vote: None, last_log_id: Some(last_log_id) },
+            log: LogPosition { last_log_id: Some(last_log_id), ..LogPosition::default() },
             lineage: Lineage { history: history.clone(), ..Lineage::default() },
             ..ReplicaPosition::default()
         }
@@ -271,6 +280,34 @@ mod tests {
     #[should_panic(expected = "known bug: an abandoned history displaces a restore without origins")]
     fn restore_without_origins_is_kept_when_most_directories_from_a_time_of_fast_clocks_return() {
         check_restore_without_origins(2, Timestamp(6_000_000));
+    }
+
+    /// The history with ID 9,000,000 has its last append at 9,100 s, and all replicas reboot at 10,000 s.
+    #[test]
+    fn majority_that_has_appended_after_the_end_of_an_unrelated_history_is_kept() {
+        let create_position = |history: &History, appended_at_s: u64| {
+            let mut position = create_position(history, create_log_id(history.id + 1, 50));
+            (position.log.appended_at, position.time) =
+                (Timestamp(appended_at_s * 1_000_000), Timestamp(10_000_000_000));
+            position
+        };
+        let (restored, unrelated) = (History::new(5000), History::new(9_000_000));
+        let successor = restored.create_successor(9_000_000, create_log_id(5001, 50), &[]);
+        for (times_s, other, expected) in [
+            ([9500, 9500, 9100], &unrelated, 0),
+            ([9050, 9050, 9100], &unrelated, 2),
+            ([9500, 9050, 9100], &unrelated, 2),
+            ([20_000, 20_000, 9100], &unrelated, 2),
+            ([9500, 9500, 0], &unrelated, 2),
+            ([9500, 9500, 9100], &successor, 2),
+        ] {
+            let histories = [&restored, &restored, other];
+            let plan = select_plan(&[0, 1, 2].map(|index| create_position(histories[index], times_s[index])));
+            assert!(
+                matches!(plan, RecoveryPlan::Create { creator, .. } if creator == expected),
+                "{times_s:?}: {plan:?}"
+            );
+        }
     }
 
     #[test]

@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use redb::{ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xorcast_net::ClusterConfig;
-use xorcast_proto::Hash;
+use xorcast_net::{ClusterConfig, get_timestamp};
 use xorcast_proto::wire::{decode_message, encode_message};
+use xorcast_proto::{Hash, Timestamp};
 
 use super::continuity::ContinuityTracker;
 use super::format::{DATABASE_FILE, FORMAT_VERSION, check_format_version, describe_error};
@@ -24,6 +24,7 @@ const IDENTITY_KEY: &str = "cluster_identity";
 const CONTINUITY_KEY: &str = "continuity";
 const LINEAGE_KEY: &str = "lineage";
 const VOTE_KEY: &str = "vote";
+const APPENDED_AT_KEY: &str = "appended_at";
 const LAST_PURGED_KEY: &str = "last_purged";
 /// The database is read only at the start, so its cache needs to hold little more than the branch pages.
 const CACHE_BYTES: usize = 16 << 20;
@@ -59,6 +60,8 @@ pub struct LogContent {
     pub is_current: bool,
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
+    /// The replica's time at the last append, or zero if that is unknown.
+    pub appended_at: Timestamp,
     pub entries: BTreeMap<u64, Entry>,
 }
 
@@ -115,6 +118,7 @@ impl LogDatabase {
             is_current: continuity.is_current(),
             vote: read_value(&metadata, VOTE_KEY)?,
             last_purged: read_value(&metadata, LAST_PURGED_KEY)?,
+            appended_at: read_value(&metadata, APPENDED_AT_KEY)?.unwrap_or_default(),
             entries: BTreeMap::new(),
         };
         // The next transaction overwrites the evidence.
@@ -154,6 +158,7 @@ impl LogDatabase {
             match mutation {
                 Mutation::SaveVote(vote) => write_value(&mut metadata, VOTE_KEY, &vote)?,
                 Mutation::Append(entries) => {
+                    write_value(&mut metadata, APPENDED_AT_KEY, &get_timestamp())?;
                     for entry in entries {
                         entry_table.insert(entry.log_id.index, encode_message(&entry).as_slice())?;
                     }

@@ -15,6 +15,8 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use xorcast_net::get_timestamp;
+use xorcast_proto::Timestamp;
 
 use super::database::{ClusterIdentity, LogContent, LogDatabase, Mutation};
 use crate::raft::lineage::Lineage;
@@ -35,6 +37,8 @@ type Completion = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub struct LogPosition {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
+    /// The replica's time at the last append, or zero if that is unknown.
+    pub appended_at: Timestamp,
 }
 
 #[derive(Clone)]
@@ -73,7 +77,11 @@ impl LogStore {
     pub fn get_position(&self) -> LogPosition {
         let content = self.content.lock();
         let last_entry = content.entries.values().next_back();
-        LogPosition { vote: content.vote, last_log_id: last_entry.map(|entry| entry.log_id).or(content.last_purged) }
+        LogPosition {
+            vote: content.vote,
+            last_log_id: last_entry.map(|entry| entry.log_id).or(content.last_purged),
+            appended_at: content.appended_at,
+        }
     }
 
     /// Returns whether an entry from `first_index` on holds the batch with this proposer ID and serial.
@@ -140,6 +148,7 @@ fn apply_mutation(content: &mut LogContent, mutation: &Mutation) {
     match mutation {
         Mutation::SaveVote(vote) => content.vote = Some(*vote),
         Mutation::Append(entries) => {
+            content.appended_at = get_timestamp();
             content.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())));
         }
         Mutation::Truncate(first_index) => drop(content.entries.split_off(first_index)),

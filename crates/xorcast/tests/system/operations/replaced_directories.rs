@@ -105,6 +105,49 @@ async fn restore_follows_a_history_from_a_time_of_fast_clocks() {
     run_restore_script(&format!("{}{script}", super::CLOCK_FUNCTIONS)).await;
 }
 
+/// Abandons a history whose clocks are `$offset_s` ahead, by a restore while no origin runs.
+const RESTORE_WITHOUT_ORIGINS: &str = r#"
+    publish_clip foul; publish_clip lineup; xorcast backup venue.backup
+    kill_replicas 0 1 2; rm hosts/coordinator-?/coordinator-?/start-marker
+    run_with_offset replica $offset_s start_replicas 0 1 2
+    wait_for_servers; publish_clip abandoned; wait_for_record abandoned; check_catalogs abandoned foul lineup
+    kill_replicas 0 1 2; end_time=$(( $(date +%s) + offset_s ))
+    for index in 0 1 2; do mv $(get_directory $index) abandoned-$index; done
+    for index in 0 1; do stop_process ${pids[origin-$index]}; done
+    restore_replica 0 venue.backup; start_replicas 0 1 2; confirm_restore live
+"#;
+
+#[tokio::test]
+async fn returning_origin_moves_a_restore_past_a_history_from_a_time_of_fast_clocks() {
+    let script = r#"
+        abandoned_id=$(list_field history_id hosts/origin-0/origin-0/catalog-record.json)
+        xorcast clip take-down foul
+        start_server origin-0; wait_for_status 'undone the publications of "abandoned"'; check_catalogs lineup
+        # The next restore must exceed the new terms, which are at least a minute above the abandoned ID.
+        wait_until '(( $(list_field history_id hosts/origin-0/origin-0/catalog-record.json) > abandoned_id + 60000 ))'
+        kill_replicas 0 1 2
+        for index in 0 2; do rm -r $(get_directory $index); mv abandoned-$index $(get_directory $index); done
+        start_replicas 0 1 2
+        wait_for_status 'Problem: Replica . started on a data directory of another history'
+        if ls $(get_directory 1)/abandoned-*; then false; fi
+        check_catalogs lineup
+    "#;
+    run_restore_script(&format!("{}offset_s=7200{RESTORE_WITHOUT_ORIGINS}{script}", super::CLOCK_FUNCTIONS)).await;
+}
+
+#[tokio::test]
+async fn restore_without_origins_keeps_a_write_from_after_the_time_of_the_fast_clocks() {
+    let script = r#"
+        wait_until '(( $(date +%s) > end_time ))'; xorcast clip take-down foul; check_catalogs lineup
+        kill_replicas 0 1 2; rm hosts/coordinator-?/coordinator-?/start-marker
+        rm -r $(get_directory 2); mv abandoned-2 $(get_directory 2)
+        start_replicas 0 1 2
+        wait_until 'ls -d hosts/coordinator-?/coordinator-?/abandoned-*'; ls $(get_directory 2)/abandoned-*
+        check_catalogs lineup
+    "#;
+    run_restore_script(&format!("{}offset_s=15{RESTORE_WITHOUT_ORIGINS}{script}", super::CLOCK_FUNCTIONS)).await;
+}
+
 /// A write that succeeded now could hide the loss from the origins, or reuse a configuration revision.
 #[tokio::test]
 async fn earlier_directories_accept_no_write_until_one_origin_has_answered() {
