@@ -8,6 +8,4 @@ An independent model tester (operator) restored while the origins were down, and
 
 **Fix.** Only a commit checks that. A server follows any later revision with its cluster's ID, geometry and replica count.
 
-**Limit.** A running phone still follows no revision with fewer origins; its app needs the new `cluster.toml` at a start.
-
 **Test.** `operations::lost_operations::origins_that_remember_a_lost_cell_follow_the_next_revision`.

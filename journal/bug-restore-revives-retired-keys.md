@@ -9,6 +9,6 @@ An independent model tester (operator) ran `xorcast restore` while the origins w
 **Fix.** The confirmation, and any change of the configuration, fail while a running origin knows a trusted key as retired. `keys retire` with the recovery token signs the manifests again, and ends that.
 
 **Limit.** If no origin runs at the confirmation either, nothing shows the retirement until one returns; `status` then names it,
-[unless the configuration has changed since](bug-config-change-erases-retirement.md).
+[also if the configuration has changed since](bug-config-change-erases-retirement.md).
 
 **Test.** `operations::lost_operations::restore_that_has_lost_a_retirement_is_confirmed_only_after_its_repetition`.

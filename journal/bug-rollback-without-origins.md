@@ -17,6 +17,12 @@ So a replica can only serve in both cases, or in neither.
 | An answer of one origin after every reboot | Rejected: a venue whose only origin does not survive a power failure would serve nothing, although peers could. It leaves the second case |
 | An answer of every origin | Rejected: it covers both cases, but one failed origin would stop any venue after a power failure |
 | The time since the last write | A long outage has the same |
-| A phone's last listing revision | Not built. Phones are untrusted, so it needs a signed revision in the protocol. It cannot help before a phone that knows of the write has connected |
+| A phone's listing, assignment or configuration | They are unsigned, so one phone could invent a later revision and stop any venue after a power failure |
+| A phone's manifests | An origin signs one at the upload, before any commit, and it has no revision or time. An unknown one can be that of a failed publication, or of a clip that was taken down before the image |
+| A phone's acceptances | They are signed, but a takedown or a revocation leaves none. One shows a lost publication only while its phone has a request for that clip open across the reboot |
+| A signed listing revision | Not built; it needs a new message. It would prove a real loss, but only after a phone that knows of the write has connected, and its holder could choose the moment at which the venue stops |
+
+No evidence from phones closes either case. A replica cannot wait for it, because after a power failure no phone need ever connect, and a phone that has missed the write or hides it looks like one
+that confirms the state. So the first client, such as the holder of the revoked token, gets the same answer in both executions. Phones could only shorten the time until an origin returns.
 
 **Test.** `operations::restores::rolled_back_cluster_lists_no_taken_down_clip_while_its_origins_are_down` is expected to fail.
