@@ -15,6 +15,8 @@ and the later generation of keys. It replaces `add_lost_cells` in `xorcast resto
 
 **Rejected.** The file's revision plus one can be the number of the origins' revision, and they would exit. An origin that always waits for the merge can [block rollouts](bug-lost-cell-blocks-rollouts.md).
 
+**Failed attempt.** With that table in every `GET /v1/config`, a client no longer read the text that it had written. Only a query parameter adds it.
+
 **Cost.** The merge restarts the servers in turn when the origin returns. Like the adoption of an origin's later revision, it does not wait for the end of a match, even if it lowers a rate.
 Earlier builds cannot parse a `cluster.toml` with the new table. The Raft command `MergeConfig` is new.
 

@@ -31,6 +31,11 @@ pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_direct
         // A later revision can be from after the restore of an earlier backup, and lack changes of this one.
         let add_lost_changes = |later: &ClusterConfig| {
             let stored = stored.as_ref().filter(|stored| stored.is_superseded_by(later))?;
+            let mut later = later.clone();
+            // A file that a client of the API has written does not show which of the backup's settings it has changed.
+            if later.setting_revisions.is_empty() {
+                later.setting_revisions.clone_from(&stored.setting_revisions);
+            }
             later.merge_changes(stored, get_timestamp().0 / 1_000_000).map(Arc::new)
         };
         latest_config = add_lost_changes(config);

@@ -32,7 +32,8 @@ impl<'a> ConfigChange<'a> {
     pub async fn load_with_token(api: &'a ApiArguments, wait: &WaitArguments, token: &Token) -> anyhow::Result<Self> {
         let local = ClusterConfig::load(&api.config)?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
-        let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
+        let committed =
+            ClusterConfig::parse(&client.get_config_with_revisions().await?).context("the cluster's configuration")?;
         Ok(Self { api, timeout: wait.get_timeout(), client, local, committed })
     }
 
