@@ -1,7 +1,8 @@
 //! Counts the database's transactions in a file in memory, which no rollback of a disk moves back.
 //!
-//! The file is in `$XORCAST_RUNTIME_DIRECTORY`, or else in `/dev/shm`. It holds the count in 8 little-endian bytes and then the
-//! path of the data directory. It needs no sync, because it matters only until the machine restarts.
+//! The file is in `$XORCAST_RUNTIME_DIRECTORY`, or else in `/dev/shm`. It holds the count in 8 little-endian bytes, the
+//! path of the data directory, a zero byte and the inode of the counted database.
+//! It needs no sync, because it matters only until the machine restarts.
 //!
 //! Each user has its own file for a data directory, because `xorcast restore` can run as another user than the replica.
 
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 use xorcast_coding::{format_hash, hash_bytes};
 
+use super::format::DATABASE_FILE;
+
 const DIRECTORY_VARIABLE: &str = "XORCAST_RUNTIME_DIRECTORY";
 const DEFAULT_DIRECTORY: &str = "/dev/shm";
 const FILE_PREFIX: &str = "xorcast-commit-count-";
@@ -23,6 +26,10 @@ const ORPHAN_LIFETIME: Duration = Duration::from_secs(3600);
 
 pub struct CommitCounter {
     file: File,
+    /// The bytes that follow the count.
+    identity: Vec<u8>,
+    /// Another database at this path has had the last transaction. After a counter's removal, the counts cannot show that.
+    pub has_other_database: bool,
     /// The stored count at the start, also if it is outdated, or zero.
     pub min_count: u64,
 }
@@ -39,6 +46,8 @@ impl CommitCounter {
         let path_bytes = data_directory.as_os_str().as_bytes();
         let prefix = format!("{FILE_PREFIX}{}-", format_hash(&hash_bytes(path_bytes)));
         let path = directory.join(format!("{prefix}{user_id}"));
+        let inode = fs::metadata(data_directory.join(DATABASE_FILE)).map_or(0, |metadata| metadata.ino());
+        let identity = [path_bytes, &[0], &inode.to_le_bytes()].concat();
         let open_file = || {
             let mut options = File::options();
             options.read(true).write(true).create(true).truncate(false).mode(0o600);
@@ -50,6 +59,8 @@ impl CommitCounter {
             }
             let mut bytes = [0xff; 8];
             let count = file.read_exact_at(&mut bytes, 0).ok().map(|()| u64::from_le_bytes(bytes));
+            let mut stored_identity = vec![0; identity.len()];
+            let has_other_database = file.read_exact_at(&mut stored_identity, 8).is_ok() && stored_identity != identity;
             file.write_all_at(&[&bytes, path_bytes].concat(), 0)?;
             let modified_at = metadata.modified()?;
             let is_later = |entry: fs::DirEntry| {
@@ -58,13 +69,16 @@ impl CommitCounter {
             };
             let is_outdated = list_files(directory, &prefix).any(is_later);
             let count = count.filter(|&count| count != u64::MAX);
-            Ok((Self { file, min_count: count.unwrap_or_default() }, count.filter(|_| !is_outdated)))
+            Ok((
+                Self { file, identity, has_other_database, min_count: count.unwrap_or_default() },
+                count.filter(|_| !is_outdated),
+            ))
         };
         open_file().map_err(super::format::describe_error("open", &path))
     }
 
     pub fn set_count(&self, count: u64) -> io::Result<()> {
-        self.file.write_all_at(&count.to_le_bytes(), 0)
+        self.file.write_all_at(&[&count.to_le_bytes()[..], &self.identity].concat(), 0)
     }
 }
 
@@ -78,7 +92,7 @@ fn remove_orphans(directory: &Path) {
         let metadata = entry.metadata().ok().filter(fs::Metadata::is_file)?;
         metadata.modified().ok()?.elapsed().ok().filter(|&age| age > ORPHAN_LIFETIME)?;
         let bytes = fs::read(entry.path()).ok()?;
-        Some(!Path::new(OsStr::from_bytes(bytes.get(8..)?)).try_exists().ok()?)
+        Some(!Path::new(OsStr::from_bytes(bytes.get(8..)?.split(|&byte| byte == 0).next()?)).try_exists().ok()?)
     };
     for entry in list_files(directory, FILE_PREFIX).filter(|entry| is_orphan(entry) == Some(true)) {
         _ = fs::remove_file(entry.path());
@@ -133,6 +147,29 @@ mod tests {
         transaction.commit().unwrap();
         drop(database);
         assert!(!open_database().1.is_current);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn directory_that_is_moved_back_after_the_removal_of_its_counter_is_not_current() {
+        use super::super::database::{ClusterIdentity, LogDatabase, Mutation};
+        let root = tempfile::tempdir().unwrap();
+        let [directory, earlier] = ["replica", "earlier"].map(|name| root.path().canonicalize().unwrap().join(name));
+        let run_replica = |commit_count| {
+            let identity = ClusterIdentity { key_hash: [7; 32], replica_count: 3 };
+            let (mut database, content) = LogDatabase::open(&directory, identity).unwrap();
+            (0..commit_count).for_each(|_| database.commit_mutations(vec![Mutation::SetCurrent(true)]).unwrap());
+            database.commit_mutations(vec![Mutation::SaveLineage(Default::default())]).unwrap();
+            (content.is_current, content.lineage.is_replaced)
+        };
+        run_replica(5);
+        fs::rename(&directory, &earlier).unwrap();
+        let prefix = format!("{FILE_PREFIX}{}", format_hash(&hash_bytes(directory.as_os_str().as_bytes())));
+        list_files(&get_runtime_directory(), &prefix).for_each(|entry| _ = fs::remove_file(entry.path()));
+        run_replica(4);
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(earlier, &directory).unwrap();
+        assert_eq!(run_replica(0), (false, true));
     }
 
     #[test]

@@ -61,9 +61,10 @@ impl ContinuityTracker {
             stored.database_inode != database_inode || (has_marker && stored.marker_change_time != marker_change_time)
         });
         let min_count = commit_counter.as_ref().map_or(0, |counter| counter.min_count);
-        let is_replaced = stored.commit_count == 0 || is_copy || min_count > stored.commit_count;
+        let has_other_database = commit_counter.as_ref().is_some_and(|counter| counter.has_other_database);
+        let is_replaced = stored.commit_count == 0 || is_copy || has_other_database || min_count > stored.commit_count;
         let has_all_commits = commit_count.flatten().is_some_and(|count| count <= stored.commit_count);
-        if !has_all_commits || stored.fingerprint != actual_fingerprint {
+        if !has_all_commits || has_other_database || stored.fingerprint != actual_fingerprint {
             stored.fingerprint = None;
         }
         // The count never decreases, so it stays ahead of every other directory that has been at this path.
