@@ -61,7 +61,8 @@ impl LeaderDuties {
         if state.get_earliest_deadline().is_some_and(|deadline| now - deadline > 2 * REQUEST_RETENTION) {
             proposals.propose_command(Command::ExpireRequests { deadline_before: now - REQUEST_RETENTION }, outputs);
         }
-        let is_outdated = !state.is_in_burst() && (!state.is_allocation_current() || state.has_evictable_version());
+        let is_deferred = state.is_in_burst() || state.has_unallocated_retired_request();
+        let is_outdated = !is_deferred && (!state.is_allocation_current() || state.has_evictable_version());
         self.outdated_since = is_outdated.then(|| self.outdated_since.unwrap_or(now));
         let is_due =
             |since| now - self.catalog_changed_at >= CATALOG_QUIET_INTERVAL || now - since >= MAX_ALLOCATION_DELAY;

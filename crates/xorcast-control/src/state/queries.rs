@@ -119,17 +119,28 @@ impl VenueState {
         self.phones.entries.get(&phone).map(|entry| (entry.role, entry.report_sequence))
     }
 
-    /// Returns the gaps between the content IDs that are current or allocated, so purged versions are included.
+    /// Returns the gaps between the content IDs that are current, allocated or requested, so purged versions are included.
     fn list_retired_contents(&self) -> Vec<Range<ContentId>> {
         let mut used_contents: Vec<_> = (self.catalog.versions.iter())
             .filter(|&(&content, entry)| !entry.is_retired || self.allocation.get_clip(content).is_some())
             .map(|(&content, _)| content)
+            .chain(self.open_requests.values().map(|request| request.content))
             .chain([self.catalog.next_content])
             .collect();
         used_contents.sort_unstable();
+        used_contents.dedup();
         let starts =
             [ContentId(0)].into_iter().chain(used_contents.iter().map(|used| ContentId(used.0.saturating_add(1))));
         starts.zip(&used_contents).map(|(start, &end)| start..end).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Returns whether a request is open for a retired version that only phones' completed copies hold. A new
+    /// allocation waits for it, because no later one would tell the phones to delete them.
+    pub(crate) fn has_unallocated_retired_request(&self) -> bool {
+        self.open_requests.values().any(|request| {
+            self.allocation.get_clip(request.content).is_none()
+                && self.catalog.versions.get(&request.content).is_some_and(|entry| entry.is_retired)
+        })
     }
 
     pub(crate) fn is_enrolled(

@@ -259,3 +259,27 @@ fn phones_are_told_of_the_end_of_a_match_only_in_the_placement_phase() {
         assert_eq!((is_live, has_fill_grant), (expected, Some(expected)), "{phase:?}");
     }
 }
+
+#[test]
+fn unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPhase(Phase::Live));
+    let content = cluster.state.get_next_content();
+    cluster.state.apply(&Command::Publish(vec![create_publication("goal", 900, None)]));
+    cluster.send_request(0, 1, "goal");
+    cluster.advance_ms(100);
+    assert_eq!((cluster.state.count_open_requests(), cluster.state.get_layout(content)), (1, None));
+    cluster.state.apply(&Command::TakeDown { clip_ids: vec!["goal".into()] });
+    let is_retired = |cluster: &Cluster| {
+        let ranges = cluster.state.get_assignment(cluster.state.list_phones()[0]).unwrap().retired_contents;
+        ranges.iter().any(|range| range.contains(&content))
+    };
+    assert!(!is_retired(&cluster));
+    cluster.advance_ms(4000);
+    assert!(!is_retired(&cluster));
+    let revision = cluster.state.get_allocation_revision();
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(1) });
+    cluster.advance_ms(3000);
+    assert!(is_retired(&cluster));
+    assert!(cluster.state.get_allocation_revision() > revision, "no phone is notified");
+}
