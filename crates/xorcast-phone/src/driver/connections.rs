@@ -10,7 +10,7 @@ use xorcast_net::{Address, Backoff, ConnectError, DatagramClient, MessageReader,
 use xorcast_origin_client::{FetchClient, FetchEvent};
 use xorcast_phone_core::OriginIndex;
 use xorcast_phone_core::placement::Placement;
-use xorcast_proto::{CellId, CoordinatorMessage, OriginRequest, ReplicaIndex};
+use xorcast_proto::{CellId, ConfigUpdate, CoordinatorMessage, OriginRequest, ReplicaIndex};
 
 use super::configuration::Credentials;
 use super::replica_sender::ReplicaSender;
@@ -22,6 +22,8 @@ const RECONNECT_DELAYS: RangeInclusive<Duration> = Duration::from_millis(400)..=
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 /// A replica closes a connection after an outage of 12 s, so each such outage contains a probe.
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// A replica sends its configuration right after the handshake, unless that is at revision 0.
+const CONFIG_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl super::Driver {
     /// Keeps a connection to `replica` while the phone is in a cell that needs it.
@@ -30,7 +32,10 @@ impl super::Driver {
             |credentials: &Credentials| credentials.cluster.coordinators[usize::from(replica.0)].phone_address.clone();
         let mut updates = self.credentials.subscribe();
         loop {
-            self.wait_for_link_need(replica, true).await;
+            tokio::select! {
+                () = self.wait_for_link_need(replica, true) => {}
+                () = self.poll_config_while_disconnected(replica, get_address) => {}
+            }
             let wait_until_unneeded = async {
                 loop {
                     self.wait_for_link_need(replica, false).await;
@@ -48,6 +53,43 @@ impl super::Driver {
                 () = self.maintain_replica_connection(replica, &address) => {}
                 () = wait_until_unneeded => self.set_replica_sender(replica, None),
             }
+        }
+    }
+
+    /// Asks a replica of other cells for the configuration, because those of the phone's own cell can have moved.
+    async fn poll_config_while_disconnected(
+        &self,
+        replica: ReplicaIndex,
+        get_address: impl Fn(&Credentials) -> Address,
+    ) {
+        let mut statuses = self.status.subscribe();
+        loop {
+            drop(statuses.wait_for(|status| status.connected_replica_count == 0).await);
+            // All phones of a cell lose their replicas together.
+            tokio::time::sleep(RECONNECT_DELAYS.end().mul_f64(0.25 + 0.75 * fastrand::f64())).await;
+            if statuses.borrow().connected_replica_count > 0 {
+                continue;
+            }
+            let credentials = self.get_credentials();
+            let receive_update = async {
+                let address = get_address(&credentials);
+                let (mut reader, _writer) =
+                    credentials.replica_connector.connect(&address, MAX_MESSAGE_BYTES).await.ok()?;
+                loop {
+                    if let CoordinatorMessage::ConfigChanged(update) = reader.receive().await.ok()? {
+                        return Some(update);
+                    }
+                }
+            };
+            if let Ok(Some(update)) = tokio::time::timeout(CONFIG_POLL_TIMEOUT, receive_update).await {
+                self.apply_config_update(replica, *update);
+            }
+        }
+    }
+
+    fn apply_config_update(&self, replica: ReplicaIndex, update: ConfigUpdate) {
+        if let Err(error) = self.handle_config_update(update) {
+            tracing::warn!(%replica, %error, "ignoring a replica's configuration");
         }
     }
 
@@ -166,11 +208,7 @@ impl super::Driver {
             match reader.receive().await {
                 Ok(CoordinatorMessage::Catalog(message)) => self.catalog.handle_message(replica, *message),
                 Ok(CoordinatorMessage::DatagramKey(key)) => datagrams.set_key(&key),
-                Ok(CoordinatorMessage::ConfigChanged(update)) => {
-                    if let Err(error) = self.handle_config_update(*update) {
-                        tracing::warn!(%replica, %error, "ignoring a replica's configuration");
-                    }
-                }
+                Ok(CoordinatorMessage::ConfigChanged(update)) => self.apply_config_update(replica, *update),
                 Ok(message) if Placement::is_placement_message(&message) => {
                     if self.update_delivery(|delivery, _, _| delivery.is_stale_fill_command(replica, &message)) {
                         continue;

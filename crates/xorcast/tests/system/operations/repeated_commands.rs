@@ -182,3 +182,24 @@ async fn replicas_whose_directories_are_all_absent_begin_no_empty_cluster() {
     )
     .await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn offline_phone_learns_of_its_replicas_moves_from_another_replica() {
+    run_cluster_script(
+        r#"
+        sed -i '1i replicas_per_phone = 2' cluster.toml
+        start_hosts
+        for index in 0 1; do
+            xorcast config move replica $index 127.0.0.2
+            wait ${pids[coordinator-$index]}
+            install_files coordinator-$index; start_server coordinator-$index
+            wait_for_replica $index
+        done
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml --no-radio --quota-bytes 0
+        timeout 30 bash -c 'until grep "replica_count.:2" phone.events; do sleep 0.2; done'
+        "#,
+    )
+    .await;
+}
