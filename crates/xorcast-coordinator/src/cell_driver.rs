@@ -138,7 +138,11 @@ impl CellDriver<'_> {
 fn filter_stream_orders(context: &Context, outputs: &mut Vec<Output>, is_dropped: bool) -> bool {
     let mut datagram_excess = 0;
     outputs.retain(|output| {
-        let Output::Phone { phone, message: CoordinatorMessage::Order(_) } = output else { return true };
+        let Output::Phone { phone, message: CoordinatorMessage::Order(_) | CoordinatorMessage::DelayedOrder { .. } } =
+            output
+        else {
+            return true;
+        };
         let has_path = context.phones.has_datagram_path(*phone);
         datagram_excess += if has_path { 1 } else { -1 };
         has_path || !is_dropped
@@ -159,7 +163,8 @@ impl RoundTimer {
 
     /// If `outputs` has orders, records the round that has just ended and returns the time since it was due.
     fn record_round(self, metrics: &Metrics, outputs: &[Output]) -> Option<Duration> {
-        let is_order = |output: &&Output| matches!(output, Output::Phone { message: CoordinatorMessage::Order(_), .. });
+        let is_order =
+            |output: &&Output| matches!(output, Output::Phone { message, .. } if message.get_order().is_some());
         let (order_count, ended_at) = (outputs.iter().filter(is_order).count(), get_timestamp());
         (order_count > 0).then(|| {
             metrics.order_count.inc_by(order_count as u64);

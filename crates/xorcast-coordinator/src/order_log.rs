@@ -8,7 +8,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 
 use xorcast_control::Output;
-use xorcast_proto::{CoordinatorMessage, Timestamp};
+use xorcast_proto::Timestamp;
 
 const MAX_ROW_BYTES: u64 = 128;
 
@@ -29,7 +29,9 @@ impl OrderLog {
     pub fn append_orders(&self, now: Timestamp, outputs: &[Output]) -> io::Result<()> {
         let (mut rows, seconds, microseconds) = (Vec::new(), now.0 / 1_000_000, now.0 % 1_000_000);
         for output in outputs {
-            if let Output::Phone { phone, message: CoordinatorMessage::Order(order) } = output {
+            if let Output::Phone { phone, message } = output
+                && let Some(order) = message.get_order()
+            {
                 writeln!(rows, "{seconds}.{microseconds:06},{},{phone},{}", order.cell, order.transmissions.len())?;
             }
         }
@@ -39,7 +41,7 @@ impl OrderLog {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::{CellId, Order, PhoneId, Terms, Transmission};
+    use xorcast_proto::{CellId, CoordinatorMessage, Order, PhoneId, Terms, Transmission};
 
     use super::*;
 

@@ -62,6 +62,8 @@ pub struct BusClock {
     one_way_delay: Duration,
     /// What queues of the network and the hosts add to the round trip.
     control_delay: Duration,
+    /// How much earlier than usual rounds are planned.
+    pub lookahead: Duration,
     /// Estimated rate as a share of the configured rate.
     speed: f64,
     /// Recent orders per transmission: the share of transmissions that pay a turnaround.
@@ -84,6 +86,7 @@ impl BusClock {
             turnaround_s: parameters.bus_turnaround_us * 1e-6,
             one_way_delay: parameters.control_rtt() / 2,
             control_delay: Duration::ZERO,
+            lookahead: Duration::ZERO,
             speed: 1.0,
             turnaround_share: 0.5,
             free_at: now,
@@ -135,7 +138,12 @@ impl BusClock {
 
     /// Returns when the next round must be planned so that its orders reach the radio one round early.
     pub fn get_next_round_time(&self) -> Timestamp {
-        self.free_at - (self.one_way_delay + ROUND_DURATION)
+        self.free_at - (self.one_way_delay + ROUND_DURATION + self.lookahead)
+    }
+
+    /// Returns how long senders must hold the orders of a round that is planned at `now`.
+    pub fn get_order_delay(&self, now: Timestamp) -> Duration {
+        self.get_next_round_time() + self.lookahead - now
     }
 
     /// Returns when a round that is planned at `now` goes on air.

@@ -173,6 +173,11 @@ pub enum CoordinatorMessage {
     SetProgressPace(ProgressPace),
     /// Answers a `Resume` whose acceptance has a retired key, if the cluster has no record of the request. It then fails.
     RenewalRejected(Box<Signed<Acceptance>>),
+    /// An order that the phone checks and executes after `delay`, which is at most [`crate::timing::MAX_ORDER_DELAY`].
+    DelayedOrder {
+        order: Order,
+        delay: Duration,
+    },
 }
 
 impl PhoneMessage {
@@ -183,14 +188,21 @@ impl PhoneMessage {
 }
 
 impl CoordinatorMessage {
+    pub fn get_order(&self) -> Option<&Order> {
+        match self {
+            Self::Order(order) | Self::DelayedOrder { order, .. } => Some(order),
+            _ => None,
+        }
+    }
+
     /// See [`PhoneMessage::tolerates_loss`].
     pub fn tolerates_loss(&self) -> bool {
-        matches!(self, Self::Order(_) | Self::RequestLease { is_retry: false, .. })
+        self.get_order().is_some() || matches!(self, Self::RequestLease { is_retry: false, .. })
     }
 
     /// Returns whether the answer tolerates loss. It travels as a datagram only if this message did.
     pub fn selects_transport(&self) -> bool {
-        matches!(self, Self::Order(_) | Self::RequestLease { .. } | Self::Announce { .. })
+        self.get_order().is_some() || matches!(self, Self::RequestLease { .. } | Self::Announce { .. })
     }
 }
 

@@ -30,6 +30,8 @@ pub const REPLICA_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 pub const REPLICA_TIMEOUT: Duration = Duration::from_millis(350);
 /// A bus that keeps up with its planner sends an order within this time.
 pub const MAX_RADIO_DELAY: Duration = Duration::from_millis(200);
+/// A starved planner orders up to this far ahead of the bus.
+pub const MAX_ORDER_DELAY: Duration = Duration::from_secs(1);
 /// The radio drops a frame that has waited this long for airtime.
 pub const FRAME_LIFETIME: Duration = Duration::from_millis(500);
 /// An origin sends a phone with a queued fetch some message at least this often.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xorcast_control::CellController;
 use xorcast_phone_core::JobWorkspace;
-use xorcast_proto::{CellId, CoordinatorMessage, PhoneId, ReplicaIndex, Timestamp, to_bytes_per_second};
+use xorcast_proto::{CellId, PhoneId, ReplicaIndex, Timestamp, to_bytes_per_second};
 use xorcast_radio::{Bus, BusConfig, BusSink, RadioEvent, Station};
 use xorcast_workload::{EventKind, FrameRecord, OrderRecord};
 
@@ -201,7 +201,7 @@ impl<'a> Cell<'a> {
                 continue;
             };
             let (node, byte_count) = (self.phones.get(&phone_id), counters.add_control_message(payload));
-            if let CoordinatorMessage::Order(order) = payload {
+            if let Some(order) = payload.get_order() {
                 counters.order_count += 1;
                 counters.order_bytes += byte_count;
                 if context.options.is_tracing_frames || node.is_none_or(|node| !node.has_consent) {

@@ -4,7 +4,6 @@ use xorcast_sim::{SimulationOptions, simulate_without_files};
 use xorcast_workload::*;
 
 #[test]
-#[should_panic(expected = "known bug: accepted requests are late")]
 fn sudden_starvation_of_every_replica_makes_no_request_late() {
     let options = GeneratorOptions { demand: 4.0, ..GeneratorOptions::from_preset(Preset::Demo) };
     let mut workload = generate_workload(&options).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use xorcast_proto::{CoordinatorMessage, OrderOutcome, PhoneId, PhoneMessage, Timestamp};
+use xorcast_proto::{OrderOutcome, PhoneId, PhoneMessage, Timestamp};
 
 use crate::Output;
 
@@ -46,7 +46,8 @@ impl RadioMonitor {
 
     pub(super) fn record_outputs(&mut self, now: Timestamp, outputs: &[Output]) {
         for output in outputs {
-            if let Output::Phone { message: CoordinatorMessage::Order(order), .. } = output
+            if let Output::Phone { message, .. } = output
+                && let Some(order) = message.get_order()
                 && order.is_result_requested
             {
                 let (_, count) = self.unconfirmed.get_or_insert((now, 0));

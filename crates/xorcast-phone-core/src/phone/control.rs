@@ -149,10 +149,9 @@ impl Phone {
     ) {
         // Orders, grants and probes do not show that the planner hears this phone, so they are not replies.
         match message {
-            CoordinatorMessage::Order(order) => {
-                let is_current = (order.cell, Some(order.epoch)) == (self.get_cell(), self.link.epoch)
-                    || self.adopt_epoch(now, replica, (order.cell, order.epoch), None, outputs);
-                return self.execute_order(now, replica, order, is_current, outputs);
+            CoordinatorMessage::Order(order) => return self.handle_order(now, replica, order, Duration::ZERO, outputs),
+            CoordinatorMessage::DelayedOrder { order, delay } => {
+                return self.handle_order(now, replica, order, delay, outputs);
             }
             CoordinatorMessage::Fetch { grant, pieces } => {
                 return self.start_granted_fetch(now, replica, *grant, pieces, outputs);
@@ -195,7 +194,7 @@ impl Phone {
     }
 
     /// Returns whether `epoch` is now the phone's. If so, the planner receives the phone's whole state.
-    fn adopt_epoch(
+    pub(super) fn adopt_epoch(
         &mut self,
         now: Timestamp,
         replica: ReplicaIndex,

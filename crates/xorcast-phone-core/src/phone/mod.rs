@@ -1,6 +1,7 @@
 //! The delivery state machine. This file holds its state and timers; each submodule handles one kind of input.
 
 mod control;
+mod delayed_orders;
 mod downloads;
 mod fetches;
 mod job_results;
@@ -23,6 +24,7 @@ use xorcast_proto::{CellId, Timestamp, VenueParameters};
 use xorcast_radio_core::RadioEvent;
 
 use self::control::PlannerLink;
+use self::delayed_orders::DelayedOrder;
 use self::pieces::RetainedPieces;
 use self::receive::SideInformation;
 use self::reports::RequestReporter;
@@ -41,6 +43,7 @@ pub struct Phone {
     radio_cell: Option<CellId>,
     link: PlannerLink,
     sharing: Sharing,
+    delayed_orders: Vec<DelayedOrder>,
     reporter: RequestReporter,
     undecided_requests: Vec<UndecidedRequest>,
     /// Each of these has a download of its clip version, and each download has at least one of these.
@@ -64,6 +67,7 @@ impl Phone {
             radio_cell: None,
             link: PlannerLink::default(),
             sharing: Sharing::default(),
+            delayed_orders: Vec::new(),
             reporter: RequestReporter::default(),
             undecided_requests: Vec::new(),
             accepted_requests: Vec::new(),
@@ -97,6 +101,7 @@ impl Phone {
         let reports = self.accepted_requests.iter().map(AcceptedRequest::get_timeout);
         let others = [
             self.link.get_timeout(),
+            self.delayed_orders.iter().map(|delayed| delayed.due_at).min(),
             self.retained.get_timeout(),
             self.reporter.get_timeout(),
             self.fetcher.get_timeout(),
@@ -108,6 +113,7 @@ impl Phone {
     /// An early call is harmless. A driver that has fallen behind passes the queued messages first, so that the phone
     /// does not take its own delay for the silence of a server.
     pub fn handle_timeout(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        self.execute_due_orders(now, outputs);
         self.refuse_expired_requests(now, outputs);
         self.report_unresponsive_planner(now, outputs);
         self.handle_fetch_timers(now, outputs);

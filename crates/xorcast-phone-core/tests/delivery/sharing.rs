@@ -156,3 +156,27 @@ fn order_result_tells_whether_the_radio_delayed_it() {
     }
     assert_eq!(list_order_results(&fixture), [OrderOutcome::Sent, OrderOutcome::Delayed]);
 }
+
+#[test]
+fn delayed_order_is_sent_at_its_time_unless_consent_cell_or_epoch_has_changed() {
+    let changes: [fn(&mut Fixture); 4] = [
+        |_| {},
+        |fixture| fixture.set_consent(false),
+        |fixture| fixture.move_to_cell(Some(CellId(CELL.0 + 1))),
+        |fixture| fixture.announce_epoch(CELL, Epoch { counter: EPOCH.counter + 1, ..EPOCH }),
+    ];
+    let has_transmitted = |fixture: &Fixture| {
+        fixture.log.radio_commands.iter().any(|command| matches!(command, RadioCommand::Transmit { .. }))
+    };
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let (mut fixture, clip) = create_sender();
+        let transmissions = vec![Transmission { terms: [clip.get_term(0)].into_iter().collect(), addressee: None }];
+        let order = Order { cell: CELL, epoch: EPOCH, transmissions, ..Order::default() };
+        fixture.send_message(0, CoordinatorMessage::DelayedOrder { order, delay: timing::MAX_ORDER_DELAY });
+        fixture.advance_time(timing::MAX_ORDER_DELAY * 9 / 10);
+        assert!(!has_transmitted(&fixture));
+        apply_change(&mut fixture);
+        fixture.advance_time(timing::MAX_ORDER_DELAY / 5);
+        assert_eq!(has_transmitted(&fixture), index == 0, "index = {index}");
+    }
+}

@@ -167,6 +167,23 @@ impl Planner {
         self.admission.pricing.shed_share = share.clamp(0.0, 1.0);
     }
 
+    /// Lets rounds be planned up to `lookahead` early. Senders must then hold orders for [`Self::get_order_delay`].
+    pub fn set_lookahead(&mut self, lookahead: Duration) {
+        self.clock.lookahead = lookahead;
+    }
+
+    /// Returns the delay of the orders of the next round, if it is planned at `now`.
+    pub fn get_order_delay(&self, now: Timestamp) -> Duration {
+        self.clock.get_order_delay(now)
+    }
+
+    /// Makes the next round due at once if the lookahead has room for it. Call it only after a round with orders.
+    pub fn advance_next_round(&mut self, now: Timestamp) {
+        if !self.clock.lookahead.is_zero() && self.clock.get_next_round_time() <= now {
+            self.next_round_at = now;
+        }
+    }
+
     /// Reserves capacity for a request of a known phone while its admission commits.
     /// The commit must also enter the returned booking, if any, in the origin ledger.
     pub fn admit_request(
