@@ -53,6 +53,8 @@ pub(crate) struct Download {
     pub are_unchecked_pieces_withheld: bool,
     /// A check has passed its timeout, and none has finished since.
     pub are_hashes_overdue: bool,
+    /// A fetch has ended at its failover timeout, and no origin has sent symbols since.
+    pub are_origins_unreachable: bool,
     pub auditor: Auditor,
     /// The hash state of the file's first bytes, between the jobs that check the whole file.
     pub clip_hasher: Option<Box<blake3::Hasher>>,
@@ -100,6 +102,7 @@ impl Download {
             cache_check: CacheCheck::FirstSegment,
             are_unchecked_pieces_withheld: false,
             are_hashes_overdue: false,
+            are_origins_unreachable: false,
             auditor: Auditor::default(),
             clip_hasher: None,
             is_job_running: false,

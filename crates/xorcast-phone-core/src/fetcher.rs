@@ -53,6 +53,8 @@ pub(crate) struct Fetch {
     pub content: ContentId,
     pub purpose: Purpose,
     pub query: FetchQuery,
+    /// Whether the failover timeout has ended the fetch.
+    pub has_timed_out: bool,
     authorization: Box<FetchAuthorization>,
     /// At most one for each origin.
     attempts: Vec<Attempt>,
@@ -73,6 +75,7 @@ impl Fetch {
             content: authorization.get_content(),
             purpose,
             query,
+            has_timed_out: false,
             authorization: Box::new(authorization),
             attempts: Vec::new(),
             origin: 0,
@@ -260,6 +263,7 @@ impl Fetcher {
         *failure_count += 1;
         if now - *first_failure_at >= if fetch.attempts.is_empty() { FAILOVER_TIMEOUT } else { failover_timeout } {
             self.abandoned_id = self.abandoned_id.max(fetch.attempts.iter().map(|attempt| attempt.id).max());
+            fetch.has_timed_out = true;
             return Some(self.cancel_fetch(index, outputs));
         } else if failure_count.is_multiple_of(self.origin_count) {
             (fetch.is_delayed, fetch.timeout_at) = (true, now + RETRY_DELAY);

@@ -45,3 +45,54 @@ fn timeouts_of_distant_phones_do_not_move_the_lease_from_a_healthy_holder() {
     });
     assert_eq!(handover_counts, [0; 3]);
 }
+
+/// Simulates a cell whose sharers hold few surplus pieces of the unpopular clips, after the crash of every origin.
+/// `requester_count` phones request each clip at the same time.
+fn assert_peers_replace_lost_symbols(requester_count: usize) {
+    let options = GeneratorOptions {
+        cell_size: 60,
+        clip_count: 8,
+        min_clip_mb: 30.0,
+        max_clip_mb: 30.0,
+        clip_mbit_s: 4.0,
+        bus_loss_burst_frames: 1.0,
+        zipf_exponent: 0.0,
+        storage_mb: 5.4,
+        low_rendition_ratio: 0.0,
+        ..GeneratorOptions::from_preset(Preset::Demo)
+    };
+    let mut workload = generate_workload(&options).unwrap();
+    (workload.scenario.origin_count, workload.scenario.origin_mbit_s) = (2, 5000.0);
+    workload.phones.iter_mut().enumerate().for_each(|(index, phone)| phone.is_sharing = index < 49);
+    let crashes = [0, 1].map(|origin| Event { time_s: 0.0, kind: EventKind::OriginCrash { origin } });
+    let requests = (0..workload.clips.len() * requester_count).map(|phone| {
+        let clip = phone / requester_count;
+        Event { time_s: 5.0 + 2.0 * clip as f64, kind: EventKind::Request { phone, clip } }
+    });
+    workload.events = crashes.into_iter().chain(requests).collect();
+    let directory = tempfile::tempdir().unwrap();
+    simulate(&workload, &SimulationOptions::default(), directory.path()).unwrap();
+
+    let records: Vec<RequestRecord> = read_records(directory.path()).unwrap();
+    let requests = workload.list_requests().zip(&records).filter(|(_, record)| record.outcome != Outcome::Refused);
+    let durations_s = Vec::from_iter(requests.map(|((time_s, ..), record)| {
+        record.finished_at_s.filter(|_| record.outcome == Outcome::Completed).map_or(f64::INFINITY, |end| end - time_s)
+    }));
+    println!("{durations_s:.1?}");
+    assert!(
+        durations_s.len() > records.len() / 2
+            && durations_s.iter().all(|&time_s| time_s <= workload.scenario.deadline_s),
+        "durations of the accepted requests, of {}: {durations_s:.1?}",
+        records.len()
+    );
+}
+
+#[test]
+fn peers_replace_the_lost_symbols_of_a_sole_requester() {
+    assert_peers_replace_lost_symbols(1);
+}
+
+#[test]
+fn peers_replace_the_lost_symbols_of_requesters_whose_shortfall_is_relayed() {
+    assert_peers_replace_lost_symbols(3);
+}

@@ -114,7 +114,10 @@ impl Phone {
         let mut planned_contents = Vec::new();
         for fetch in fetches {
             let download = self.downloads.iter_mut().find(|download| download.content == fetch.content);
-            let failed_download = download.filter(|_| !fetch.list_remaining_pieces().is_empty());
+            let mut failed_download = download.filter(|_| !fetch.list_remaining_pieces().is_empty());
+            if let Some(download) = &mut failed_download {
+                download.are_origins_unreachable |= fetch.has_timed_out;
+            }
             match (fetch.purpose, fetch.get_grant(), failed_download) {
                 (Purpose::Planned(issuer), Some(grant), _) => {
                     let fetched_count = fetch.list_received_pieces().len() as u32;
@@ -152,6 +155,7 @@ impl Phone {
         } else if fetch.get_grant().is_some_and(|grant| grant.priority == Priority::Fill) {
             chunk.for_each(|(&piece, data)| self.retained.push_fill_piece(Term { content, piece }, data));
         } else if let Some(download) = self.downloads.iter_mut().find(|download| download.content == content) {
+            download.are_origins_unreachable = false;
             let previous_deficits = download.list_deficits();
             pieces.iter().filter(|_| is_planned).for_each(|&piece| download.granted_pieces.insert(piece));
             let unchecked_sender = (purpose == Purpose::Seek && !has_whole_pieces).then_some(self.config.phone);

@@ -192,8 +192,8 @@ impl Phone {
         let download = self.get_download(request.content);
         let counts = download.list_deficits().into_iter().zip(self.count_open_fetch_pieces(download));
         let list_pieces = || {
-            let is_origin_unusable = self.is_origin_unusable(download);
-            download.collect_pieces(|store| store.list_held_pieces(is_origin_unusable))
+            let are_partial_pieces_missing = download.are_origins_unreachable || self.is_origin_unusable(download);
+            download.collect_pieces(|store| store.list_held_pieces(are_partial_pieces_missing))
         };
         let progress = Progress {
             serial: request.serial,
