@@ -19,6 +19,7 @@ mod load;
 mod price;
 mod rate_meter;
 mod schedule;
+mod supply;
 mod takeover;
 pub mod time_budget;
 
@@ -32,4 +33,5 @@ pub use load::{Assessment, CellState};
 pub use price::{Capacity, compute_price};
 pub use rate_meter::RateMeter;
 pub use schedule::{Conditions, FlowMaxima, Work, compute_schedule};
+pub use supply::compute_piece_yield;
 pub use takeover::InheritedLoad;

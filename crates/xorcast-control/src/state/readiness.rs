@@ -1,21 +1,22 @@
 //! Which clips each cell could rebuild from the committed records.
 //!
 //! With refusal share `q`, a piece with `t` holders is available with probability `1 - q^t`. The sum over the pieces
-//! is the expected supply of distinct pieces.
+//! is the expected supply of distinct pieces. As in admission, it must cover each segment after the bus's loss.
 
 use std::collections::BTreeMap;
 
+use xorcast_admission::compute_piece_yield;
 use xorcast_api::{CellReadiness, Coverage, Readiness};
 use xorcast_placement::list_pieces;
 use xorcast_planner::PlacementView;
-use xorcast_proto::{CellId, Layout, Role, VenueParameters};
+use xorcast_proto::{CellId, Layout, Manifest, PieceIndex, Role, VenueParameters};
 
 use super::VenueState;
 use super::catalog::Slot;
 use super::phones::PhoneEntry;
 
-/// A clip counts as rebuildable if less than this share of it is expected to be missing. For a clip that phones store
-/// whole, this is the probability that none of them shares.
+/// A clip counts as rebuildable if less than this share of each segment is expected to be missing. For a clip that
+/// phones store whole, this is the probability that none of them shares.
 const MAX_EXPECTED_DEFICIT_SHARE: f64 = 0.01;
 
 /// The holders of one clip in one cell.
@@ -27,6 +28,11 @@ struct Supply {
     holder_counts: Vec<u8>,
 }
 
+struct SegmentPieces {
+    source_piece_count: u32,
+    placed_pieces: Vec<PieceIndex>,
+}
+
 /// Element `t` is the probability that one of `t` holders shares.
 struct Availability([f64; 256]);
 
@@ -35,9 +41,13 @@ impl Availability {
         Self(std::array::from_fn(|holder_count| 1.0 - refusal_share.powi(holder_count as i32)))
     }
 
-    fn is_rebuildable(&self, supply: &Supply, source_piece_count: u32) -> bool {
-        let expected_count: f64 = supply.holder_counts.iter().map(|&count| self.0[usize::from(count)]).sum();
-        let deficit_share = 1.0 - expected_count / f64::from(source_piece_count);
+    fn is_rebuildable(&self, supply: &Supply, segments: &[SegmentPieces], piece_yield: f64) -> bool {
+        let compute_deficit_share = |segment: &SegmentPieces| {
+            let holder_counts = segment.placed_pieces.iter().map(|&piece| supply.holder_counts[usize::from(piece)]);
+            let expected_count: f64 = holder_counts.map(|count| self.0[usize::from(count)]).sum();
+            1.0 - expected_count * piece_yield / f64::from(segment.source_piece_count)
+        };
+        let deficit_share = segments.iter().map(compute_deficit_share).fold(0.0, f64::max);
         deficit_share * (1.0 - self.0[1]).powi(supply.whole_holder_count) < MAX_EXPECTED_DEFICIT_SHARE
     }
 }
@@ -48,6 +58,7 @@ impl VenueState {
         let forecast_refusal_share = parameters.forecast_refusal_share;
         let tolerated_refusal_share = 1.0 - (1.0 - forecast_refusal_share) * (1.0 - parameters.tolerated_sharer_loss);
         let availabilities = [forecast_refusal_share, tolerated_refusal_share].map(Availability::new);
+        let piece_yield = compute_piece_yield(1.0 - parameters.bus_loss, parameters.geometry.stripe_count);
         let create_cell = |index| CellReadiness {
             cell: CellId(index),
             enrolled_phone_count: 0,
@@ -65,18 +76,18 @@ impl VenueState {
         // During a match, each clip's share is a separate estimate, so their sum is not 1.
         let total_share: f64 = clips.iter().map(|clip| self.get_forecast_share(clip.version.content)).sum();
         for clip in &clips {
-            let (content, source_piece_count) =
-                (clip.version.content, clip.version.manifest.payload.source_piece_count);
+            let content = clip.version.content;
             let request_share = self.get_forecast_share(content) / total_share.max(f64::MIN_POSITIVE);
-            let supplies =
-                self.get_layout(content).map(|layout| count_holders(&layout, clip.slot, &phones_by_role, cells.len()));
+            let supplies = self.get_layout(content).map(|layout| {
+                let segments = list_segment_pieces(&layout, &clip.version.manifest.payload);
+                (count_holders(&layout, clip.slot, &phones_by_role, cells.len()), segments)
+            });
             for (index, cell) in cells.iter_mut().enumerate() {
                 let coverages = [&mut cell.at_forecast_refusals, &mut cell.at_tolerated_refusals];
                 for (coverage, availability) in coverages.into_iter().zip(&availabilities) {
-                    if supplies
-                        .as_ref()
-                        .is_some_and(|supplies| availability.is_rebuildable(&supplies[index], source_piece_count))
-                    {
+                    if supplies.as_ref().is_some_and(|(supplies, segments)| {
+                        availability.is_rebuildable(&supplies[index], segments, piece_yield)
+                    }) {
                         coverage.rebuildable_clip_count += 1;
                         coverage.rebuildable_request_share += request_share;
                     } else {
@@ -87,6 +98,17 @@ impl VenueState {
         }
         Readiness { clip_count: clips.len(), forecast_refusal_share, tolerated_refusal_share, cells }
     }
+}
+
+fn list_segment_pieces(layout: &Layout, manifest: &Manifest) -> Vec<SegmentPieces> {
+    let mut segments: Vec<_> = (manifest.list_segments().iter())
+        .map(|segment| SegmentPieces { source_piece_count: segment.source_piece_count, placed_pieces: Vec::new() })
+        .collect();
+    let map = manifest.build_piece_map();
+    for piece in (0..layout.placed_piece_count).map(|piece| piece as PieceIndex) {
+        segments[map.locate_piece(piece).0].placed_pieces.push(piece);
+    }
+    segments
 }
 
 /// Returns each cell's supply of one clip. It computes each role's list once for all cells.

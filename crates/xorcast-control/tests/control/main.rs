@@ -14,6 +14,7 @@ mod origins;
 mod ownership;
 mod placement;
 mod prefetch;
+mod readiness;
 mod remembered_tokens;
 mod renditions;
 mod reopening;

@@ -1,0 +1,30 @@
+//! The supply that `readiness` requires of a clip.
+
+use xorcast_planner::PlacementView;
+use xorcast_proto::*;
+
+use crate::venue::create_filled_state;
+
+#[test]
+fn clip_is_rebuildable_only_if_its_supply_covers_the_bus_loss() {
+    let parameters = VenueParameters {
+        cell_count: 1,
+        phones_per_cell: 60,
+        typical_quota_bytes: 100_000,
+        ..VenueParameters::reference(50)
+    };
+    let state = create_filled_state(&parameters, 1);
+    let layout = state.get_layout(ContentId(0)).unwrap();
+    let copy_count = f64::from(layout.placed_piece_count) / f64::from(layout.source_piece_count);
+    // A lost piece of one stripe is repeated, so it needs no surplus.
+    let cases = [(1.02, 0.0, 50, 1), (1.02, 0.05, 1, 1), (1.02, 0.05, 50, 0), (1.08, 0.05, 50, 1), (1.08, 0.2, 50, 0)];
+    for case @ (shared_copy_count, bus_loss, stripe_count, expected_count) in cases {
+        let readiness = state.get_readiness(&VenueParameters {
+            forecast_refusal_share: 1.0 - shared_copy_count / copy_count,
+            bus_loss,
+            geometry: Geometry { stripe_count, ..parameters.geometry },
+            ..parameters
+        });
+        assert_eq!(readiness.cells[0].at_forecast_refusals.rebuildable_clip_count, expected_count, "{case:?}");
+    }
+}
