@@ -6,7 +6,9 @@ An independent model tester (operator) restored a backup without origins, revoke
 
 **Cause.** A revocation walks the tree once, and the merge of an origin's memory added tokens without looking at their issuers.
 
-**Fix.** The merge revokes each unknown token whose issuer was already revoked, with its descendants. Phone tokens follow the issuer's `--keep-phone-tokens`.
+**Fix.** The new command `MergeTokens` precedes the merge, and revokes each unknown token whose issuer was already revoked, with its descendants. Phone tokens follow the issuer's `--keep-phone-tokens`.
+
+**Failed attempt.** Doing that within `MergeOriginMemory` changed the effect of a stored command, as `stored_log_replays_to_the_stored_state` showed.
 
 **Rejected.** Revoking every child of a revoked token would lock out an operator who has replaced a token by its own child. So a revocation that the origin brings does not count,
 and a revocation after a restore first records its caller's token.

@@ -155,6 +155,8 @@ pub enum Command {
         base_revision: u64,
         config: StoredConfig,
     },
+    /// Records the staff tokens that an origin remembers, and revokes each unknown one whose issuer is revoked.
+    MergeTokens(Vec<xorcast_api::RecordedToken>),
 }
 
 /// A token's ID and its group's ID. Revoking either revokes the token.

@@ -122,6 +122,10 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     for text in [config].into_iter().chain(superseded_config) {
         commit_lost_changes(context, &ClusterConfig::parse(&text).map_err(io::Error::other)?).await?;
     }
+    // This precedes the origin's own revocations, which can have kept some of its tokens.
+    if context.venue.read_state().get_unmerged_restore_time(origin_index).is_some() {
+        commit_command(context, &Command::MergeTokens(catalog.staff_tokens.clone())).await?;
+    }
     let command = Command::MergeOriginMemory { now: get_timestamp(), origin_index, revoked_token_ids, catalog };
     commit_command(context, &command).await?;
     tracing::info!(origin_index, "merged an origin's revocations and catalog into the restored state");

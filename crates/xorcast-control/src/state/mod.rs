@@ -200,6 +200,7 @@ impl VenueState {
             Command::MergeOriginMemory { now, origin_index, ref revoked_token_ids, ref catalog } => {
                 self.merge_origin_memory(now, origin_index, revoked_token_ids, catalog)
             }
+            Command::MergeTokens(ref tokens) => self.merge_tokens(tokens),
             Command::ConfirmRestore => self.operations.is_restore_unconfirmed = false,
             Command::WhileIdle { ref command, pauses_admission } => {
                 return self.apply_while_idle(command, pauses_admission);

@@ -79,19 +79,14 @@ impl VenueState {
         self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
     }
 
-    /// Returns the IDs of the staff tokens that were known before.
-    pub(super) fn insert_recorded_tokens(&mut self, tokens: &[RecordedToken]) -> Vec<u64> {
-        let known_token_ids = self.operations.staff_tokens.keys().copied().collect();
+    /// See [`Command::MergeTokens`]. The earlier revocations have already revoked or kept each known token.
+    pub(super) fn merge_tokens(&mut self, tokens: &[RecordedToken]) {
+        let known_token_ids = Vec::from_iter(self.operations.staff_tokens.keys().copied());
         tokens.iter().for_each(|recorded| self.operations.insert_token(&recorded.token, recorded.signer));
-        known_token_ids
-    }
-
-    /// Applies the earlier revocations to `tokens`, except to `known_token_ids`, which they have already revoked or kept.
-    pub(super) fn extend_revocations(&mut self, tokens: &[RecordedToken], known_token_ids: &[u64]) {
         for RecordedToken { token, .. } in tokens {
             if self.revoked_token_ids.contains(&token.issuer_token_id) && !known_token_ids.contains(&token.token_id) {
                 let keeps_phone_tokens = !self.revoked_token_ids.contains(&get_phone_group_id(token.issuer_token_id));
-                self.revoke_token_tree(token.token_id, known_token_ids, keeps_phone_tokens);
+                self.revoke_token_tree(token.token_id, &known_token_ids, keeps_phone_tokens);
             }
         }
     }

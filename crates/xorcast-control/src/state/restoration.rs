@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xorcast_api::{CatalogRecord, RecordedFile};
+use xorcast_api::{CatalogRecord, RecordedFile, RecordedToken};
 use xorcast_proto::{ContentId, Hash, Timestamp};
 
 use super::VenueState;
@@ -222,11 +222,10 @@ impl VenueState {
             None => {}
         }
         self.restoration.merged_origins.insert(origin_index);
-        let known_token_ids = self.insert_recorded_tokens(&record.staff_tokens);
-        if is_unmerged {
-            self.extend_revocations(&record.staff_tokens, &known_token_ids);
-        }
         self.revoked_token_ids.extend(revoked_token_ids);
+        for RecordedToken { token, signer } in &record.staff_tokens {
+            self.operations.insert_token(token, *signer);
+        }
         let is_lost_record = self.restoration.lost_revisions.contains(&record.revision);
         // The backup can be from after an earlier restore, which has not read this origin.
         let has_unknown_change = record
