@@ -25,6 +25,7 @@ fn restore_backup() -> (VenueState, VenueState) {
 fn merge_memory(state: &mut VenueState, origin_index: u8, lost_state: &VenueState) {
     let revoked_token_ids = lost_state.get_revoked_token_ids().iter().copied().collect();
     let catalog = lost_state.build_catalog_record();
+    state.apply(&Command::MergeTokens(catalog.staff_tokens.clone()));
     state.apply(&Command::MergeOriginMemory { now: NOW, origin_index, revoked_token_ids, catalog });
 }
 
