@@ -47,6 +47,8 @@ pub struct Demand {
     pub is_paced: bool,
     /// Whether the sharers' unsent pieces may not cover the losses.
     pub is_supply_short: bool,
+    /// Whether a round serves it last, because a stalled receiver would miss the transmissions. Admission ignores it.
+    pub is_deferred: bool,
     /// Expected receivers of one of its transmissions. A full bus leaves the lowest values to the origin.
     pub receiver_count: f64,
     /// Expected transmissions per piece for a sole requester in a loaded cell.

@@ -81,6 +81,7 @@ impl Cell {
                     is_shortfall_relayed: false,
                     is_paced: false,
                     is_supply_short: false,
+                    is_deferred: false,
                     airtime_price,
                     receiver_count: estimate_receiver_count(self, clip, airtime_price),
                     foreign_request_count: f64::from(self.is_multicast())

@@ -1,11 +1,14 @@
 //! Estimates how far the requesters of one clip share their plain transmissions.
 //!
 //! A piece that all of them lack serves all. Those run out soon if there are many requesters with large caches, and
-//! each further transmission then serves only some.
+//! each further transmission then serves only some. A requester that is stalled shares none.
 
+use rustc_hash::FxHashMap;
 use xorcast_admission::Demand;
+use xorcast_admission::time_budget::FAULT_GAP_S;
 
 use crate::bits;
+use crate::cell::Cell;
 use crate::clip::{Clip, MANY_REQUESTERS};
 use crate::request::Request;
 
@@ -66,5 +69,30 @@ impl Flow {
         bits::intersect(&mut self.lacked_by_all, &request.unsent);
         bits::unite(&mut self.lacked_by_any, &request.unsent);
         bits::intersect(&mut self.lacked_by_any, &self.available);
+    }
+}
+
+/// Sets [`Demand::is_deferred`] where transmissions would not shorten the flow, because a phone with an overdue report
+/// needs at least as many pieces. `bus_rate` is in transmissions per second.
+///
+/// The stall reserve gives a request time, but gives the bus no airtime. In deadline order one flow has the whole bus,
+/// so repeating what a phone has missed would delay all later requests by the length of each stall.
+pub fn defer_stalled_flows(cell: &Cell, bus_rate: f64, demands: &mut [Demand]) {
+    // A delay of all reports is the planner's or the network's, and indicates no stall.
+    let active_requests = cell.requests.iter().filter(|(_, request)| request.is_active());
+    let latest_report_at = active_requests.map(|(_, request)| request.reported_at).max().unwrap_or_default();
+    // No flow waits for a phone that is silent for longer than the tolerated stall.
+    let is_stalled = |request: &Request| request.is_report_overdue(latest_report_at) && request.silence_shift.is_zero();
+    let mut stalled_deficits: FxHashMap<usize, u32> = FxHashMap::default();
+    for demand in demands.iter().filter(|demand| demand.is_reachable && is_stalled(&cell.requests[demand.request])) {
+        let deficit = stalled_deficits.entry(demand.flow).or_default();
+        *deficit = cell.requests[demand.request].segments[demand.segment].reported_deficit.max(*deficit);
+    }
+    for demand in demands.iter_mut().filter(|demand| !demand.is_paced) {
+        let Some(&stalled_deficit) = stalled_deficits.get(&demand.flow) else { continue };
+        let request = &cell.requests[demand.request];
+        let airtime_s = request.sum_remaining() / demand.delivery_ratio / bus_rate;
+        let can_wait = demand.time_left_s + request.stall_reserve.as_secs_f64() > airtime_s + FAULT_GAP_S;
+        demand.is_deferred = demand.piece_count <= f64::from(stalled_deficit) && (can_wait || is_stalled(request));
     }
 }

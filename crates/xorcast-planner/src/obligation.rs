@@ -39,7 +39,9 @@ impl Obligation {
 pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands: &[Demand]) -> Option<Obligation> {
     let extra_time_s = conditions.extra_time_s - ROUND_DURATION.as_secs_f64();
     let schedule = compute_schedule(envelope, Conditions { extra_time_s, ..conditions }, Scenario::Nominal, demands);
-    let is_tight = |&position: &usize| demands[position].bus_piece_count > 0.0 && schedule[position].bus_slack < 0.0;
+    // A deferred demand still needs its airtime, so the next deadlines get the time that it leaves.
+    let is_servable = |demand: &Demand| demand.bus_piece_count > 0.0 && !demand.is_deferred;
+    let is_tight = |&position: &usize| is_servable(&demands[position]) && schedule[position].bus_slack < 0.0;
     let (first, last) = ((0..demands.len()).find(is_tight)?, (0..demands.len()).rfind(is_tight)?);
     let build_target = |(position, demand): (usize, &Demand)| {
         let has_same_flow = |(index, other): &(usize, &Demand)| *index != position && other.flow == demand.flow;
@@ -52,7 +54,7 @@ pub fn find_bus_obligation(envelope: &Envelope, conditions: Conditions, demands:
     let prefix = demands.iter().enumerate().take_while(|(_, demand)| demand.time_left_s <= time_left_s);
     Some(Obligation {
         transmission_count: (-schedule[first].bus_slack).ceil() as usize,
-        targets: prefix.filter(|(_, demand)| demand.bus_piece_count > 0.0).map(build_target).collect(),
+        targets: prefix.filter(|(_, demand)| is_servable(demand)).map(build_target).collect(),
     })
 }
 
@@ -85,6 +87,14 @@ mod tests {
     fn tight_prefix_counts_only_what_exceeds_other_requesters_of_the_clip() {
         let demands = [create_demand(0, 2.0, 500.0), create_demand(0, 3.0, 2500.0), create_demand(1, 18.0, 100.0)];
         let expected = Obligation { transmission_count: 350, targets: vec![(demands[0], 0), (demands[1], 2000)] };
+        assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), Some(expected));
+    }
+
+    #[test]
+    fn airtime_of_a_deferred_demand_goes_to_the_next_deadline() {
+        let deferred = Demand { is_deferred: true, ..create_demand(0, 2.0, 1500.0) };
+        let demands = [deferred, create_demand(1, 3.0, 1000.0), create_demand(2, 18.0, 100.0)];
+        let expected = Obligation { transmission_count: 350, targets: vec![(demands[1], 1000)] };
         assert_eq!(find_bus_obligation(&create_envelope(), CONDITIONS, &demands), Some(expected));
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_proto::timing::{MIN_SUSPENSION, PROGRESS_INTERVAL};
+use xorcast_proto::timing::{MAX_PROGRESS_INTERVAL, MIN_SUSPENSION, PROGRESS_INTERVAL};
 use xorcast_proto::{
     MAX_SEGMENTS, PerSegment, PhoneId, PieceIndex, PieceSet, Progress, RequestId, TYPICAL_SOURCE_PIECES, Timestamp,
     count_code_pieces,
@@ -145,6 +145,8 @@ pub struct Request {
     pub delivery_ratio: f64,
     pub samples: ReceptionSamples,
     pub reported_at: Timestamp,
+    /// The time between the last two reports, clamped to the range of the periodic ones.
+    report_interval: Duration,
     pub piece_set_reported_at: Timestamp,
     /// Transmissions and granted pieces that the request may still cost.
     pub allowances: Allowances,
@@ -211,6 +213,7 @@ impl Request {
             delivery_ratio,
             samples: ReceptionSamples::default(),
             reported_at: now,
+            report_interval: MAX_PROGRESS_INTERVAL,
             piece_set_reported_at: now,
             allowances: Allowances {
                 airtime: get_allowance(AIRTIME_ALLOWANCE),
@@ -245,6 +248,11 @@ impl Request {
     /// If not, the planner may be partitioned, and its orders would arrive stale.
     pub fn is_reporting(&self, now: Timestamp) -> bool {
         self.is_active() && now - self.reported_at <= MIN_SUSPENSION
+    }
+
+    /// Returns whether the next report should have arrived by `time`, with half a [`PROGRESS_INTERVAL`] for jitter.
+    pub fn is_report_overdue(&self, time: Timestamp) -> bool {
+        self.is_active() && time - self.reported_at > self.report_interval + PROGRESS_INTERVAL / 2
     }
 
     /// Returns the pieces of `segment` that the phone is expected to lack after the transmissions in flight.
@@ -324,6 +332,7 @@ impl Request {
 
     pub fn handle_progress(&mut self, now: Timestamp, clock: &BusClock, stripe_count: f64, progress: &Progress) {
         let decay = SAMPLE_DECAY.powf((now - self.reported_at).div_duration_f64(PROGRESS_INTERVAL).min(1.0));
+        self.report_interval = (now - self.reported_at).clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
         self.reported_at = now;
         for (segment, report) in self.segments.iter_mut().zip(&progress.segments) {
             segment.reported_deficit = report.deficit.min(segment.source_piece_count);

@@ -179,7 +179,7 @@ impl CellSchedule {
             let transmission_count = (MAX_PACE_LAG * rate * ROUND_DURATION.as_secs_f64()).ceil() as usize;
             return Some(Obligation { transmission_count, targets: steps.into_iter().map(|step| (step, 0)).collect() });
         }
-        for demand in self.bus_demands.iter_mut().flatten() {
+        for demand in self.bus_demands.iter_mut().flatten().filter(|demand| !demand.is_deferred) {
             let usable_count = count_usable(Part::from(&*demand)) as f64 * demand.delivery_ratio;
             demand.bus_piece_count = demand.bus_piece_count.min(usable_count);
         }

@@ -57,6 +57,8 @@ struct Pace {
     even_piece_count: f32,
     unplanned_count: f32,
     delivery_ratio: f32,
+    /// Whether the segment counts as needing nothing, until [`Weights::resume_deferred_parts`].
+    is_deferred: bool,
 }
 
 #[derive(Debug, Default)]
@@ -100,10 +102,23 @@ impl Weights {
                 even_piece_count: (f64::from(segment.source_piece_count) * time_share) as f32,
                 unplanned_count: unplanned_count as f32,
                 delivery_ratio: demand.delivery_ratio as f32,
+                is_deferred: demand.is_deferred,
             };
         }
         cell.queue.iter().for_each(|&slot| weights.update_values(slot));
         weights
+    }
+
+    /// Gives the deferred parts their values. Returns whether there were any.
+    pub fn resume_deferred_parts(&mut self) -> bool {
+        let mut has_resumed = false;
+        for index in 0..self.paces.len() {
+            if std::mem::take(&mut self.paces[index].is_deferred) {
+                self.update_values(index / MAX_SEGMENTS);
+                has_resumed = true;
+            }
+        }
+        has_resumed
     }
 
     pub fn member_values(&self) -> &[f32] {
@@ -154,7 +169,7 @@ impl Weights {
     /// Returns the transmissions that `part` can still use.
     pub fn count_usable(&self, part: Part) -> usize {
         let pace = &self.paces[part.to_index()];
-        (pace.unplanned_count / pace.delivery_ratio).ceil() as usize
+        if pace.is_deferred { 0 } else { (pace.unplanned_count / pace.delivery_ratio).ceil() as usize }
     }
 
     /// Counts a transmission for `part`. Its value changes at the next [`Self::update_values`].
@@ -168,7 +183,7 @@ impl Weights {
         for segment in 0..MAX_SEGMENTS {
             let index = Part { request, segment }.to_index();
             let pace = &self.paces[index];
-            let value = if pace.unplanned_count <= 0.0 {
+            let value = if pace.unplanned_count <= 0.0 || pace.is_deferred {
                 f32::NEG_INFINITY
             } else if self.is_paced {
                 pace.price * (pace.unplanned_count / pace.even_piece_count).sqrt().min(MAX_URGENCY)

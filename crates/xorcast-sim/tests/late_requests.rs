@@ -119,10 +119,16 @@ fn transmissions_on_a_failed_radio_delay_no_rescue() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a stalled requester")]
 fn requester_that_stalls_during_a_shared_delivery_completes_in_time() {
     assert!(
         !has_late_request(&load_workload("stalled-crowd-8000977", &[])),
         "known bug: a stalled requester waits for a saturated origin"
     );
+}
+
+/// Each seed has a late request if a flow keeps the bus while one of its requesters is stalled.
+#[test]
+fn consecutive_stalls_on_a_saturated_bus_make_no_request_late() {
+    let workload = load_workload("stalled-crowd-8000977", &["seed=1".to_owned()]);
+    assert_promises_and_share(&workload, Scheme::Coded, 6, 0.4, "stalled-crowd-8000977");
 }

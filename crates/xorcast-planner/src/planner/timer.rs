@@ -10,9 +10,10 @@ use xorcast_proto::{CoordinatorMessage, Order, Priority, RoundTag, Timestamp};
 use super::Planner;
 use crate::PlannerOutput;
 use crate::bus_clock::{ROUND_DURATION, SAMPLES_PER_ROUND};
+use crate::flow::defer_stalled_flows;
 use crate::request::Stage;
 use crate::round::{RoundPlan, RoundPlanner};
-use crate::schedule::CellSchedule;
+use crate::schedule::{CellSchedule, OriginLoad};
 use crate::weights::{PACING_BACKLOG_SHARE, Weights};
 
 /// A request whose phone has not reported for this long leaves the schedule. The phone resumes it if it returns.
@@ -48,13 +49,18 @@ impl Planner {
         self.prober.probe_senders(now, control_rtt, samples, &mut self.cell.phones, outputs);
         self.cell.update_estimates(now);
         self.inherited_pieces.apply_reports(now, &mut self.cell, &mut self.issuer.open.relays);
-        let demands = self.cell.list_demands(&self.clock, now, |_| true);
+        let mut demands = self.cell.list_demands(&self.clock, now, |_| true);
         for demand in &demands {
             let segment = &mut self.cell.requests[demand.request].segments[demand.segment];
             segment.is_supply_short = demand.is_supply_short;
             segment.peak_exposed_count = segment.peak_exposed_count.max(demand.shortfall_after_loss);
         }
-        let mut schedule = CellSchedule::new(&self.cell, &self.clock, demands, self.admission.get_origin_load());
+        let origin_load = self.admission.get_origin_load();
+        // Otherwise the origin makes up for the airtime that stalls cost, and no player waits for another phone.
+        if origin_load == OriginLoad::Overloaded {
+            defer_stalled_flows(&self.cell, self.clock.get_transmission_rate(), &mut demands);
+        }
+        let mut schedule = CellSchedule::new(&self.cell, &self.clock, demands, origin_load);
         self.backlog_share = schedule.backlog_share;
         self.issue_grants(now, &schedule, outputs);
         self.next_round_at = now + ROUND_DURATION;
