@@ -247,3 +247,21 @@ fn former_planner_sends_no_phone_to_the_origin() {
     assert!(results.origin_copy_count < 8.0, "{} copies", results.origin_copy_count);
     results.assert_full_caches(0..120);
 }
+
+/// The relays restart between two broadcasts, so the answers do not change, and only test pieces are fetched.
+#[test]
+fn phones_that_receive_nothing_do_not_block_a_highlight_after_a_radio_outage() {
+    [11.0, 15.0, 20.0].into_par_iter().for_each(|delay_s| {
+        let (mut workload, crash_time_s) = (build_highlight_workload(), PUBLISH_TIME_S + delay_s);
+        workload.clips[0].forecast_weight = 0.0;
+        let set_loss = |loss| EventKind::BusLoss { cell: None, loss };
+        add_events(&mut workload, [(PUBLISH_TIME_S, set_loss(1.0)), (crash_time_s + 2.0, set_loss(0.05))]);
+        add_events(&mut workload, (0..100).map(|phone| (PUBLISH_TIME_S, EventKind::PhoneLoss { phone, loss: 1.0 })));
+        add_events(&mut workload, (0..120).map(|phone| (crash_time_s, EventKind::PhoneCrash { phone })));
+        add_events(&mut workload, (0..120).map(|phone| (crash_time_s + 1.0, EventKind::PhoneRestart { phone })));
+        let results = run_workload(workload, Scheme::Coded, DEFAULT_SCALE);
+        assert_eq!(results.get_statistic("placement_received_bytes", "phone_count"), 20, "crash after {delay_s} s");
+        assert!(results.get_placement_time_s() < -PUBLISH_TIME_S, "crash after {delay_s} s");
+        results.assert_full_caches(100..120);
+    });
+}

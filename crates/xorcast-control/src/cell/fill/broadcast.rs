@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xorcast_placement::list_pieces;
 use xorcast_planner::PlacementView;
 use xorcast_proto::{ContentId, CoordinatorMessage, FillCommand, Layout, PhoneId, PieceIndex, Timestamp};
@@ -26,6 +26,8 @@ const MIN_RETRY_FRAMES: usize = 32;
 const MAX_PASSES: u32 = 40;
 /// A sharer sends at most this many cached pieces in one pass, unless the cell has too few sharers for that.
 const SENDER_PIECE_LIMIT: usize = 64;
+/// The radio is tested with one piece for each of this many random phones, because some phones may receive nothing.
+const TESTED_PHONE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Outcome {
@@ -56,6 +58,8 @@ pub(super) struct Broadcast {
     has_delivered: bool,
     /// The outcome of the previous broadcast of `content`.
     previous_outcome: Option<Outcome>,
+    /// After [`Outcome::Undelivered`], the first pass's answers of up to [`TESTED_PHONE_COUNT`] phones.
+    tested_answers: FxHashMap<PhoneId, Vec<PieceIndex>>,
     pass_count: u32,
     stalled_pass_count: u32,
     queue: VecDeque<(PhoneId, Vec<PieceIndex>)>,
@@ -73,6 +77,7 @@ impl Broadcast {
             missing_counts: [0; 2],
             has_delivered: false,
             previous_outcome,
+            tested_answers: FxHashMap::default(),
             pass_count: 0,
             stalled_pass_count: 0,
             queue: VecDeque::new(),
@@ -83,6 +88,7 @@ impl Broadcast {
     pub fn record_answer(&mut self, phone: PhoneId, pieces: &[PieceIndex]) {
         if self.unanswered_phones.remove(&phone) {
             self.missing_counts[0] += pieces.len();
+            self.tested_answers.entry(phone).and_modify(|answer| *answer = pieces.to_vec());
             for &piece in pieces {
                 self.is_missing.get_mut(usize::from(piece)).into_iter().for_each(|is_missing| *is_missing = true);
             }
@@ -119,6 +125,11 @@ impl Broadcast {
                 self.unanswered_phones.extend(demands.list_phones(content));
                 for &phone in &self.unanswered_phones {
                     context.send_message(phone, CoordinatorMessage::Fill(FillCommand::Poll(content)));
+                }
+                if self.pass_count == 0 && matches!(self.previous_outcome, Some(Outcome::Undelivered { .. })) {
+                    let phones =
+                        context.shared.random.choose_multiple(demands.list_phones(content), TESTED_PHONE_COUNT);
+                    self.tested_answers = phones.into_iter().map(|phone| (phone, Vec::new())).collect();
                 }
                 self.is_missing = vec![false; layout.placed_piece_count as usize];
                 self.missing_counts = [0, self.missing_counts[0]];
@@ -191,9 +202,12 @@ impl Broadcast {
         postponed_pieces.into_iter().for_each(|piece| self.is_missing[usize::from(piece)] = false);
         let absent_pieces = (0..=PieceIndex::MAX).zip(&self.is_missing).filter(|&(_, &is_missing)| is_missing);
         let mut absent_pieces = Vec::from_iter(absent_pieces.map(|(piece, _)| piece));
-        // Until the answers change, one piece of a new relay tests whether the radio or the relays have failed.
+        // Until the answers change, a few pieces of a new relay test whether the radio or the relays have failed.
         if self.previous_outcome == Some(Outcome::Undelivered { missing_count: self.missing_counts[0] }) {
-            absent_pieces.truncate(usize::from(self.pass_count == 1));
+            let is_absent = |piece: &PieceIndex| absent_pieces.binary_search(piece).is_ok();
+            let answers = self.tested_answers.drain();
+            let test_pieces: Vec<_> = answers.filter_map(|(_, pieces)| pieces.into_iter().find(is_absent)).collect();
+            absent_pieces.retain(|piece| test_pieces.contains(piece));
         }
         relays.fetch_pieces(context, self.content, &absent_pieces, sharers);
     }
