@@ -5,7 +5,6 @@
 
 use rustc_hash::FxHashMap;
 use xorcast_admission::Demand;
-use xorcast_admission::time_budget::FAULT_GAP_S;
 
 use crate::bits;
 use crate::cell::Cell;
@@ -92,7 +91,8 @@ pub fn defer_stalled_flows(cell: &Cell, bus_rate: f64, demands: &mut [Demand]) {
         let Some(&stalled_deficit) = stalled_deficits.get(&demand.flow) else { continue };
         let request = &cell.requests[demand.request];
         let airtime_s = request.sum_remaining() / demand.delivery_ratio / bus_rate;
-        let can_wait = demand.time_left_s + request.stall_reserve.as_secs_f64() > airtime_s + FAULT_GAP_S;
+        // A phone that listens keeps its stall reserve for its own stalls.
+        let can_wait = demand.time_left_s > airtime_s;
         demand.is_deferred = demand.piece_count <= f64::from(stalled_deficit) && (can_wait || is_stalled(request));
     }
 }

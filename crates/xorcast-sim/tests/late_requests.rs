@@ -132,3 +132,9 @@ fn consecutive_stalls_on_a_saturated_bus_make_no_request_late() {
     let workload = load_workload("stalled-crowd-8000977", &["seed=1".to_owned()]);
     assert_promises_and_share(&workload, Scheme::Coded, 6, 0.4, "stalled-crowd-8000977");
 }
+
+/// Two requests are late if they wait for a stalled requester beyond their delivery deadlines.
+#[test]
+fn request_that_waits_for_a_stalled_requester_keeps_its_stall_reserve() {
+    assert_promises_and_share(&load_workload("deferred-flow-9200091", &[]), Scheme::Coded, 1, 0.5, 9200091);
+}
