@@ -8,6 +8,19 @@ Stress sweeps had found four such seeds, which `workload stress` filed as outsid
 **Cause.** Admission and placement count on the mean number of survivors, although each sharer leaves independently: of 14, 4.6 ± 1.8 remain.
 The origin then needs longer than the deadline for what was accepted, so only a refusal helps.
 
+**No schedule after the loss meets the deadlines.** Each seed loses more than the `tolerated_sharer_loss` of 67%. The table counts the pieces that no survivor holds once
+per clip, as if relaying were free and lossless, from the planner's state shortly after the loss. The origin's pieces are its whole cap until the last of those deadlines, to about 5%.
+
+| Seed | Usable sharers of the cell | Time | Pieces that only the origin has | Pieces that it can send |
+| --- | --- | --- | --- | --- |
+| 60120 | 11 to 1 | 10.7 s | 2,380 | 12.5 s × 124 = 1,550 |
+| 300115 | 26 to 2, later 4 | 14.0 s | 1,560 | 13.5 s × 56 = 760 |
+| 409087 | 31 to 5 | 4.8 s | 7,720 | 15.7 s × 372 = 5,840 |
+| 409162 | 14 to 0 | 11.4 s | 4,330 | 15.4 s × 235 = 3,620 |
+| 4000302 | 13 to 3 | 5.2 s | 960 | 16.4 s × 23 = 380 |
+
+Whether another order of service before the loss would have helped was not examined.
+
 **Failed attempts.** Admission counted on three, and then on two, standard deviations fewer survivors. Both passed the four seeds, and the reference
 venue served as much as before. But the placement has no redundancy for that margin. With three, a cell of 100 sharers accepted 2 clips instead of more than 10.
 With two, cells of 30 phones served 26% instead of 70%, and cells of 60 served 67% instead of 93%.
