@@ -66,6 +66,13 @@ impl ClusterSurvey {
         self.has_replica_contact(server) == Some(false)
     }
 
+    /// Lists the silent origins that answer this observer with an earlier revision than `target`.
+    pub fn list_skipped_origins(&self, target: &ClusterConfig) -> impl Iterator<Item = ServerId> {
+        let outdated_servers =
+            self.list_running_servers().filter(|(_, report)| report.config_revision < target.revision);
+        outdated_servers.map(|(server, _)| server).filter(|&server| self.is_silent_origin(server))
+    }
+
     fn list_working_servers(&self) -> impl Iterator<Item = (ServerId, &NodeReport)> + Clone {
         self.list_running_servers().filter(|&(server, _)| !self.is_silent_origin(server))
     }

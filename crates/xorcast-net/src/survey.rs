@@ -173,6 +173,10 @@ impl Survey {
         self.0.iter().enumerate().filter_map(|(index, sample)| Some((index, sample.as_ref().ok()?)))
     }
 
+    pub fn has_ready_server(&self) -> bool {
+        self.list_samples().any(|(_, sample)| sample.report.is_ready)
+    }
+
     pub fn find_later_config(&self, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
         let configs = self.list_samples().map(|(_, sample)| &sample.config);
         configs.filter(|other| config.is_superseded_by(other)).max_by_key(|other| other.revision).cloned()

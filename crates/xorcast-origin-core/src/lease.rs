@@ -10,6 +10,9 @@
 //! to have a replica's vote. Otherwise both need a majority, and a replica votes for one origin at a time. A candidate
 //! times a vote from its request and a voter from the later receipt, so clock offsets do not matter. Votes are not stored:
 //! a restarted voter acts as if it had just voted.
+//!
+//! An origin does not vote for one that runs an earlier revision with another cap. That one then needs the replicas, so
+//! an origin that a rollout has skipped, because it reaches none, cannot send under its old cap.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +46,19 @@ pub enum Voter {
     Replica(ReplicaIndex),
 }
 
+/// The cap that an origin enforces, with the revision of its configuration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CapSetting {
+    bytes_per_second: u64,
+    config_revision: u64,
+}
+
+impl CapSetting {
+    fn is_superseded_by(self, other: Self) -> bool {
+        self.config_revision < other.config_revision && self.bytes_per_second != other.bytes_per_second
+    }
+}
+
 /// Asks for a vote. If the voter agrees, the driver passes the same value to [`crate::Origin::handle_lease_vote`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseRequest {
@@ -51,6 +67,8 @@ pub struct LeaseRequest {
     pub sent_at: Timestamp,
     #[serde(default)]
     pub bid: LeaseBid,
+    #[serde(default)]
+    pub cap: CapSetting,
 }
 
 impl LeaseRequest {
@@ -93,6 +111,7 @@ impl LeaseVoter {
 /// A `priority` parameter is that of the next transfer. Without the lease, only a transfer that waits for it counts.
 pub(crate) struct CapLease {
     origin_index: u8,
+    cap: CapSetting,
     /// Expiry of each voter's latest vote.
     origin_votes: Vec<Timestamp>,
     replica_votes: Vec<Timestamp>,
@@ -121,6 +140,10 @@ impl CapLease {
         origin_votes[usize::from(config.origin_index)] = Timestamp(u64::MAX);
         Self {
             origin_index: config.origin_index,
+            cap: CapSetting {
+                bytes_per_second: config.cap_bytes_per_second as u64,
+                config_revision: config.config_revision,
+            },
             origin_votes,
             replica_votes: vec![Timestamp(0); config.replica_count.into()],
             expires_at: Timestamp(if config.origin_count == 1 { u64::MAX } else { 0 }),
@@ -170,7 +193,7 @@ impl CapLease {
             true => (is_holder_needed, Turn::Expired),
         };
         let bid = LeaseBid { is_needed, priority, turn, is_slow };
-        LeaseRequest { origin_index: self.origin_index, sent_at: now, bid }
+        LeaseRequest { origin_index: self.origin_index, sent_at: now, bid, cap: self.cap }
     }
 
     pub fn is_request_due(&self, now: Timestamp) -> bool {
@@ -198,7 +221,9 @@ impl CapLease {
         }
         self.is_peer_slow.insert(request.origin_index, request.bid.is_slow);
         let own_request = self.create_request(now, priority);
-        let is_granted = request.has_precedence(&own_request).unwrap_or(request.origin_index < self.origin_index);
+        let wins_tie = self.cap.is_superseded_by(request.cap) || request.origin_index < self.origin_index;
+        let is_granted =
+            !request.cap.is_superseded_by(self.cap) && request.has_precedence(&own_request).unwrap_or(wins_tie);
         if is_granted {
             self.origin_votes.fill(Timestamp(0));
             self.origin_votes[usize::from(self.origin_index)] = Timestamp(u64::MAX);

@@ -39,6 +39,8 @@ const MAX_PENDING_REJECTIONS: usize = 1 << 16;
 pub struct OriginConfig {
     /// The cap of all origins together.
     pub cap_bytes_per_second: f64,
+    /// The revision of the cluster configuration that has this cap.
+    pub config_revision: u64,
     /// The size at which symbols are charged. A simulator's clips can have smaller symbols.
     pub charged_geometry: Geometry,
     pub origin_index: u8,
@@ -51,10 +53,11 @@ pub struct OriginConfig {
 }
 
 impl OriginConfig {
-    /// Returns a configuration without flow control.
+    /// Returns a configuration of revision 0 without flow control.
     pub fn new(parameters: &VenueParameters, origin_index: u8, origin_count: u8, replica_count: u8) -> Self {
         Self {
             cap_bytes_per_second: to_bytes_per_second(parameters.origin_mbit_s),
+            config_revision: 0,
             charged_geometry: parameters.geometry,
             origin_index,
             origin_count,

@@ -105,6 +105,7 @@ impl OriginServer {
         let memory = Arc::new(CatalogMemory::open(&data_directory, &config));
         let pacer_config =
             OriginConfig::new(&config.venue, origin_index as u8, origin_count, config.coordinators.len() as u8);
+        let pacer_config = OriginConfig { config_revision: config.revision, ..pacer_config };
         let mut pacer = Pacer::new(pacer_config, LibrarySource::new(library.clone()), egress_log, metrics.clone());
         let surveyor = Surveyor::default();
         for (index, peer) in peers {

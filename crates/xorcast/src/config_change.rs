@@ -14,6 +14,9 @@ use xorcast_net::{
 use crate::api_command::ApiArguments;
 use crate::wait_arguments::{WaitArguments, create_wait_reporter};
 
+/// An origin that reaches no replica takes a revision from another origin within this time, if it reaches one.
+const RELAY_TIMEOUT: Duration = RESTART_TIMEOUT.saturating_mul(2);
+
 pub struct ConfigChange<'a> {
     api: &'a ApiArguments,
     timeout: Duration,
@@ -85,6 +88,11 @@ impl<'a> ConfigChange<'a> {
                 if server.role != ServerRole::Radio && config.list_http_addresses(server.role).len() == 1 {
                     lines.push("Copy its data directory there first, once it has exited: it is the only copy.".into());
                 }
+            } else if !is_move && survey.list_skipped_origins(&config).any(|origin| origin == server) {
+                lines.push(format!(
+                    "Warning: {server} is down for the replicas, but still runs with its earlier settings and keys; \
+                     stop it, or restore its connections."
+                ));
             } else if server.role != ServerRole::Radio
                 && (survey.get_report(server).is_none() || survey.is_silent_origin(server))
             {
@@ -104,6 +112,7 @@ impl<'a> ConfigChange<'a> {
         let (start_time, report_wait) = (Instant::now(), create_wait_reporter());
         let ready_servers = first_survey.list_running_servers().filter(|(_, report)| report.is_ready);
         let mut answer_times: Vec<_> = ready_servers.map(|(server, _)| (server, start_time)).collect();
+        let mut finish_time = None;
         loop {
             let survey = sampler.fetch_survey().await;
             let mut unready_server = None;
@@ -114,15 +123,23 @@ impl<'a> ConfigChange<'a> {
                     unready_server = Some(*server);
                 }
             }
+            let has_timed_out = start_time.elapsed() >= self.timeout;
             let message = match (survey.find_next_restart(config), unready_server) {
                 (Some((server, Some(dependency))), _) => format!("{server} is waiting for {dependency}"),
                 (Some((server, None)), _) => format!("waiting for {}", Dependency::Restart(server)),
                 (None, Some(server)) => format!("waiting for {}", Dependency::Readiness(server)),
                 (None, None) if survey.is_admission_paused() => "waiting for admission to resume".to_owned(),
-                (None, None) => return Ok(survey),
+                (None, None) => {
+                    let is_relay_overdue = finish_time.get_or_insert_with(Instant::now).elapsed() >= RELAY_TIMEOUT;
+                    let skipped_origin = survey.list_skipped_origins(config).next();
+                    match skipped_origin.filter(|_| !is_relay_overdue && !has_timed_out) {
+                        Some(origin) => format!("waiting for {}", Dependency::Restart(origin)),
+                        None => return Ok(survey),
+                    }
+                }
             };
             anyhow::ensure!(
-                start_time.elapsed() < self.timeout,
+                !has_timed_out,
                 "revision {} is committed, and takes effect when that is safe: {message}",
                 config.revision
             );

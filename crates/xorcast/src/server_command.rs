@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use xorcast_net::{
-    ClusterConfig, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock, wait_for_restart_turn,
-    wait_for_shutdown_signal,
+    ClusterConfig, ClusterSampler, ConfigError, ServerId, ServerRole, Survey, Surveyor, step_clock,
+    wait_for_restart_turn, wait_for_shutdown_signal,
 };
 
 use crate::api_command::block_on;
@@ -98,19 +98,35 @@ impl Server<'_> {
         Ok(surveyor.surveys.borrow().clone())
     }
 
+    fn find_next_config(&self, survey: &Survey, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
+        survey.find_later_config(config).filter(|next| !self.is_awaiting_merge(survey, config, next))
+    }
+
     /// An origin whose move or addition a restore has lost would exit with the replicas' revision, so it keeps its own
     /// until they have merged that.
-    fn find_next_config(&self, survey: &Survey, config: &ClusterConfig) -> Option<Arc<ClusterConfig>> {
-        let next = survey.find_later_config(config)?;
+    fn is_awaiting_merge(&self, survey: &Survey, config: &ClusterConfig, next: &ClusterConfig) -> bool {
         let is_merged =
             survey.list_samples().any(|(_, sample)| sample.report.is_origin_merged.get(self.index) == Some(&true));
         let addresses = config.list_addresses(self.role, self.index);
         let keeps_addresses = |other: &ClusterConfig| other.list_addresses(self.role, self.index) == addresses;
-        let awaits_merge = self.role == ServerRole::Origin
+        self.role == ServerRole::Origin
             && !is_merged
-            && !keeps_addresses(&next)
-            && next.merge_changes(config, 0).is_some_and(|merged| keeps_addresses(&merged));
-        (!awaits_merge).then_some(next)
+            && !keeps_addresses(next)
+            && next.merge_changes(config, 0).is_some_and(|merged| keeps_addresses(&merged))
+    }
+
+    /// Returns a later revision that another origin runs, while this origin reaches no ready replica.
+    async fn wait_for_relayed_config(&self, config: &ClusterConfig) -> Result<Arc<ClusterConfig>, ConfigError> {
+        let (mut origins, sampler) = (Surveyor::spawn(config, ServerRole::Origin)?, ClusterSampler::new(config)?);
+        loop {
+            _ = origins.surveys.changed().await;
+            let Some(next) = origins.surveys.borrow().find_later_config(config) else { continue };
+            // After a restore, ready replicas decide what remains of an origin's later revision.
+            let replicas = sampler.fetch_survey().await.replicas;
+            if !replicas.has_ready_server() && !self.is_awaiting_merge(&replicas, config, &next) {
+                return Ok(next);
+            }
+        }
     }
 
     /// Stores `next`, and fails if it has moved this server.
@@ -128,6 +144,7 @@ impl Server<'_> {
                     return result.map(|()| Stop::Restart { config: target.clone(), clock_step_s: 0.0 });
                 }
                 change = self.wait_for_change(&target) => change?,
+                next = self.wait_for_relayed_config(&target), if self.role == ServerRole::Origin => Change::Config(next?),
             };
             match change {
                 Change::Clock { step_s } => return Ok(Stop::Restart { config: target, clock_step_s: step_s }),

@@ -32,18 +32,22 @@ pub fn create_distant_origin(
     origin_count: u8,
     phone_round_trip: Duration,
 ) -> Origin<MemorySource> {
-    let config = OriginConfig {
+    let mut source = MemorySource::default();
+    source.insert_clip(CLIP.clone());
+    Origin::new(now, create_config(origin_index, origin_count, phone_round_trip), source)
+}
+
+pub fn create_config(origin_index: u8, origin_count: u8, phone_round_trip: Duration) -> OriginConfig {
+    OriginConfig {
         cap_bytes_per_second: CAP_BYTES_PER_SECOND as f64,
+        config_revision: 0,
         charged_geometry: Geometry { symbol_bytes: 500, stripe_count: 2 },
         origin_index,
         origin_count,
         replica_count: 3,
         phone_round_trip,
         connection_window_bytes: (origin_count == 1).then_some(100_000),
-    };
-    let mut source = MemorySource::default();
-    source.insert_clip(CLIP.clone());
-    Origin::new(now, config, source)
+    }
 }
 
 pub fn create_grant(phone: u64, piece_count: u16, priority: Priority, deadline: Timestamp) -> Grant {

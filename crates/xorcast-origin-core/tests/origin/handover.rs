@@ -366,3 +366,34 @@ fn download_of_another_clip_does_not_move_the_lease() {
     });
     assert_eq!(holders, [[0], [0], [0], [1]]);
 }
+
+fn restart_with_cap(venue: &mut Venue, origin_index: u8, cap_factor: f64) {
+    let mut config = OriginConfig { config_revision: 1, ..create_config(origin_index, 2, RETRY_DELAY) };
+    config.cap_bytes_per_second *= cap_factor;
+    venue.cluster.origins[usize::from(origin_index)] = Origin::new(venue.cluster.now, config, MemorySource::default());
+}
+
+#[test]
+fn origin_that_reaches_no_replica_loses_the_lease_to_one_with_a_later_cap() {
+    for (cap_factor, expected_holder) in [(0.2, 1), (5.0, 1), (1.0, 0)] {
+        for cut_origins in [0..1, 0..2] {
+            let mut venue = Venue::new(2, 1);
+            cut_origins.for_each(|index| venue.cut_links(index, [0, 1, 2]));
+            restart_with_cap(&mut venue, 1, cap_factor);
+            venue.run_until(1600);
+            assert_eq!(venue.cluster.list_holders(), [expected_holder], "cap_factor is {cap_factor}");
+        }
+    }
+}
+
+#[test]
+fn phones_move_the_lease_to_an_origin_with_an_earlier_cap_only_through_the_replicas() {
+    for (cut_nodes, expected_holder) in [(vec![], 1), (vec![0, 1, 2], 0)] {
+        let mut venue = Venue::new(2, 1);
+        venue.cut_links(1, cut_nodes);
+        restart_with_cap(&mut venue, 0, 5.0);
+        venue.add_phone(0b10, 0, Duration::from_millis(100));
+        venue.run_until(4000);
+        assert_eq!(venue.cluster.list_holders(), [expected_holder]);
+    }
+}

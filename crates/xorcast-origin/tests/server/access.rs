@@ -69,7 +69,12 @@ async fn phone_token_reaches_no_other_endpoint() {
     ] {
         let request = cluster.create_http_client(Scope::Phone(PHONE)).request(method, cluster.format_url(0, path));
         let response = request
-            .json(&LeaseRequest { origin_index: 0, sent_at: get_timestamp(), bid: Default::default() })
+            .json(&LeaseRequest {
+                origin_index: 0,
+                sent_at: get_timestamp(),
+                bid: Default::default(),
+                cap: Default::default(),
+            })
             .send()
             .await;
         assert_eq!(response.unwrap().status(), 403, "{path}");

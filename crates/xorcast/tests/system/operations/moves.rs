@@ -168,3 +168,20 @@ END
     )
     .await;
 }
+
+#[tokio::test]
+async fn origin_that_reaches_no_replica_takes_a_change_from_the_other_origin() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        stop_process ${pids[origin-0]}
+        sed -i '/^api_address/s/127.0.0.1/127.0.0.9/' hosts/origin-0/cluster.toml
+        start_server origin-0
+        wait_until "call_api ${origin_urls[0]}/healthz"
+        wait_for_status 'Problem: Origin 0 is down'
+        xorcast config set origin_mbit_s=8 --timeout 40s
+        call_api --retry 5 --retry-all-errors ${origin_urls[0]}/metrics | grep -x 'xorcast_origin_cap_bytes_per_second 1000000'
+        "#,
+    )
+    .await;
+}
