@@ -57,6 +57,11 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
     problems.extend(config.trust.is_retirement_partial().then(describe_lost_retirement));
     problems.extend(list_lost_changes(&context.venue.read_state()));
     problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
+    let unreached_origins = survey.list_running_servers().filter(|&(server, _)| survey.is_unreached_origin(server));
+    problems.extend(unreached_origins.map(|(origin, _)| Problem {
+        summary: format!("Phones have failed over from {origin}, and none has reached it since"),
+        remedy: format!("Repair the network between the phones and {origin}; if it works, restart {origin}"),
+    }));
     let ClusterSurvey { replicas, origins } = survey;
     problems.extend(replicas.list_disagreements(&config, ServerRole::Coordinator).into_iter().map(|difference| {
         Problem {
@@ -146,6 +151,9 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
             )),
             Some(Dependency::Link(first, second)) => {
                 Some(format!("Connect {first} and {second}, or close the match with `xorcast phase closed`"))
+            }
+            Some(Dependency::PhoneContact(other)) => {
+                Some(format!("Connect the phones to {other}, or close the match with `xorcast phase closed`"))
             }
             Some(Dependency::NoOpenRequest) => Some("Wait, or close the match with `xorcast phase closed`".to_owned()),
             None if config_age >= ROLLOUT_TIMEOUT => Some(format!("Read the log of {server}, and restart or stop it")),

@@ -39,6 +39,8 @@ impl ClusterSurvey {
                 Some(Dependency::NoOpenRequest) => {
                     unsafe_changes.push(format!("move {server}, which no other replaces,"))
                 }
+                // Without open requests, no phone may try that origin again.
+                Some(Dependency::PhoneContact(_)) if !is_live => unsafe_changes.push(format!("move {server}")),
                 Some(Dependency::Answer(missing)) => {
                     return ChangeCondition::Unreachable(missing);
                 }
@@ -129,7 +131,7 @@ impl ClusterConfig {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_proto::Scheme;
+    use xorcast_proto::{Scheme, Timestamp};
 
     use super::*;
     use crate::rollout::tests::{ORIGINS, REPLICAS, create_survey, generate_config};
@@ -270,5 +272,48 @@ mod tests {
         MOVE_REPLICA(&mut next);
         let condition = survey.find_change_condition(&current, &next, true);
         assert!(matches!(&condition, ChangeCondition::Refusal(text) if text.contains("replica 4")), "{condition:?}");
+    }
+
+    /// Origin 1 records a failover at 100 s. The parameters are origin 0's times.
+    fn create_failover_survey(states: &str, started_at_s: u64, reached_at_s: u64) -> (ClusterConfig, ClusterSurvey) {
+        let get_time = |seconds| Timestamp(0) + std::time::Duration::from_secs(seconds);
+        let (config, mut survey) = create_survey(states);
+        survey.origins.0[1].as_mut().unwrap().report.failed_over_at = Some(get_time(100));
+        survey.origins.0[1].as_mut().unwrap().report.reached_at = Some(get_time(200));
+        let report = &mut survey.origins.0[0].as_mut().unwrap().report;
+        (report.started_at, report.reached_at) = (get_time(started_at_s), Some(get_time(reached_at_s)));
+        (config, survey)
+    }
+
+    fn find_move_condition(
+        (current, survey): &(ClusterConfig, ClusterSurvey),
+        origin_index: usize,
+        is_live: bool,
+    ) -> ChangeCondition {
+        let mut next = current.clone();
+        next.origins[origin_index].http_address = next.radios[0].address.clone();
+        survey.find_change_condition(current, &next, is_live)
+    }
+
+    #[test]
+    fn origin_that_no_phone_has_reached_since_a_failover_is_no_replacement() {
+        let (dependency, cluster) = (Dependency::PhoneContact(ORIGINS[0]), create_failover_survey("NN NNN", 0, 99));
+        assert_eq!(find_move_condition(&cluster, 1, true), ChangeCondition::Wait(dependency));
+        assert_eq!(find_move_condition(&cluster, 1, false), ChangeCondition::NoOpenRequest);
+        assert_eq!(find_move_condition(&cluster, 0, true), ChangeCondition::None);
+        let (target, survey) = create_failover_survey("NO OOO", 0, 99);
+        assert_eq!(survey.find_restart_dependency(ORIGINS[1], &target), Some(dependency));
+        for (started_at_s, reached_at_s) in [(0, 101), (99, 0)] {
+            let cluster = create_failover_survey("NN NNN", started_at_s, reached_at_s);
+            assert_eq!(find_move_condition(&cluster, 1, true), ChangeCondition::None);
+        }
+    }
+
+    /// journal/bug-move-trusts-untried-origin.md
+    #[test]
+    #[should_panic(expected = "the move relies on origin 0")]
+    fn origin_that_no_phone_has_tried_since_its_start_is_no_replacement() {
+        let condition = find_move_condition(&create_failover_survey("NN NNN", 150, 0), 1, true);
+        assert_ne!(condition, ChangeCondition::None, "the move relies on origin 0");
     }
 }

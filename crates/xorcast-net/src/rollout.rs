@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use xorcast_proto::timing::ORIGIN_TIMEOUT;
+
 use crate::{ClusterConfig, ClusterSampler, ClusterSurvey, ConfigError, NodeReport, ServerId, ServerRole};
 
 /// The interval at which whoever waits for a rollout samples the servers.
@@ -32,6 +34,9 @@ pub enum Dependency {
     Link(ServerId, ServerId),
     #[error("phones to reconnect to {0}")]
     Reconnection(ServerId),
+    /// See [`ClusterSurvey::is_unreached_origin`].
+    #[error("a phone to reach {0}, from which phones have failed over")]
+    PhoneContact(ServerId),
     /// The configuration has too few servers of the role for one to replace another.
     #[error("a time without open requests, because no other server replaces it")]
     NoOpenRequest,
@@ -66,6 +71,15 @@ impl ClusterSurvey {
         self.has_replica_contact(server) == Some(false)
     }
 
+    /// Returns whether a phone has failed over to another origin, and no phone has reached `server` since.
+    pub fn is_unreached_origin(&self, server: ServerId) -> bool {
+        let Some(report) = self.get_report(server).filter(|_| server.role == ServerRole::Origin) else { return false };
+        // A restart explains a failover, and a sample from before the phone's attempt cannot show its contact.
+        let contact_time = report.reached_at.unwrap_or_default().max(report.started_at + RESTART_TIMEOUT);
+        let mut failover_times = self.origins.list_samples().filter_map(|(_, sample)| sample.report.failed_over_at);
+        failover_times.any(|time| contact_time < time && time + ORIGIN_TIMEOUT < report.timestamp)
+    }
+
     /// Lists the silent origins that answer this observer with an earlier revision than `target`.
     pub fn list_skipped_origins(&self, target: &ClusterConfig) -> impl Iterator<Item = ServerId> {
         let outdated_servers =
@@ -96,6 +110,7 @@ impl ClusterSurvey {
             Some(report) if !report.is_ready || self.is_silent_origin(other) => Some(Dependency::Readiness(other)),
             Some(report) if is_reconnecting(report) => Some(Dependency::Reconnection(other)),
             Some(report) if other.role == ServerRole::Coordinator => self.find_missing_link(server, other, report),
+            Some(_) if self.is_unreached_origin(other) => Some(Dependency::PhoneContact(other)),
             Some(_) => None,
         };
         let rank_dependency = |dependency: &Option<Dependency>| {

@@ -86,6 +86,12 @@ pub struct NodeReport {
     /// Why an origin cannot store clips.
     #[serde(default)]
     pub disk_fault: Option<String>,
+    /// When a phone last reached an origin's `fetch_address`.
+    #[serde(default)]
+    pub reached_at: Option<Timestamp>,
+    /// A phone has tried the other origins after this time, and has then returned to this origin.
+    #[serde(default)]
+    pub failed_over_at: Option<Timestamp>,
 }
 
 impl NodeReport {
@@ -108,6 +114,8 @@ impl NodeReport {
             applied_log_index: 0,
             log_write_s: 0.0,
             disk_fault: None,
+            reached_at: None,
+            failed_over_at: None,
         }
     }
 }

@@ -98,6 +98,15 @@ impl OriginOutput {
     }
 }
 
+/// What an origin knows about which origins the phones reach.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PhoneContact {
+    /// The last handshake or request of any phone.
+    pub reached_at: Option<Timestamp>,
+    /// A phone has tried the other origins after this time, and has then returned to this one.
+    pub failed_over_at: Option<Timestamp>,
+}
+
 /// One origin process. `now` must not decrease between calls.
 pub struct Origin<S: PieceSource> {
     config: OriginConfig,
@@ -111,6 +120,7 @@ pub struct Origin<S: PieceSource> {
     lease: CapLease,
     was_lease_held: bool,
     redirector: Redirector,
+    reached_at: Option<Timestamp>,
     lease_limiter: RateLimiter,
     standby_limiter: RateLimiter,
     max_chunk_bytes: u64,
@@ -139,6 +149,7 @@ impl<S: PieceSource> Origin<S> {
             lease: CapLease::new(now, &config),
             was_lease_held: false,
             redirector: Redirector::new(config.phone_round_trip),
+            reached_at: None,
             lease_limiter: RateLimiter::new(now, lease_rate, burst),
             standby_limiter,
             max_chunk_bytes: ((lease_rate * MAX_CHUNK_SECONDS) as u64).min(MAX_CHUNK_BYTES),
@@ -154,6 +165,10 @@ impl<S: PieceSource> Origin<S> {
         self.lease.is_held(now)
     }
 
+    pub fn get_phone_contact(&self) -> PhoneContact {
+        PhoneContact { reached_at: self.reached_at, failed_over_at: self.redirector.failed_over_at }
+    }
+
     pub fn count_open_transfers(&self) -> usize {
         self.queue.entry_count()
     }
@@ -165,6 +180,7 @@ impl<S: PieceSource> Origin<S> {
 
     /// Adds the bytes of a connection's handshake to the charge of the next chunks. Only the lease holder has chunks.
     pub fn handle_handshake(&mut self, now: Timestamp, byte_count: u64) {
+        self.reached_at = Some(now);
         if self.lease.is_held(now) {
             self.uncharged_handshake_bytes += byte_count;
         }
@@ -178,6 +194,7 @@ impl<S: PieceSource> Origin<S> {
         request: VerifiedRequest,
         outputs: &mut Vec<OriginOutput>,
     ) {
+        self.reached_at = Some(now);
         let key = (connection, request.id);
         self.remove_transfer(key);
         if let Action::Fetch(fetch) = &request.action {

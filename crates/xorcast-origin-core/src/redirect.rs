@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use xorcast_proto::timing::ORIGIN_TIMEOUT;
 use xorcast_proto::{PhoneId, PieceIndex, Timestamp};
 
 use crate::bid::LEASE_TURN;
@@ -40,6 +41,8 @@ pub(crate) struct Redirector {
     waits: FxHashMap<ConnectionId, Timestamp>,
     yield_wait_end: Timestamp,
     next_prune: Timestamp,
+    /// See [`crate::PhoneContact::failed_over_at`].
+    pub failed_over_at: Option<Timestamp>,
 }
 
 impl Redirector {
@@ -65,6 +68,9 @@ impl Redirector {
             self.redirected_at.remove(&key);
             if delay < MAX_RETURN_DELAY && !lease.is_held(now) {
                 self.waits.insert(connection, now + MAX_LEASE_WAIT);
+                if let (.., Some(_)) = key {
+                    self.failed_over_at = Some(now - delay.min(ORIGIN_TIMEOUT));
+                }
             }
         }
     }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
 use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
-use xorcast_origin_core::LeaseRequest;
+use xorcast_origin_core::{LeaseRequest, PhoneContact};
 
 use crate::context::Context;
 use crate::download::pace_download;
@@ -37,7 +37,9 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
     let get_node_report = async move |state: State<Arc<Context>>| {
         let report = NodeReport::new(state.config.revision, &state.config, started_at);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
-        Json(NodeReport { is_ready: check_service(&state).is_ok(), token_id, token_key, disk_fault, ..report })
+        let PhoneContact { reached_at, failed_over_at } = state.pacer.get_phone_contact();
+        let is_ready = check_service(&state).is_ok();
+        Json(NodeReport { is_ready, token_id, token_key, disk_fault, reached_at, failed_over_at, ..report })
     };
     let get_clip = get(upload::get_clip).route_layer(from_fn_with_state(context.clone(), pace_download));
     Router::new()

@@ -1,7 +1,7 @@
 //! The task that drives the state machine, and the tasks that carry its lease requests.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -11,12 +11,13 @@ use xorcast_net::{Address, ConnectionClass, ConnectionHandle, get_timestamp, sle
 use xorcast_origin_client::protocol::send_request;
 use xorcast_origin_core::{
     CAP_LEASE_DURATION, CAP_LEASE_RENEWAL_INTERVAL, ConnectionId, LeaseRequest, Origin, OriginConfig, OriginOutput,
-    VerifiedFill, VerifiedRequest, Voter,
+    PhoneContact, VerifiedFill, VerifiedRequest, Voter,
 };
 use xorcast_proto::{FetchRejection, OriginResponse, Priority, Timestamp};
 
 use crate::egress_log::EgressLog;
 use crate::library_source::LibrarySource;
+use crate::lock_mutex;
 use crate::metrics::Metrics;
 
 /// Origins and coordinator replicas answer lease requests at this path.
@@ -61,6 +62,7 @@ pub struct PacerHandle {
     /// Holds at most one element per connection.
     disconnects: mpsc::UnboundedSender<ConnectionId>,
     connection_count: Arc<AtomicU64>,
+    phone_contact: Arc<Mutex<PhoneContact>>,
 }
 
 /// Dropping it cancels the connection's transfers.
@@ -71,6 +73,10 @@ pub struct PacedConnection {
 }
 
 impl PacerHandle {
+    pub fn get_phone_contact(&self) -> PhoneContact {
+        *lock_mutex(&self.phone_contact)
+    }
+
     pub async fn send_command(&self, command: Command) {
         // The pacer ends only at shutdown, which also closes every connection's outputs.
         let _ = self.commands.send(command).await;
@@ -132,6 +138,7 @@ impl Pacer {
                 commands: command_sender,
                 disconnects: disconnect_sender,
                 connection_count: Arc::default(),
+                phone_contact: Arc::default(),
             },
             origin: Origin::new(get_timestamp(), config, source),
             commands,
@@ -245,6 +252,7 @@ impl Pacer {
         }
         self.metrics.capped_bytes.inc_by(sent_bytes);
         self.metrics.open_transfers.set(self.origin.count_open_transfers() as i64);
+        *lock_mutex(&self.handle.phone_contact) = self.origin.get_phone_contact();
         let holds_lease = self.origin.holds_lease(now);
         if self.metrics.holds_lease.set(holds_lease.into()) != i64::from(holds_lease) {
             tracing::info!(holds_lease, "the cap lease has changed");

@@ -397,3 +397,16 @@ fn phones_move_the_lease_to_an_origin_with_an_earlier_cap_only_through_the_repli
         assert_eq!(venue.cluster.list_holders(), [expected_holder]);
     }
 }
+
+#[test]
+fn failover_is_later_than_the_last_contact_only_of_an_origin_that_phones_cannot_reach() {
+    for has_connected_phone in [false, true] {
+        let mut venue = Venue::new(2, 1);
+        (0..2).for_each(|_| venue.add_phone(0b11, 0, Duration::from_millis(100)));
+        venue.run_until(2000);
+        venue.phones.iter_mut().skip(has_connected_phone.into()).for_each(|phone| phone.reachable_origins = 0b10);
+        venue.run_until(6000);
+        let [first, second] = [0, 1].map(|index| venue.cluster.origins[index].get_phone_contact());
+        assert_eq!(first.reached_at.unwrap() >= second.failed_over_at.unwrap(), has_connected_phone);
+    }
+}
