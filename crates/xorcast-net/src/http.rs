@@ -11,12 +11,15 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::server::TlsStream;
+use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::{
     AcceptPolicy, AcceptedStream, Claims, ClientAddress, ClusterConfig, ConfigError, ConnectionHandle,
     HANDSHAKE_TIMEOUT, InvalidSetting, ServerRole, ServerTls, TlsIdentity, Token, TokenError, accept_client,
     build_client_tls, build_server_tls, get_timestamp, install_default_provider,
 };
+
+const PROTOCOL_VERSION_HEADER: &str = "xorcast-protocol-version";
 
 /// A listener for [`crate::serve_http`] that runs TLS handshakes concurrently.
 pub struct HttpsListener {
@@ -122,6 +125,11 @@ pub fn authenticate_request(headers: &HeaderMap, config: &ClusterConfig) -> Resu
     }
 }
 
+/// Returns whether the request is from a client of [`build_https_client`] with this release's `PROTOCOL_VERSION`.
+pub fn has_same_protocol(headers: &HeaderMap) -> bool {
+    headers.get(PROTOCOL_VERSION_HEADER) == Some(&PROTOCOL_VERSION.into())
+}
+
 /// The bearer tokens that one configuration's key has verified. A signature check costs as much as a small request.
 #[derive(Default)]
 pub struct TokenCache(Mutex<HashMap<Box<[u8]>, Claims>>);
@@ -171,6 +179,7 @@ pub fn create_https_client_builder(
     token: Option<&Token>,
 ) -> Result<reqwest::ClientBuilder, ConfigError> {
     let mut headers = HeaderMap::new();
+    headers.insert(PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.into());
     if let Some(token) = token {
         let mut value = HeaderValue::try_from(format!("Bearer {}", token.as_str())).map_err(|_| InvalidSetting {
             key: "token".to_owned(),

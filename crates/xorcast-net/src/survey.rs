@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use xorcast_proto::Timestamp;
 pub use xorcast_proto::timing::MAX_CLOCK_OFFSET_S;
+use xorcast_proto::wire::PROTOCOL_VERSION;
 
 use crate::{
     Address, ClusterConfig, ConfigError, ServerRole, build_https_client, get_timestamp, is_other_authority,
@@ -47,6 +48,7 @@ impl std::fmt::Display for ServerId {
 pub struct NodeReport {
     /// The program's version.
     pub version: String,
+    pub protocol_version: u16,
     /// The revision of the configuration that is in effect.
     pub config_revision: u64,
     /// The latest configuration that the server knows, in TOML.
@@ -98,6 +100,7 @@ impl NodeReport {
     pub fn new(config_revision: u64, latest_config: &ClusterConfig, started_at: Timestamp) -> Self {
         Self {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            protocol_version: PROTOCOL_VERSION,
             config_revision,
             latest_config: latest_config.to_toml(),
             timestamp: get_timestamp(),
@@ -154,6 +157,9 @@ impl NodeSample {
         let clock_error_s = get_timestamp().seconds_since(sent_at) / 2.0;
         let body = response.bytes().await.map_err(|_| SampleError::Unreachable)?;
         let report: NodeReport = serde_json::from_slice(&body).map_err(|_| SampleError::Incompatible)?;
+        if report.protocol_version != PROTOCOL_VERSION {
+            return Err(SampleError::Incompatible);
+        }
         let config = match previous.filter(|previous| previous.report.latest_config == report.latest_config) {
             Some(previous) => previous.config,
             None => Arc::new(ClusterConfig::parse(&report.latest_config).map_err(|_| SampleError::Incompatible)?),

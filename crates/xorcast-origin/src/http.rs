@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use futures_util::StreamExt;
 use tokio::sync::oneshot;
 use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, Phase, RETENTION_PATH, REVOKED_TOKENS_PATH};
-use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp};
+use xorcast_net::{NODE_REPORT_PATH, NodeReport, Scope, classify_request, get_timestamp, has_same_protocol};
 use xorcast_origin_client::protocol::UPLOAD_CHECK_PATH;
 use xorcast_origin_core::{LeaseRequest, PhoneContact};
 
@@ -91,6 +91,9 @@ async fn answer_lease_request(
     Json(request): Json<LeaseRequest>,
 ) -> Result<Json<bool>, HttpError> {
     context.access.authenticate_request(&headers)?.require_scope(Scope::Origin)?;
+    if !has_same_protocol(&headers) {
+        return Ok(Json(false));
+    }
     let (reply, vote) = oneshot::channel();
     context.pacer.send_command(Command::LeaseRequest(request, reply)).await;
     Ok(Json(vote.await.unwrap_or(false)))

@@ -1,10 +1,11 @@
 //! The handlers that track which clips the origins hold, and the problems that follow from it.
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use xorcast_api::{OriginClip, OriginReport, Problem};
 use xorcast_control::{ReplicaInput, VenueState};
-use xorcast_net::{Claims, ClusterSurvey};
+use xorcast_net::{Claims, ClusterSurvey, has_same_protocol};
 use xorcast_proto::ContentId;
 
 use super::error::HttpError;
@@ -20,11 +21,12 @@ pub async fn list_origin_clips(State(context): ContextState) -> JsonResult<Vec<O
 pub async fn record_origin_report(
     State(context): ContextState,
     Extension(claims): Extension<Claims>,
+    headers: HeaderMap,
     Json(report): Json<OriginReport>,
 ) -> Json<ContentId> {
     context.origin_tokens.record_report(report.origin_index.into(), claims);
     // An origin that counts as down gets no new requests, and still serves the accepted ones.
-    if claims.outlasts_requests(&context.config.venue) {
+    if has_same_protocol(&headers) && claims.outlasts_requests(&context.config.venue) {
         context.replica_mailbox.send_internal(ReplicaInput::OriginReport(report));
     }
     Json(context.venue.read_state().get_next_content())

@@ -2,9 +2,10 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use xorcast_api::{OriginPolicy, Phase, PhonePlacement, PlacementProgress, ReplicaStatus, Status};
 use xorcast_control::CommandError;
-use xorcast_net::get_timestamp;
+use xorcast_net::{get_timestamp, has_same_protocol};
 use xorcast_origin_core::LeaseRequest;
 use xorcast_proto::PhoneId;
 
@@ -99,6 +100,10 @@ pub async fn get_origin_policy(State(context): ContextState) -> Json<OriginPolic
     Json(OriginPolicy { applied_log_index, phase, revoked_token_ids, unconfirmed_restore_time })
 }
 
-pub async fn vote_on_origin_lease(State(context): ContextState, Json(request): Json<LeaseRequest>) -> Json<bool> {
-    Json(context.lease_voter.lock().handle_request(get_timestamp(), request))
+pub async fn vote_on_origin_lease(
+    State(context): ContextState,
+    headers: HeaderMap,
+    Json(request): Json<LeaseRequest>,
+) -> Json<bool> {
+    Json(has_same_protocol(&headers) && context.lease_voter.lock().handle_request(get_timestamp(), request))
 }

@@ -185,3 +185,36 @@ async fn origin_that_reaches_no_replica_takes_a_change_from_the_other_origin() {
     )
     .await;
 }
+
+/// curl sends the requests of an origin. Releases up to 0.3.0 send no version.
+#[tokio::test]
+async fn origin_of_another_protocol_is_not_alive_and_gets_no_vote() {
+    let script = r#"
+        start_hosts
+        stop_process ${pids[origin-0]}
+        wait_for_status 'Origins: +1 of 2'
+        token=$(xorcast token issue origin)
+        post_json() {
+            curl -fsS --cacert ca.pem -H "Authorization: Bearer $token" -H "Xorcast-Protocol-Version: $version" \
+                -H 'Content-Type: application/json' -d "$2" $1
+        }
+        send_report() { post_json ${replica_urls[0]}/v1/origin-reports '{"origin_index":0,"missing_contents":[]}'; }
+        bid='{"is_needed":true,"priority":"Rescue","turn":"Awaited"}'
+        request_vote() { post_json $1/v1/origin-lease '{"origin_index":0,"sent_at":0,"bid":'$bid'}'; }
+        for version in '' $((own_version + 1)); do
+            for count in {1..10}; do
+                send_report
+                for url in ${replica_urls[0]} ${origin_urls[1]}; do request_vote $url | grep -x false; done
+                xorcast status | grep -E 'Origins: +1 of 2'
+                sleep 0.1
+            done
+        done
+        version=$own_version
+        request_vote ${origin_urls[1]} | grep -x true
+        wait_until "send_report; xorcast status | grep -E 'Origins: +2 of 2'"
+        stop_process ${pids[origin-1]}
+        wait_until "request_vote ${replica_urls[0]} | grep -x true"
+        version= request_vote ${replica_urls[0]} | grep -x false
+    "#;
+    run_cluster_script(&format!("own_version={}{script}", xorcast_proto::wire::PROTOCOL_VERSION)).await;
+}
