@@ -24,6 +24,8 @@ pub struct ConfigChange<'a> {
     /// The content of the operator's file.
     pub local: ClusterConfig,
     pub committed: ClusterConfig,
+    /// The change is an increment, so another command's commit of the same configuration does not complete it.
+    pub is_exclusive: bool,
 }
 
 impl<'a> ConfigChange<'a> {
@@ -37,7 +39,7 @@ impl<'a> ConfigChange<'a> {
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
         let committed =
             ClusterConfig::parse(&client.get_config_with_revisions().await?).context("the cluster's configuration")?;
-        Ok(Self { api, timeout: wait.get_timeout(), client, local, committed })
+        Ok(Self { api, timeout: wait.get_timeout(), client, local, committed, is_exclusive: false })
     }
 
     /// Fails if the operator's file has edits, which a commit would overwrite.
@@ -67,7 +69,10 @@ impl<'a> ConfigChange<'a> {
             xorcast_net::validate_config(&config)?;
         }
         // An unchanged configuration is sent too, because an interrupted command's change can still be on its way.
-        config.revision = self.client.set_config(config.to_toml()).await?;
+        config.revision = match self.is_exclusive {
+            true => self.client.set_config_exclusively(config.to_toml()).await?,
+            false => self.client.set_config(config.to_toml()).await?,
+        };
         config.record_changes(&self.committed);
         save_public_files(&config, &self.api.config)?;
         let is_new =

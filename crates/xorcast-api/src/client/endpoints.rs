@@ -222,11 +222,16 @@ impl ApiClient {
     /// Commits a cluster configuration whose `revision` follows the committed one. Returns the revision that it gets,
     /// which is higher after a restore.
     pub async fn set_config(&self, text: String) -> Result<u64, ApiError> {
-        Ok(self
-            .send_with_failover(Method::PUT, "/v1/config", |request| request.body(text.clone()))
-            .await?
-            .json()
-            .await?)
+        self.put_config("/v1/config", text).await
+    }
+
+    /// Like [`Self::set_config`], but fails with status 409 if another request has committed the same configuration.
+    pub async fn set_config_exclusively(&self, text: String) -> Result<u64, ApiError> {
+        self.put_config("/v1/config?is_exclusive=true", text).await
+    }
+
+    async fn put_config(&self, path: &str, text: String) -> Result<u64, ApiError> {
+        Ok(self.send_with_failover(Method::PUT, path, |request| request.body(text.clone())).await?.json().await?)
     }
 
     /// Returns the next page of the stored manifests, in ascending order from `first_content`. It is empty at the end.

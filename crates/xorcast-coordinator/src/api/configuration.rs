@@ -60,9 +60,21 @@ fn read_setting_revisions(context: &Context, config: &ClusterConfig) -> BTreeMap
     stored.as_ref().filter(|stored| stored.revision == config.revision).unwrap_or(config).setting_revisions.clone()
 }
 
+#[derive(Deserialize)]
+pub struct ChangeQuery {
+    /// The request fails if another has committed the same configuration.
+    #[serde(default)]
+    is_exclusive: bool,
+}
+
 /// The new revision must follow the committed one, so that of two concurrent changes only one succeeds.
 /// Returns the revision that the change gets.
-pub async fn set_config(State(context): ContextState, mut committer: Committer, text: String) -> JsonResult<u64> {
+pub async fn set_config(
+    State(context): ContextState,
+    Query(query): Query<ChangeQuery>,
+    mut committer: Committer,
+    text: String,
+) -> JsonResult<u64> {
     let (mut current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
     let (is_successor, phase, min_revision) = {
@@ -77,7 +89,7 @@ pub async fn set_config(State(context): ContextState, mut committer: Committer, 
     }
     if committer.is_repeated() {
         return Ok(Json(next.revision));
-    } else if next == *current {
+    } else if next == *current && !query.is_exclusive {
         // The write changes nothing, but supersedes a delayed change that the operator is undoing.
         let config = context.venue.read_state().get_config().clone();
         committer.commit_command(Command::SetConfig { config, needs_allocation: false }).await?;

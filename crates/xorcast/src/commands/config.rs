@@ -64,7 +64,7 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
     let adds_cell = matches!(action, Action::AddCell);
     let _lock = adds_cell.then(|| lock_directory(&api.config)).transpose()?;
     block_on(async {
-        let change = ConfigChange::load_committed(&api, &wait).await?;
+        let mut change = ConfigChange::load_committed(&api, &wait).await?;
         let mut config = change.committed.clone();
         if !matches!(action, Action::Apply | Action::Pull) {
             change.check_unedited()?;
@@ -95,7 +95,11 @@ pub fn run(Arguments { api, wait, action }: Arguments) -> anyhow::Result<()> {
             Action::Set { settings } => {
                 settings.iter().try_for_each(|setting| set_parameter(&mut config, setting).context(setting.clone()))?;
             }
-            Action::AddCell => config.venue.cell_count = record_cell_addition(&pending_path, config.venue.cell_count)?,
+            Action::AddCell => {
+                // The request of an interrupted command can still commit.
+                change.is_exclusive = !pending_path.exists();
+                config.venue.cell_count = record_cell_addition(&pending_path, config.venue.cell_count)?;
+            }
             Action::Move { role, index, host, first_port } => move_server(&mut config, role, index, &host, first_port)?,
         }
         let (cell_count, new_count) = (change.committed.venue.cell_count, config.venue.cell_count);
@@ -127,6 +131,9 @@ fn record_cell_addition(pending_path: &Path, cell_count: u32) -> anyhow::Result<
 /// Returns whether an `add-cell` that has failed with `error` may have committed `cell_count`.
 async fn is_addition_unfinished(change: &ConfigChange<'_>, error: Option<&anyhow::Error>, cell_count: u32) -> bool {
     let Some(error) = error else { return false };
+    if change.is_exclusive && matches!(error.downcast_ref(), Some(ApiError::Rejected { status: 409, .. })) {
+        return false;
+    }
     let lacks_cell =
         |text: String| ClusterConfig::parse(&text).is_ok_and(|config| config.venue.cell_count < cell_count);
     matches!(error.downcast_ref(), Some(ApiError::Unavailable { .. }))

@@ -1,6 +1,7 @@
 //! Restores that lose a change of the configuration, of the keys or of a clip's renditions.
 
 use super::restores::run_restore_script;
+use super::run_cluster_script;
 
 #[tokio::test]
 async fn origins_that_remember_a_lost_cell_follow_the_next_revision() {
@@ -276,6 +277,25 @@ async fn concurrent_commands_add_one_cell_each() {
         xorcast config add-cell & first_pid=$!
         xorcast config add-cell; wait $first_pid
         xorcast config pull; grep -x 'cell_count = 5' cluster.toml
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn concurrent_commands_from_two_directories_add_one_cell_per_success() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        # A stopped server delays each commit, so both commands read the same revision.
+        stop_process ${pids[origin-1]}
+        files=(cluster.toml hosts/app/cluster.toml)
+        for index in 0 1; do xorcast config add-cell --config ${files[index]} & command_pids[index]=$!; done
+        cell_count=3
+        for pid in ${command_pids[@]}; do if wait $pid; then ((++cell_count)); fi; done
+        ((cell_count > 3))
+        xorcast config pull; grep -x "cell_count = $cell_count" cluster.toml
+        [[ -z $(find . -name pending-cell-count) ]]
         "#,
     )
     .await;
