@@ -74,6 +74,8 @@ async fn origin_that_reaches_no_replica_does_not_keep_admission_paused() {
         publish_clip goal
         stop_process ${pids[origin-1]}
         sed -i '/^api_address/s/127.0.0.1/127.0.0.9/' hosts/origin-1/cluster.toml
+        # Origin 0 would relay the new revision, which has the replicas' addresses.
+        sed -i '0,/^http_address = "127.0.0.1/s//http_address = "127.0.0.9/' hosts/origin-1/cluster.toml
         start_server origin-1
         wait_until "call_api ${origin_urls[1]}/healthz"
         wait_for_status 'Problem: Origin 1 is down'
