@@ -166,9 +166,11 @@ fn list_config_problems(survey: &ClusterSurvey, config: &ClusterConfig, config_a
         problems.extend(remedy.map(|remedy| Problem { summary, remedy }));
     }
     let newest_revision = survey.replicas.list_samples().map(|(_, sample)| sample.config.revision).max();
+    // Replicas without a majority can lack a committed revision.
     let later_origins = survey
         .origins
         .list_samples()
+        .filter(|_| survey.replicas.has_ready_server())
         .filter(|(_, sample)| Some(sample.config.revision) > newest_revision.max(Some(revision)));
     let differences = later_origins
         .map(|(index, sample)| {
@@ -220,4 +222,28 @@ pub fn list_origin_versions(context: &Context) -> Vec<Option<ServerVersion>> {
 
 pub fn describe_version(report: &NodeReport) -> ServerVersion {
     ServerVersion { version: report.version.clone(), config_revision: report.config_revision }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_net::{ClusterSetup, NodeSample, Topology};
+    use xorcast_proto::{Timestamp, VenueParameters};
+
+    use super::*;
+
+    #[test]
+    fn only_a_ready_replica_shows_that_the_cluster_lacks_the_revision_of_an_origin() {
+        let venue = VenueParameters::reference(1);
+        let topology = Topology::allocate_loopback(1, 1, venue.cell_count).unwrap();
+        let config = ClusterSetup::generate(venue, topology).unwrap().config;
+        let create_survey = |revision, is_ready| {
+            let config = ClusterConfig { revision, ..config.clone() };
+            let report = NodeReport { is_ready, ..NodeReport::new(revision, &config, Timestamp(0)) };
+            Survey(vec![Ok(NodeSample { report, config: config.into(), clock_offset_s: 0.0, clock_error_s: 0.0 })])
+        };
+        for (is_ready, expected_count) in [(true, 1), (false, 0)] {
+            let survey = ClusterSurvey { replicas: create_survey(0, is_ready), origins: create_survey(1, true) };
+            assert_eq!(list_config_problems(&survey, &config, Duration::ZERO).len(), expected_count);
+        }
+    }
 }
