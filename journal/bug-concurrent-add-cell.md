@@ -6,6 +6,6 @@ A model developer reproduced this lead on real processes. The error was "No such
 
 **Cause.** In one directory, both committed the same cell count, and both removed `pending-cell-count`.
 
-**Fix.** `add-cell` takes the directory's lock, as `keys` does. Commands in different directories that read the same revision can still both succeed with one cell.
+**Fix.** `add-cell` takes the directory's lock, as `keys` does. Commands in different directories have [their own fix](bug-add-cell-from-two-directories.md).
 
 **Test.** `operations::lost_operations::concurrent_commands_add_one_cell_each` failed without the fix.

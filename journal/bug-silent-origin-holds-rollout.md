@@ -9,6 +9,6 @@ that origin after 40 s.
 
 **Fix.** An origin whose reports reach no replica is down for a rollout. When it learns of the change, it restarts at once.
 
-**Cost.** Like any origin that is cut off, it keeps the old settings meanwhile.
+**Cost.** Like any origin that is cut off, it keeps the old settings meanwhile, [unless it reaches another origin](bug-partitioned-origin-keeps-old-cap.md).
 
 **Test.** crates/xorcast/tests/system/operations/moves.rs: `origin_that_reaches_no_replica_does_not_keep_admission_paused`, which fails without the fix.
