@@ -8,4 +8,4 @@ An independent model tester (operator) moved two of five replicas while the phon
 
 **Fix.** While a phone has no connection, it asks each other replica for the configuration every 5 to 20 s. That costs one handshake each time.
 
-**Test.** `operations::repeated_commands::offline_phone_learns_of_its_replicas_moves_from_another_replica` failed without the fix.
+**Test.** `operations::repeated_commands::offline_phone_learns_of_its_replicas_moves_from_another_replica` failed without the fix. The tester's script passes.

@@ -11,4 +11,4 @@ Allocating the version instead would have made phones download a clip that was t
 
 **Cost.** That allocation can be one deadline later, or more if a requester is suspended. Each assignment reads the open requests.
 
-**Test.** `placement::unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end` in xorcast-control failed without the fix.
+**Test.** `placement::unallocated_clip_that_is_taken_down_is_retired_when_its_requests_end` in xorcast-control failed without the fix. The tester's script passes.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use xorcast_planner::{MAX_BRIEF_SUSPENSION, Planner};
+use xorcast_planner::{MAX_BRIEF_SUSPENSION, Planner, RequestSpec};
 use xorcast_proto::{PhoneId, RequestId, Timestamp};
 
 use super::context::Context;
@@ -56,13 +56,15 @@ impl InheritedRequests {
         let mut specs =
             Vec::from_iter(requests.map(|(id, version, deadline)| build_request_spec(id, version, deadline)));
         // Without an unbroken session, a suspended request looks like one of a killed app, but the ledger shows their sum.
-        let is_uncertain = |id: &RequestId| {
+        let is_uncertain = |RequestSpec { id, deadline, .. }: &RequestSpec| {
+            let precedes_return =
+                |&returned_at: &Timestamp| *deadline <= returned_at + context.shared.config.parameters.get_deadline();
             !self.connected_phones.contains(&id.phone)
-                || context.shared.returned_phones.contains(&id.phone)
+                || context.shared.returned_phones.get(&id.phone).is_some_and(precedes_return)
                 || self.expired_requests.contains(id)
         };
-        specs.sort_by_key(|spec| (is_uncertain(&spec.id), spec.deadline));
-        let uncertain_ids: Vec<_> = specs.iter().map(|spec| spec.id).filter(is_uncertain).collect();
+        specs.sort_by_key(|spec| (is_uncertain(spec), spec.deadline));
+        let uncertain_ids: Vec<_> = specs.iter().filter(|spec| is_uncertain(spec)).map(|spec| spec.id).collect();
         planner.reserve_unresumed_requests(context.now, context.state, specs);
         planner.limit_uncertain_requests(context.now, context.state, &uncertain_ids);
     }

@@ -468,3 +468,57 @@ fn reservation_outlasts_a_takeover_after_the_expiry_of_the_requests() {
     let rate = get_nominal_rate(&cluster);
     assert!(rate.abs_diff(expected_rate) < expected_rate / 10, "rate = {rate}, expected_rate = {expected_rate}");
 }
+
+/// Phone 0 reconnects while it has a request, and is suspended with uncached clips during a takeover. The successor
+/// counts the nearly complete requests of the other suspended phones as new, so they alone reach the ledger's load.
+fn assert_reservation_of_reconnected_phone(reconnects_after_requests: bool) {
+    let mut cluster = Cluster::start();
+    let reconnect_phone = |cluster: &mut Cluster| {
+        disconnect_phones(cluster, 0..1);
+        cluster.phones[0].epoch = None;
+        (0..3).for_each(|replica| _ = cluster.connect_phone(0, replica));
+        cluster.advance_ms(200);
+    };
+    cluster.send_request(0, 0, "clip-1");
+    cluster.advance_ms(200);
+    reconnect_phone(&mut cluster);
+    cluster.send_to_planner(0, PhoneMessage::Close { serial: RequestSerial(0) });
+    cluster.phones[0].acceptances.clear();
+    for serial in SERIALS {
+        let clip_id = format!("uncached-{serial}");
+        cluster.state.apply(&Command::Publish(vec![create_publication(&clip_id, (100 + serial) as _, None)]));
+        cluster.send_request(0, serial, &clip_id);
+        (1..6).for_each(|phone| cluster.send_request(phone, serial, &format!("clip-{serial}")));
+    }
+    cluster.advance_ms(200);
+    if reconnects_after_requests {
+        reconnect_phone(&mut cluster);
+    }
+    for _ in 0..10 {
+        for phone in 1..6 {
+            for acceptance in cluster.phones[phone].acceptances.clone() {
+                let mut progress = create_progress(&acceptance);
+                progress.segments[0].deficit = 1;
+                cluster.send_to_planner(phone, PhoneMessage::Progress(progress));
+            }
+        }
+        cluster.advance_ms(200);
+    }
+    suspend_phones(&mut cluster, 0..6);
+    let booked_rate = get_nominal_rate(&cluster);
+    pause_replica(&mut cluster, 0);
+    let rate = get_nominal_rate(&cluster);
+    assert!(rate > booked_rate / 2, "the successor reserves rate = {rate} of booked_rate = {booked_rate}");
+}
+
+#[test]
+fn takeover_keeps_the_reservation_of_a_phone_that_reconnected_before_its_requests() {
+    assert_reservation_of_reconnected_phone(false);
+}
+
+/// See journal/bug-closed-connection-ends-reservation.md.
+#[test]
+#[should_panic(expected = "the successor reserves")]
+fn takeover_keeps_the_reservation_of_a_phone_that_reconnected_during_its_requests() {
+    assert_reservation_of_reconnected_phone(true);
+}
