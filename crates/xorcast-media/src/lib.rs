@@ -2,6 +2,7 @@
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
 mod audio_only;
+mod avi;
 mod key_frame;
 mod matroska;
 mod mp4;
@@ -82,6 +83,11 @@ pub enum MediaError {
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
     )]
     TransportStream { size_bytes: u64 },
+    #[error(
+        "the AVI file is truncated or damaged: its data stops at byte {offset}; \
+        `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
+    )]
+    Avi { offset: u64 },
     #[error("the audio file is truncated or damaged: it has no whole frame at byte {offset}")]
     PackedAudio { offset: u64 },
     #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
@@ -101,6 +107,10 @@ pub fn probe_media(
             matroska::read_media(file, size_bytes, media_type, geometry)
         }
         Signature::Other(MediaType::MpegTs) => transport_stream::read_media(file, size_bytes, geometry),
+        Signature::Other(MediaType::Opaque) => match avi::find_truncation(file, size_bytes)? {
+            Some(offset) => Err(MediaError::Avi { offset }),
+            None => Ok(MediaType::Opaque.into()),
+        },
         Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),
     }

@@ -1,5 +1,6 @@
 //! Probing of generated files, and of those that ffmpeg writes.
 
+mod avi;
 mod file_ends;
 mod generated;
 mod indexing;
