@@ -12,6 +12,7 @@ was reserved for them. On real processes, with a damaged cache whose reads stall
 **Fix.** After about 2 s, the phone counts the unverified pieces as missing, also in its progress reports, and has the request admitted again. Each counts again once it is
 verified. The same request now completes after 17.7 and 17.9 s. If the first acceptance takes over 1.5 s, no time is left for a second admission. The pieces then count
 as missing from 2.8 s on, and the planner replaces them like damage that is found after the acceptance. A completed clip that is requested again still counts as intact.
+Both cases are an [open bug](bug-slow-cache-check-without-readmission.md).
 
 **Cost.** With a cache that is intact but that slow, a cell without capacity for the unverified pieces refuses the request or selects the low rendition. Other cells send those pieces needlessly.
 

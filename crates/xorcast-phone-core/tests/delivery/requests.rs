@@ -184,6 +184,41 @@ fn slow_and_damaged_cache_is_not_accepted_as_a_hit() {
     );
 }
 
+/// Returns whether the app has heard of the acceptance of `serial` although no second admission was requested.
+fn is_accepted_without_readmission(fixture: &Fixture, serial: u64) -> bool {
+    let is_repeated = |(_, message): &(_, _)| matches!(message, PhoneMessage::Request { intact_pieces: Some(_), .. });
+    fixture.log.get_accepted_clip(serial).is_some() && !fixture.log.messages.iter().any(is_repeated)
+}
+
+#[test]
+#[should_panic(expected = "known bug: an unverified cache was accepted as a hit")]
+fn slow_and_damaged_cache_is_not_accepted_as_a_hit_after_a_slow_admission() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
+    let admission_duration = Duration::from_millis(1600);
+    fixture.storage.store_pieces(&clip, 0..8);
+    fixture.storage.damage_piece(&clip, 5);
+    fixture.are_jobs_deferred = true;
+    fixture.request_clip(1);
+    fixture.advance_time(admission_duration);
+    fixture.send_accepted(0, Accepted { admitted_deficit: 0, ..clip.build_accepted(1) });
+    fixture.advance_time(DECISION_TIMEOUT - admission_duration);
+    assert!(!is_accepted_without_readmission(&fixture, 1), "known bug: an unverified cache was accepted as a hit");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an unverified clip was accepted as a hit")]
+fn slow_and_damaged_completed_clip_is_not_accepted_as_a_hit() {
+    let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 4));
+    fixture.start_download(1, &clip);
+    fixture.deliver_pieces(PEER, &clip, 0..4);
+    TestBuffer::downcast(&fixture.log.get_accepted_clip(1).unwrap().buffer).bytes.write_at(100, b"damage").unwrap();
+    fixture.are_jobs_deferred = true;
+    fixture.request_clip(2);
+    fixture.send_accepted(0, Accepted { admitted_deficit: 0, ..clip.build_accepted(2) });
+    fixture.advance_time(DECISION_TIMEOUT);
+    assert!(!is_accepted_without_readmission(&fixture, 2), "known bug: an unverified clip was accepted as a hit");
+}
+
 #[test]
 fn suspended_phone_leaves_the_origin_alone_until_its_new_deadline() {
     let (mut fixture, clip) = (Fixture::new(), Clip::new(1, 8));
