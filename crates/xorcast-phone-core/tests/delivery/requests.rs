@@ -259,17 +259,21 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
         for clip in clips {
             fixture.deliver_pieces(PEER, clip, 0..clip.manifest.payload.source_piece_count as PieceIndex);
         }
+    };
+    let list_lasting_offers = |fixture: &mut Fixture| {
+        fixture.advance_time(DEADLINE);
         Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0))
     };
     finish_downloads(&mut fixture, &clips[..8]);
-    let mut offers = finish_downloads(&mut fixture, &posters[..20]);
+    finish_downloads(&mut fixture, &posters[..20]);
     for group in posters[20..].chunks(20) {
         start_downloads(&mut fixture, group);
-        offers = finish_downloads(&mut fixture, group);
+        finish_downloads(&mut fixture, group);
     }
-    assert_eq!(offers, Vec::from_iter((0..8).chain(53..109)));
+    assert_eq!(list_lasting_offers(&mut fixture), Vec::from_iter((0..8).chain(53..109)));
     fixture.start_download(109, &clips[8]);
-    assert_eq!(finish_downloads(&mut fixture, &clips[8..]), Vec::from_iter((1..8).chain(53..109).chain([8])));
+    finish_downloads(&mut fixture, &clips[8..]);
+    assert_eq!(list_lasting_offers(&mut fixture), Vec::from_iter((1..8).chain(53..109).chain([8])));
 }
 
 #[test]
