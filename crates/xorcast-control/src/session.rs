@@ -1,7 +1,7 @@
 //! One phone's connection to one replica: validates each message, and routes it to the machine that handles it.
 
 use xorcast_proto::{
-    CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_OFFERS_PER_PHONE, MAX_REQUEST_REPORTS, MAX_SOURCE_PIECES,
+    CellId, FillReport, Holding, MAX_CLIP_ID_BYTES, MAX_OFFERS_PER_STATUS, MAX_REQUEST_REPORTS, MAX_SOURCE_PIECES,
     PhoneId, PhoneMessage, VenueParameters,
 };
 
@@ -86,7 +86,7 @@ impl Session {
             | PhoneMessage::PlannerUnresponsive { cell, .. }
             | PhoneMessage::Superseded { cell, .. } => self.validate_cell(*cell),
             PhoneMessage::Status(status) => {
-                check_limit("the offer count", status.offers.len(), MAX_OFFERS_PER_PHONE)?;
+                check_limit("the offer count", status.offers.len(), MAX_OFFERS_PER_STATUS)?;
                 for offer in &status.offers {
                     check_limit("an offer's piece_count", offer.piece_count as usize, MAX_PIECE_COUNT)?;
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use xorcast_proto::timing::LEASE_DURATION;
-use xorcast_proto::{ClipOffer, MAX_OFFERS_PER_PHONE, PhoneId, PhoneStatus, Timestamp};
+use xorcast_proto::{ClipOffer, MAX_OFFERS_PER_STATUS, PhoneId, PhoneStatus, Timestamp};
 
 use crate::bits;
 
@@ -123,7 +123,7 @@ impl PhoneTable {
             id,
             has_radio: status.has_radio,
             decode_mb_s: status.decode_mb_s,
-            completed_clips: status.offers.iter().take(MAX_OFFERS_PER_PHONE).copied().collect(),
+            completed_clips: status.offers.iter().take(MAX_OFFERS_PER_STATUS).copied().collect(),
             is_consenting,
             lease_expires_at: previous.map_or(now, |phone| phone.lease_expires_at),
         };

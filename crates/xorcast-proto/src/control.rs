@@ -21,6 +21,8 @@ use crate::{
 pub const MAX_OPEN_REQUESTS_PER_PHONE: usize = 64;
 /// A phone offers at most this many completed clips, within [`fits_phone_size_limit`].
 pub const MAX_OFFERS_PER_PHONE: usize = 64;
+/// A [`PhoneStatus`] also lists up to [`MAX_OFFERS_PER_PHONE`] clips that the phone has evicted and will soon delete.
+pub const MAX_OFFERS_PER_STATUS: usize = 2 * MAX_OFFERS_PER_PHONE;
 /// A phone keeps the newest this many pieces that it fetched for clips that it has not requested.
 pub const RELAY_BUFFER_PIECES: usize = 256;
 /// Limit on the UTF-8 length of a clip ID.
@@ -294,6 +296,7 @@ pub struct PhoneStatus {
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.
+/// An evicted clip offers only its source pieces, so admission must not count on the survival of such an offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClipOffer {
     pub content: ContentId,

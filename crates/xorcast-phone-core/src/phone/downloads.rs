@@ -130,6 +130,6 @@ impl Phone {
             RequestEvent::Completed(CompletedClip { clip, buffer: buffer.clone(), source_bytes })
         };
         self.close_requests(now, content, build_event, outputs);
-        self.offer_clip(content, manifest, buffer, offered_piece_count, outputs);
+        self.offer_clip(now, content, manifest, buffer, offered_piece_count, outputs);
     }
 }

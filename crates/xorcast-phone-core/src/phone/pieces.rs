@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use xorcast_proto::{
-    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, PhoneMessage, PieceIndex, PieceMap,
+    ClipOffer, ContentId, FILL_RELAY_PIECES, MAX_OFFERS_PER_PHONE, Manifest, Order, PhoneMessage, PieceIndex, PieceMap,
     PieceSet, RELAY_BUFFER_PIECES, Signed, Term, Timestamp, fits_phone_size_limit,
 };
 
@@ -27,6 +27,13 @@ struct RetainedStore {
     expires_at: Timestamp,
 }
 
+/// A clip that has exceeded the limits of the offered ones. Accepted requests can depend on it, so it stays in the
+/// status for one deadline. It has only its source pieces, and admission never counts on the survival of such a copy.
+struct EvictedClip {
+    offer: OfferedClip,
+    expires_at: Timestamp,
+}
+
 type RelayBuffer = VecDeque<(Term, Box<[u8]>)>;
 
 fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]) {
@@ -40,6 +47,7 @@ fn push_piece(buffer: &mut RelayBuffer, capacity: usize, term: Term, data: &[u8]
 #[derive(Default)]
 pub(super) struct RetainedPieces {
     offered_clips: Vec<OfferedClip>,
+    evicted_clips: Vec<EvictedClip>,
     relay_buffer: RelayBuffer,
     /// Pieces to broadcast for placement. They must not displace those that a request waits for.
     fill_buffer: RelayBuffer,
@@ -50,11 +58,28 @@ pub(super) struct RetainedPieces {
 
 impl RetainedPieces {
     pub fn get_timeout(&self) -> Option<Timestamp> {
-        self.stores.first().map(|retained| retained.expires_at)
+        let store_timeout = self.stores.first().map(|retained| retained.expires_at);
+        self.evicted_clips.iter().map(|evicted| evicted.expires_at).chain(store_timeout).min()
     }
 
-    pub fn remove_expired_stores(&mut self, now: Timestamp) {
-        self.stores.retain(|retained| retained.expires_at > now);
+    /// Keeps the evicted clips that `order` names until `expires_at`.
+    pub fn renew_evicted_clips(&mut self, order: &Order, expires_at: Timestamp) {
+        for evicted in &mut self.evicted_clips {
+            let mut terms = order.transmissions.iter().flat_map(|transmission| &transmission.terms);
+            if terms.any(|term| term.content == evicted.offer.content) {
+                evicted.expires_at = expires_at;
+            }
+        }
+    }
+
+    fn retain_evicted_clip(&mut self, mut offer: OfferedClip, expires_at: Timestamp) {
+        offer.recovery.clear();
+        self.evicted_clips.push(EvictedClip { offer, expires_at });
+        evict_excess(&mut self.evicted_clips, |evicted| evicted.offer.manifest.payload.source_piece_count);
+    }
+
+    fn list_completed_clips(&self) -> impl Iterator<Item = &OfferedClip> {
+        self.evicted_clips.iter().map(|evicted| &evicted.offer).chain(&self.offered_clips)
     }
 
     pub fn retain_stores(&mut self, download: Download, expires_at: Timestamp) {
@@ -87,8 +112,7 @@ impl RetainedPieces {
     }
 
     pub fn list_offers(&self) -> Vec<ClipOffer> {
-        self.offered_clips
-            .iter()
+        self.list_completed_clips()
             .map(|offer| ClipOffer { content: offer.content, piece_count: offer.count_pieces() })
             .collect()
     }
@@ -99,7 +123,7 @@ impl RetainedPieces {
 
     pub fn find_completed_clip(&self, content: ContentId, manifest: &Manifest) -> Option<Arc<dyn Buffer>> {
         let offer =
-            self.offered_clips.iter().find(|offer| offer.content == content && offer.manifest.payload == *manifest);
+            self.list_completed_clips().find(|offer| offer.content == content && offer.manifest.payload == *manifest);
         offer.map(|offer| offer.clip.clone())
     }
 
@@ -108,7 +132,7 @@ impl RetainedPieces {
             output.copy_from_slice(data);
             return true;
         }
-        let mut offered_clips = self.offered_clips.iter().filter(|offer| offer.content == content);
+        let mut offered_clips = self.list_completed_clips().filter(|offer| offer.content == content);
         let mut stores = self.stores.iter().filter(|retained| retained.content == content);
         offered_clips.any(|offer| u32::from(piece) < offer.count_pieces() && offer.read_piece(piece, output).is_ok())
             || stores.any(|retained| {
@@ -118,19 +142,19 @@ impl RetainedPieces {
     }
 }
 
-/// Applies a phone's limits to `clips`, whose last element is new and stays. Returns whether it has removed one.
+/// Applies a phone's limits to `clips`, whose last element is new and stays. Returns the removed elements.
 ///
 /// The byte limit evicts the oldest. The count limit evicts the smallest, so that small files evict no large one.
-fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> bool {
-    let previous_count = clips.len();
+fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> Vec<T> {
+    let mut evicted = Vec::new();
     while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {
-        clips.remove(0);
+        evicted.push(clips.remove(0));
     }
     if clips.len() > MAX_OFFERS_PER_PHONE {
         let smallest = (0..MAX_OFFERS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
-        clips.remove(smallest.unwrap_or(0));
+        evicted.push(clips.remove(smallest.unwrap_or(0)));
     }
-    clips.len() < previous_count
+    evicted
 }
 
 impl Phone {
@@ -177,13 +201,23 @@ impl Phone {
         self.retained.relay_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.fill_buffer.retain(|(term, _)| !is_removed(term.content));
         self.retained.stores.retain(|retained| !is_removed(retained.content));
-        if self.retained.offered_clips.extract_if(.., |offer| is_removed(offer.content)).count() > 0 {
+        let removed_count = self.retained.offered_clips.extract_if(.., |offer| is_removed(offer.content)).count()
+            + self.retained.evicted_clips.extract_if(.., |evicted| is_removed(evicted.offer.content)).count();
+        if removed_count > 0 {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    pub(super) fn remove_expired_pieces(&mut self, now: Timestamp, outputs: &mut Vec<Output>) {
+        self.retained.stores.retain(|retained| retained.expires_at > now);
+        if self.retained.evicted_clips.extract_if(.., |evicted| evicted.expires_at <= now).count() > 0 {
             self.broadcast_status(outputs);
         }
     }
 
     pub(super) fn offer_clip(
         &mut self,
+        now: Timestamp,
         content: ContentId,
         manifest: Arc<Signed<Manifest>>,
         clip: Arc<dyn Buffer>,
@@ -193,6 +227,7 @@ impl Phone {
         if self.retained.retired_contents.iter().any(|range| range.contains(&content)) {
             return;
         }
+        self.retained.evicted_clips.retain(|evicted| evicted.offer.content != content);
         let offered_clips = &mut self.retained.offered_clips;
         let previous = offered_clips.extract_if(.., |offer| offer.content == content).next();
         let mut offer = previous
@@ -200,7 +235,12 @@ impl Phone {
             .unwrap_or_else(|| OfferedClip::new(content, manifest, clip));
         offer.pending_piece_count = (piece_count > offer.count_pieces() && !offer.is_encoding).then_some(piece_count);
         offered_clips.push(offer);
-        let has_evicted = evict_excess(offered_clips, |offer| offer.manifest.payload.source_piece_count);
+        let evicted_offers = evict_excess(offered_clips, |offer| offer.manifest.payload.source_piece_count);
+        let has_evicted = !evicted_offers.is_empty();
+        if self.is_sharing() {
+            let expires_at = now + self.config.deadline;
+            evicted_offers.into_iter().for_each(|offer| self.retained.retain_evicted_clip(offer, expires_at));
+        }
         // The end of an encoding job sends the status too.
         if !self.start_recovery_encoding(outputs) || has_evicted {
             self.broadcast_status(outputs);

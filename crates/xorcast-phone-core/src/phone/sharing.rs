@@ -158,6 +158,9 @@ impl Phone {
             }
             return;
         };
+        if !order.is_placement {
+            self.retained.renew_evicted_clips(&order, now + self.config.deadline);
+        }
         let confirmation = order.is_result_requested.then(|| self.allocate_id() as ConfirmationId);
         if let Some(id) = confirmation {
             if self.sharing.unconfirmed_orders.len() == MAX_UNCONFIRMED_ORDERS {

@@ -1,6 +1,7 @@
 //! Drives one `Phone` in virtual time against scripted replicas, peers and origins.
 
 mod control;
+mod evictions;
 mod fetches;
 mod fixture;
 mod lost_clips;

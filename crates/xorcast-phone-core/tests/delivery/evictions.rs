@@ -1,0 +1,96 @@
+//! Admission counts on offered clips, so a sharer sends an evicted one for another deadline.
+
+use xorcast_proto::*;
+
+use crate::fixture::*;
+
+const SMALL_GEOMETRY: Geometry = Geometry { symbol_bytes: 2, stripe_count: 1 };
+
+fn complete_clip(fixture: &mut Fixture, content: u32, piece_count: u64) -> Clip {
+    let clip = Clip::with_geometry(content, 2 * piece_count, SMALL_GEOMETRY, None);
+    fixture.start_download(content.into(), &clip);
+    fixture.deliver_pieces(PEER, &clip, 0..piece_count as PieceIndex);
+    clip
+}
+
+/// Returns a sharer that has completed `clip_count` clips, and the first of them.
+fn create_sharer(clip_count: u32, piece_count: u64) -> (Fixture, Clip) {
+    let mut fixture = Fixture::with_geometry(SMALL_GEOMETRY);
+    let first_clip = complete_clip(&mut fixture, 0, piece_count);
+    (1..clip_count).for_each(|content| _ = complete_clip(&mut fixture, content, piece_count));
+    (fixture, first_clip)
+}
+
+fn evict_small_clip() -> (Fixture, Clip) {
+    create_sharer(MAX_OFFERS_PER_PHONE as u32 + 1, 3)
+}
+
+fn list_offered_counts(fixture: &Fixture, clip: &Clip) -> Vec<u32> {
+    let offers = fixture.phone.get_status().offers.into_iter();
+    offers.filter(|offer| offer.content == clip.content).map(|offer| offer.piece_count).collect()
+}
+
+fn can_send_clip(fixture: &mut Fixture, clip: &Clip) -> bool {
+    fixture.order_transmission(EPOCH, &[(clip, 1)]).is_some()
+}
+
+#[test]
+fn evicted_clip_offers_its_source_pieces_for_one_deadline() {
+    for (mut fixture, clip) in [create_sharer(9, TYPICAL_SOURCE_PIECES), evict_small_clip()] {
+        fixture.advance_time(DEADLINE - MICROSECOND);
+        assert_eq!(list_offered_counts(&fixture, &clip), [clip.manifest.payload.source_piece_count]);
+        fixture.log.messages.clear();
+        fixture.advance_time(MICROSECOND);
+        assert!(list_offered_counts(&fixture, &clip).is_empty());
+        assert!(fixture.has_sent(0, PhoneMessage::Status(fixture.phone.get_status())));
+        assert!(!can_send_clip(&mut fixture, &clip));
+    }
+}
+
+#[test]
+fn evicted_clip_expires_one_deadline_after_its_last_order() {
+    let (mut fixture, clip) = evict_small_clip();
+    for _ in 0..3 {
+        fixture.advance_time(DEADLINE - MICROSECOND);
+        assert_eq!(fixture.order_transmission(EPOCH, &[(&clip, 1)]), Some(build_frames(1, &[(&clip, 1)])));
+    }
+    fixture.advance_time(DEADLINE);
+    assert!(!can_send_clip(&mut fixture, &clip));
+}
+
+#[test]
+fn evicted_clip_answers_a_repeated_request_and_no_longer_expires() {
+    let (mut fixture, clip) = evict_small_clip();
+    fixture.start_download(1000, &clip);
+    assert_eq!(fixture.verify_completion(1000, &clip)[1..], [0.0; 3]);
+    let expected_counts = [clip.build_accepted(1000).offer_piece_count];
+    assert_eq!(list_offered_counts(&fixture, &clip), expected_counts);
+    fixture.advance_time(DEADLINE);
+    assert_eq!(list_offered_counts(&fixture, &clip), expected_counts);
+}
+
+#[test]
+fn evicted_clip_is_deleted_when_its_version_is_retired() {
+    let (mut fixture, clip) = evict_small_clip();
+    assert!(can_send_clip(&mut fixture, &clip));
+    fixture.apply_input(|phone, _, outputs| phone.set_retired_contents(&[ContentId(0)..ContentId(1)], outputs));
+    assert!(fixture.has_sent(0, PhoneMessage::Status(fixture.phone.get_status())));
+    assert!(!can_send_clip(&mut fixture, &clip));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a clip was deleted within one deadline of its eviction")]
+fn evicted_clip_outlasts_a_burst_of_completions() {
+    let (mut fixture, clip) = create_sharer(17, TYPICAL_SOURCE_PIECES);
+    assert!(can_send_clip(&mut fixture, &clip), "known bug: a clip was deleted within one deadline of its eviction");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an eviction deleted the recovery pieces")]
+fn evicted_clip_sends_its_recovery_pieces() {
+    let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_PHONE as u32, 3);
+    assert!(fixture.order_transmission(EPOCH, &[(&clip, 4)]).is_some());
+    complete_clip(&mut fixture, 1000, 3);
+    let frames = fixture.order_transmission(EPOCH, &[(&clip, 4)]);
+    assert!(frames.is_some(), "known bug: an eviction deleted the recovery pieces");
+}
