@@ -13,7 +13,7 @@ use xorcast_coding::VerifyingKey;
 use xorcast_control::{Command, CommandError, StoredConfig};
 use xorcast_net::{
     ChangeCondition, ClusterConfig, ClusterSurvey, NodeReport, RESTART_TIMEOUT, ROLLOUT_POLL_INTERVAL, ServerRole,
-    build_client_tls, find_untrusted_server, get_timestamp,
+    build_client_tls, find_untrusted_server,
 };
 use xorcast_proto::{ContentId, Manifest, Signed};
 
@@ -22,6 +22,7 @@ use super::committer::Committer;
 use super::error::HttpError;
 use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_for_commit};
 use super::origins::{create_unobserved_error, list_unobserved_origins};
+use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
 use crate::origin_memory::merge_returned_origins;
 use crate::origin_tokens::TOKEN_REMEDY;
@@ -131,8 +132,7 @@ pub async fn set_config(
     let config = StoredConfig { revision: next.revision, text: next.to_toml() };
     let command = Command::SetConfig { config, needs_allocation: next.venue != current.venue };
     if needs_idle_cluster && phase == Phase::Placement && context.venue.read_state().count_open_requests() > 0 {
-        let deadline_before = get_timestamp() + context.config.venue.get_deadline() + REFUSAL_DURATION;
-        wait_for_commit(context.proposer.commit_command(&Command::RefuseRequests { deadline_before })).await?;
+        wait_for_commit(context.proposer.commit_command(&build_refusal_command(&context, REFUSAL_DURATION))).await?;
     }
     match needs_idle_cluster {
         true => committer.commit_while_idle(command, true).await?,
