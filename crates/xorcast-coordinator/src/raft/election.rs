@@ -40,3 +40,26 @@ pub async fn run_election_timer<A: Application>(raft: &Raft<A>) -> Infallible {
         }
     }
 }
+
+/// A leader without a majority falls silent, so that the followers which it still reaches can vote. openraft's
+/// `quorum_loss_probe_interval` would silence it at every lapse of the lease.
+///
+/// Working links can be only datagrams. After two leases without an acknowledgment, silence therefore alternates with
+/// probes, which a leader needs if no other replica has its log.
+pub fn are_heartbeats_enabled(acknowledgment_age: Duration, has_majority_links: bool) -> bool {
+    let period_index = acknowledgment_age.as_millis() / (2 * LEADER_LEASE).as_millis();
+    acknowledgment_age < LEADER_LEASE || has_majority_links && period_index.is_multiple_of(2)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unacknowledged_leader_with_working_links_is_silent_for_a_campaign_and_then_probes() {
+        let mut states = (0..5000).map(|age_ms| are_heartbeats_enabled(Duration::from_millis(age_ms), true));
+        assert!(states.position(|is_enabled| !is_enabled) > Some(LEADER_LEASE.as_millis() as usize));
+        let silence = Duration::from_millis(states.position(|is_enabled| is_enabled).unwrap() as u64);
+        assert!(silence > HEARTBEAT_INTERVAL + LEADER_LEASE + CAMPAIGN_JITTER, "{silence:?}");
+    }
+}

@@ -16,7 +16,7 @@ use xorcast_api::OriginMemory;
 use xorcast_proto::ReplicaIndex;
 
 use super::appender::Appender;
-use super::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE};
+use super::election::{CAMPAIGN_JITTER, HEARTBEAT_INTERVAL, LEADER_LEASE, are_heartbeats_enabled};
 use super::network::RaftNetwork;
 use super::proposer::ProposalQueue;
 use super::restore_marker::RestoreMarkerFile;
@@ -161,13 +161,13 @@ impl<A: Application> RaftNode<A> {
         _ = waiter.metrics(|metrics| metrics.current_leader.is_some_and(|id| id != node_id), "new leader").await;
     }
 
-    /// Stops the heartbeats of a leader that has neither a lease nor links to a majority, so that the followers which it
-    /// still reaches can vote. openraft's `quorum_loss_probe_interval` would stop them at every lapse of the lease.
+    /// Applies [`are_heartbeats_enabled`].
     pub fn update_heartbeats(&self, has_majority_links: bool) {
         let Some(raft) = self.raft.get() else { return };
-        let acknowledged_at = raft.metrics().borrow_watched().last_quorum_acked;
-        let has_lease = acknowledged_at.is_some_and(|time| time.into_inner().elapsed() < LEADER_LEASE);
-        raft.runtime_config().heartbeat(has_majority_links || has_lease);
+        let acknowledgment_age =
+            raft.metrics().borrow_watched().last_quorum_acked.map(|time| time.into_inner().elapsed());
+        raft.runtime_config()
+            .heartbeat(are_heartbeats_enabled(acknowledgment_age.unwrap_or(LEADER_LEASE), has_majority_links));
     }
 
     /// Raft keeps a number of entries from before each snapshot for lagging followers. This also limits their size.
