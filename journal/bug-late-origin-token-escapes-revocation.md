@@ -10,9 +10,12 @@ An independent model tester (operator) restored a backup without origins, revoke
 
 **Failed attempt.** Doing that within `MergeOriginMemory` changed the effect of a stored command, as `stored_log_replays_to_the_stored_state` showed.
 
+The first version also kept every known token, and revoked the returning origins' own. An independent model tester (restore) found both; the two `late_revocation_…` tests for them failed with it.
+
 **Rejected.** Revoking every child of a revoked token would lock out an operator who has replaced a token by its own child. So a revocation that the origin brings does not count,
 and a revocation after a restore first records its caller's token.
 
-**Cost.** Until an origin brings its record, `token list` shows that caller's token as its own issuer.
+**Cost.** Until an origin brings its record, `token list` shows that caller's token as its own issuer. A remembered origin token stays valid and listed, because an origin can be using it.
+[One case remains](bug-lost-caller-escapes-revocation.md).
 
 **Test.** `remembered_tokens::revocation_before_the_return_of_an_origin_covers_its_tokens_except_the_callers` in xorcast-control failed without the fix. The tester's script passes.

@@ -79,14 +79,25 @@ impl VenueState {
         self.operations.staff_tokens.values().cloned().map(|(token, signer)| RecordedToken { token, signer }).collect()
     }
 
-    /// See [`Command::MergeTokens`]. The earlier revocations have already revoked or kept each known token.
+    /// See [`Command::MergeTokens`]. Like a revocation, it keeps the callers, which are recorded as their own issuers,
+    /// and the tokens that the returning origins can be using.
     pub(super) fn merge_tokens(&mut self, tokens: &[RecordedToken]) {
-        let known_token_ids = Vec::from_iter(self.operations.staff_tokens.keys().copied());
+        let new_tokens = Vec::from_iter(
+            tokens.iter().map(|recorded| &recorded.token).filter(|token| !self.has_staff_token(token.token_id)),
+        );
+        let callers = self
+            .operations
+            .staff_tokens
+            .values()
+            .map(|(token, _)| token)
+            .filter(|token| token.token_id == token.issuer_token_id);
+        let origin_tokens = new_tokens.iter().copied().filter(|token| token.scope == TokenScope::Origin);
+        let kept_token_ids = Vec::from_iter(callers.chain(origin_tokens).map(|token| token.token_id));
         tokens.iter().for_each(|recorded| self.operations.insert_token(&recorded.token, recorded.signer));
-        for RecordedToken { token, .. } in tokens {
-            if self.revoked_token_ids.contains(&token.issuer_token_id) && !known_token_ids.contains(&token.token_id) {
+        for token in new_tokens {
+            if self.revoked_token_ids.contains(&token.issuer_token_id) && !kept_token_ids.contains(&token.token_id) {
                 let keeps_phone_tokens = !self.revoked_token_ids.contains(&get_phone_group_id(token.issuer_token_id));
-                self.revoke_token_tree(token.token_id, &known_token_ids, keeps_phone_tokens);
+                self.revoke_token_tree(token.token_id, &kept_token_ids, keeps_phone_tokens);
             }
         }
     }

@@ -52,3 +52,35 @@ fn token_that_a_lost_revocation_has_kept_stays_valid() {
     (0..2).for_each(|origin_index| merge_memory(&mut state, origin_index, &lost_state));
     assert_eq!(list_revoked_tokens(&state), [1, 2, 3]);
 }
+
+#[test]
+fn late_revocation_covers_a_token_that_a_lost_one_has_issued_since_the_restore() {
+    let (mut state, lost_state) = restore_backup();
+    record_token(&mut state, 6, 2);
+    state.apply(&Command::RevokeToken { token_id: 1, kept_token_ids: vec![], keeps_phone_tokens: false });
+    merge_memory(&mut state, 0, &lost_state);
+    assert!(state.get_revoked_token_ids().contains(&6));
+}
+
+/// See journal/bug-lost-caller-escapes-revocation.md. Token 4 was the caller of another revocation.
+#[test]
+#[should_panic(expected = "token 4 is still valid")]
+fn late_revocation_covers_the_caller_of_another_revocation() {
+    let (mut state, lost_state) = restore_backup();
+    record_token(&mut state, 4, 4);
+    state.apply(&Command::RevokeToken { token_id: 9, kept_token_ids: vec![4], keeps_phone_tokens: false });
+    state.apply(&Command::RevokeToken { token_id: 1, kept_token_ids: vec![], keeps_phone_tokens: false });
+    merge_memory(&mut state, 0, &lost_state);
+    assert!(list_revoked_tokens(&state).contains(&4), "token 4 is still valid");
+}
+
+#[test]
+fn late_revocation_keeps_the_token_of_the_returning_origin() {
+    let (mut state, mut lost_state) = restore_backup();
+    let (scope, issued_at_unix_s, expires_at_unix_s) = (TokenScope::Origin, 0, u64::MAX);
+    let token = StaffToken { token_id: 6, scope, issuer_token_id: 2, issued_at_unix_s, expires_at_unix_s };
+    lost_state.apply(&Command::RecordToken { token, signer: [0; 32] });
+    state.apply(&Command::RevokeToken { token_id: 1, kept_token_ids: vec![], keeps_phone_tokens: false });
+    merge_memory(&mut state, 0, &lost_state);
+    assert!(!state.get_revoked_token_ids().contains(&6));
+}
