@@ -8,6 +8,8 @@ pub struct Demand {
     /// Equal for the segments of one request.
     pub request: usize,
     pub segment: usize,
+    /// A small index that is equal for the requests of one phone.
+    pub phone: usize,
     /// A small index that is equal for the demands that one plain transmission serves together.
     pub flow: usize,
     /// Time until the last piece must have arrived.
@@ -32,6 +34,8 @@ pub struct Demand {
     pub shortfall: f64,
     /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
     pub shortfall_after_loss: f64,
+    /// Pieces beyond `shortfall` that the sharers hold only outside their caches, so that another cell may lack them.
+    pub unplaced_count: f64,
     /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
     pub fetches_per_piece: f64,
     /// Further pieces with which the origin replaces the lost ones of the sharers' supply, and those of failed relays.
@@ -60,8 +64,18 @@ pub struct Demand {
 impl Demand {
     /// Returns a demand for nothing that has the same deadline.
     pub fn without_work(&self) -> Self {
-        let Self { request, segment, flow, time_left_s, radio_reserve_s, due_in_s, .. } = *self;
-        Self { request, segment, flow, time_left_s, radio_reserve_s, due_in_s, delivery_ratio: 1.0, ..Self::default() }
+        let Self { request, segment, phone, flow, time_left_s, radio_reserve_s, due_in_s, .. } = *self;
+        Self {
+            request,
+            segment,
+            phone,
+            flow,
+            time_left_s,
+            radio_reserve_s,
+            due_in_s,
+            delivery_ratio: 1.0,
+            ..Self::default()
+        }
     }
 
     /// Returns the demand as it is if the bus may use the reserve for a stall of the radio.

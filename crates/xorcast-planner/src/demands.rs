@@ -1,7 +1,7 @@
 //! Measures what each segment of each request still needs, as input to the admission model.
 
 use rustc_hash::FxHashMap;
-use xorcast_admission::Demand;
+use xorcast_admission::{Demand, compute_piece_yield};
 use xorcast_proto::{MAX_SEGMENTS, Timestamp};
 
 use crate::bits;
@@ -59,6 +59,7 @@ impl Cell {
                 let direct = Demand {
                     request: slot,
                     segment,
+                    phone: request.phone,
                     flow: if self.is_multicast() { request.clip } else { slot } * MAX_SEGMENTS + segment,
                     time_left_s,
                     radio_reserve_s: (request.stall_reserve.as_secs_f64() - self.parameters.tolerated_stall_s).max(0.0),
@@ -74,6 +75,7 @@ impl Cell {
                     delivery_ratio: request.delivery_ratio,
                     shortfall: piece_count,
                     shortfall_after_loss: piece_count,
+                    unplaced_count: 0.0,
                     fetches_per_piece: 1.0,
                     replacement_count: 0.0,
                     is_reachable: false,
@@ -112,10 +114,9 @@ impl Cell {
         let request = &self.requests[direct.request];
         let clip = &self.clips[request.clip];
         let can_replace_losses = clip.can_replace_losses(requester_count);
-        // A piece of which most symbols have arrived is not repeated, so its lost symbols need another piece.
-        let unrepeated_share = (1.0 - 2.0 / f64::from(self.parameters.geometry.stripe_count)).max(0.0);
-        let piece_yield = 1.0 - (1.0 - request.delivery_ratio).min(0.5) * unrepeated_share;
-        let shortfall = (request.segments[direct.segment].count_distinct_remaining() - supply * piece_yield).max(0.0);
+        let piece_yield = compute_piece_yield(request.delivery_ratio, self.parameters.geometry.stripe_count);
+        let distinct_count = request.segments[direct.segment].count_distinct_remaining();
+        let shortfall = (distinct_count - supply * piece_yield).max(0.0);
         let max_copy_count = clip.bus_piece_count as f64 / f64::from(clip.source_piece_count);
         let (bus_piece_count, fetches_per_piece) = match requester_count {
             // A sole requester fetches its shortfall for itself. Otherwise one phone fetches it and broadcasts it.
@@ -137,6 +138,7 @@ impl Cell {
             replacement_count,
             shortfall,
             shortfall_after_loss,
+            unplaced_count: (distinct_count * (1.0 - clip.cached_supply) - shortfall).max(0.0),
             fetches_per_piece,
             is_reachable: true,
             is_shortfall_relayed: requester_count > 1,

@@ -34,6 +34,7 @@ pub fn build_conditions(transmission_count: f64) -> Conditions {
 pub fn build_demand(request: usize, flow: usize, piece_count: f64) -> Demand {
     Demand {
         request,
+        phone: request,
         flow,
         time_left_s: TIME_LEFT_S,
         due_in_s: TIME_LEFT_S,

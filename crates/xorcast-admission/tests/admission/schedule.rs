@@ -165,7 +165,7 @@ prop_compose! {
 fn generate_demands() -> impl Strategy<Value = Vec<Demand>> {
     vec(generate_demand(), 1..16).prop_map(|mut demands| {
         demands.sort_by(|left, right| left.time_left_s.total_cmp(&right.time_left_s));
-        demands.into_iter().enumerate().map(|(request, demand)| Demand { request, ..demand }).collect()
+        demands.into_iter().enumerate().map(|(request, demand)| Demand { request, phone: request, ..demand }).collect()
     })
 }
 
