@@ -34,7 +34,8 @@ pub struct Demand {
     pub shortfall: f64,
     /// Pieces that the cell's sharers could not supply after the tolerated sharer loss.
     pub shortfall_after_loss: f64,
-    /// Pieces beyond `shortfall` that the sharers hold only outside their caches, so that another cell may lack them.
+    /// Pieces that the sharers hold only outside their caches, so that another cell may lack them. It omits those of
+    /// `shortfall` and `shortfall_after_loss`: a move and a sharer loss share one reserve.
     pub unplaced_count: f64,
     /// Pieces that the origin must send for each piece of a shortfall. It exceeds 1 if a relay's losses are not repeated.
     pub fetches_per_piece: f64,

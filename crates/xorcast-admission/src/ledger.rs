@@ -31,7 +31,7 @@ pub struct CellLoad {
     pub expires_at: Timestamp,
     /// In the order of [`Scenario::ALL`].
     pub scenarios: [ScenarioLoad; Scenario::ALL.len()],
-    /// What the cell's expected movers need from another cell's bus, and what its largest request would.
+    /// What the cell's expected movers need from another cell's bus, and what its busiest phone would.
     pub moving_rate: u64,
     pub largest_request_rate: u64,
     /// The part of a bus's configured goodput that is not free for movers.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use xorcast_proto::{CellId, Timestamp};
 
-use crate::schedule::find_largest_request;
+use crate::schedule::find_busiest_phone;
 use crate::{
     CellLoad, Conditions, Demand, Envelope, HEADROOM, OriginLedger, Scenario, ScenarioLoad, Work, compute_schedule,
 };
@@ -107,8 +107,8 @@ impl Envelope {
         };
         let moving_share = state.conditions.moving_share;
         let measure_largest = |count_pieces: fn(&Demand) -> f64| {
-            let rate = find_largest_request(demands, count_pieces).map_or(0.0, |(_, rate)| rate);
-            // `moving_rate` already has the request's expected part. One phone can move after a sharer loss too.
+            let rate = find_busiest_phone(demands, count_pieces).map_or(0.0, |(_, rate)| rate);
+            // `moving_rate` already has the phone's expected part. One phone can move after a sharer loss too.
             if self.moving_share > 0.0 { to_bytes((1.0 - moving_share) * rate) } else { 0 }
         };
 

@@ -138,7 +138,8 @@ impl Cell {
             replacement_count,
             shortfall,
             shortfall_after_loss,
-            unplaced_count: (distinct_count * (1.0 - clip.cached_supply) - shortfall).max(0.0),
+            unplaced_count: (distinct_count * (1.0 - clip.cached_supply) - shortfall.max(shortfall_after_loss))
+                .max(0.0),
             fetches_per_piece,
             is_reachable: true,
             is_shortfall_relayed: requester_count > 1,

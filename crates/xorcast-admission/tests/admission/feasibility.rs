@@ -75,6 +75,15 @@ fn build_outage_demand(request: usize, rate: f64) -> Demand {
 }
 
 #[test]
+fn largest_mover_takes_all_its_requests_to_the_other_cell() {
+    let venue = Venue::new(VenueParameters { tolerated_moving_share: 0.5, ..build_parameters() });
+    let demands = [(0, 0, 200.0), (1, 1, 300.0), (2, 0, 200.0)]
+        .map(|(request, phone, rate)| Demand { phone, ..build_demand(request, request, count_pieces(rate)) });
+    // `moving_rate` has the other half of the 400 pieces per second.
+    assert_within(venue.assess_demands(0, &demands).load.largest_request_rate as f64, 200_000.0, 1.0);
+}
+
+#[test]
 fn load_is_the_lowest_rate_that_meets_every_deadline() {
     let venue = Venue::new(build_parameters());
     for (late_count, expected) in [(1.0, 300_000), (500.0 * get_origin_time_s(40.0) - count_pieces(300.0), 500_000)] {

@@ -100,6 +100,26 @@ fn lossy_receiver_is_the_request_with_the_most_pieces_in_all_segments() {
 }
 
 #[test]
+fn lossy_receiver_loses_frames_of_all_its_requests() {
+    let demands = [build_demand(0, 0, 60.0), build_demand(1, 1, 90.0), Demand { phone: 0, ..build_demand(2, 2, 60.0) }];
+    let schedule = schedule_demands(build_conditions(1000.0), Scenario::LossyReceiver, &demands);
+    assert_near(schedule.iter().map(|work| work.transmission_count), &[100.0, 90.0, 100.0]);
+}
+
+#[test]
+fn movers_need_the_origin_for_pieces_that_only_completed_copies_supply() {
+    let build_unplaced_demand = |request| Demand { unplaced_count: 100.0, ..build_demand(request, 0, 100.0) };
+    let cases = [(0.1, 1, 0.0), (0.1, 6, 0.0), (0.1, 1, 3.0), (0.0, 6, 0.0)];
+    let origin_counts = cases.map(|(moving_share, request_count, foreign_request_count)| {
+        let demands =
+            (0..request_count).map(|request| Demand { foreign_request_count, ..build_unplaced_demand(request) });
+        let conditions = Conditions { moving_share, ..build_conditions(1000.0) };
+        sum_origin_counts(&schedule_demands(conditions, Scenario::Moves, &Vec::from_iter(demands)))
+    });
+    assert_near(origin_counts, &[100.0, 150.0, 25.0, 0.0]);
+}
+
+#[test]
 fn lossy_receiver_keeps_a_higher_measured_loss() {
     let demands = [Demand { delivery_ratio: 0.25, ..build_demand(0, 0, 100.0) }];
     let schedule = schedule_demands(build_conditions(1000.0), Scenario::LossyReceiver, &demands);
