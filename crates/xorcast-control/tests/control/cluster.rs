@@ -20,6 +20,7 @@ pub struct Node {
     pub is_paused: bool,
     /// Whether its messages to phones are lost.
     pub drops_phone_output: bool,
+    pub drops_proposals: bool,
     /// Replaces the committed state, to model a replica whose log lags.
     pub lagging_state: Option<VenueState>,
 }
@@ -118,6 +119,7 @@ impl Cluster {
             sessions: BTreeMap::new(),
             is_paused: false,
             drops_phone_output: false,
+            drops_proposals: false,
             lagging_state: None,
         }
     }
@@ -232,6 +234,7 @@ impl Cluster {
                     self.nodes[receiver].replica.handle_heartbeat(self.now, heartbeat, &mut self.outputs[receiver]);
                 }
             }
+            Output::Propose { .. } if node.drops_proposals => {}
             Output::Propose { id, command } => {
                 outputs.extend(self.is_log_available.then(|| id.into_output(self.state.apply(&command))));
             }

@@ -453,3 +453,20 @@ fn congestion_protects_a_planner_that_no_phone_answers_for_1500_ms() {
         assert_eq!(cluster.list_planners(0), [expected_planner]);
     }
 }
+
+/// See journal/bug-replica-without-commits-keeps-cells.md.
+#[test]
+#[should_panic(expected = "known bug: the cell accepts no request")]
+fn cell_recovers_from_a_planner_that_sends_heartbeats_but_cannot_commit() {
+    let [expected_count, accepted_count] = [false, true].map(|drops_proposals| {
+        let mut cluster = Cluster::start();
+        cluster.nodes[0].drops_proposals = drops_proposals;
+        for phone in 0..10 {
+            cluster.send_request(phone, 1, "clip-20");
+            cluster.advance_ms(500);
+        }
+        (0..10).flat_map(|phone| cluster.list_decisions(phone)).flatten().count()
+    });
+    assert_eq!(expected_count, 10);
+    assert!(accepted_count > 0, "known bug: the cell accepts no request for 5 s");
+}
