@@ -14,10 +14,14 @@ pub struct InheritedLoad {
 }
 
 fn get_rates(load: &CellLoad) -> [u64; 2] {
-    [load.occupied_bus_rate, load.scenarios[Scenario::Nominal as usize].summed_rate]
+    [load.occupied_bus_rate, load.get_nominal_rate()]
 }
 
 impl CellLoad {
+    pub fn get_nominal_rate(&self) -> u64 {
+        self.scenarios[Scenario::Nominal as usize].summed_rate
+    }
+
     /// An outage needs one copy for each requester, so its rate counts all work, whichever sharers have answered.
     pub fn get_outage_rate(&self) -> u64 {
         let outage = self.scenarios[Scenario::CellOutage as usize];

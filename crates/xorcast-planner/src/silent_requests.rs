@@ -78,11 +78,11 @@ impl SilentRequests {
         self.uncertain_piece_limit = Some(max_limit.min(uncertain.map(SilentRequest::count_pieces).sum()));
     }
 
-    /// Removes a request whose phone has returned. Only one that `was_suspended` had a part of the uncertain work.
-    pub fn remove_resumed_request(&mut self, id: RequestId, was_suspended: bool) {
+    /// Removes a request whose phone has returned. It had at most `max_piece_count` pieces of the uncertain work.
+    pub fn remove_resumed_request(&mut self, id: RequestId, max_piece_count: u64) {
         for request in self.requests.extract_if(.., |request| request.id == id) {
-            if let Some(limit) = self.uncertain_piece_limit.as_mut().filter(|_| request.is_uncertain && was_suspended) {
-                *limit = limit.saturating_sub(request.count_pieces());
+            if let Some(limit) = self.uncertain_piece_limit.as_mut().filter(|_| request.is_uncertain) {
+                *limit = limit.saturating_sub(request.count_pieces().min(max_piece_count));
             }
         }
     }
@@ -102,6 +102,13 @@ impl SilentRequests {
 
     pub fn retain_requests(&mut self, is_retained: impl Fn(RequestId) -> bool) {
         self.requests.retain(|request| is_retained(request.id));
+    }
+
+    /// Lets the requests for which `is_selected` is true expire by `expires_at`.
+    pub fn limit_expiry(&mut self, expires_at: Timestamp, is_selected: impl Fn(RequestId) -> bool) {
+        for request in self.requests.iter_mut().filter(|request| is_selected(request.id)) {
+            request.expires_at = request.expires_at.min(expires_at);
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -516,9 +516,82 @@ fn takeover_keeps_the_reservation_of_a_phone_that_reconnected_before_its_request
     assert_reservation_of_reconnected_phone(false);
 }
 
-/// See journal/bug-closed-connection-ends-reservation.md.
 #[test]
-#[should_panic(expected = "the successor reserves")]
 fn takeover_keeps_the_reservation_of_a_phone_that_reconnected_during_its_requests() {
     assert_reservation_of_reconnected_phone(true);
+}
+
+#[test]
+fn partly_delivered_requests_that_return_leave_the_reservation_of_other_suspended_phones() {
+    let mut cluster = Cluster::start();
+    cluster.state.apply(&Command::SetPeering(false));
+    send_requests(&mut cluster, 0..6);
+    suspend_phones(&mut cluster, 0..6);
+    let expected_rate = get_nominal_rate(&cluster);
+    send_requests(&mut cluster, 6..12);
+    let create_last_progress = |acceptance: &_| {
+        let mut progress = create_progress(acceptance);
+        progress.segments[0].deficit = 100;
+        progress
+    };
+    for phone in 6..12 {
+        for acceptance in cluster.phones[phone].acceptances.clone() {
+            cluster.send_to_planner(phone, PhoneMessage::Progress(create_last_progress(&acceptance)));
+        }
+    }
+    suspend_phones(&mut cluster, 6..12);
+    cluster.advance_ms(1000);
+    // The restarted standbys have no session with the suspended phones.
+    for replica in 1..3 {
+        cluster.nodes[replica] = cluster.create_node(replica);
+        (12..cluster.phones.len()).for_each(|phone| _ = cluster.connect_phone(phone, replica));
+        cluster.advance_ms(4000);
+    }
+    pause_replica(&mut cluster, 0);
+    let successor = *cluster.list_planners(0).last().unwrap();
+    for phone in 6..12 {
+        let acceptances = std::mem::take(&mut cluster.phones[phone].acceptances);
+        cluster.connect_phone(phone, successor);
+        for acceptance in acceptances {
+            let (progress, acceptance) = (create_last_progress(&acceptance), Box::new(acceptance));
+            let close = PhoneMessage::Close { serial: progress.serial };
+            let resume = PhoneMessage::Resume { acceptance, progress, was_suspended: true, time_left: Duration::MAX };
+            [resume, close].into_iter().for_each(|message| cluster.send_message(phone, successor, message));
+        }
+    }
+    cluster.advance_ms(2000);
+    let rate = get_nominal_rate(&cluster);
+    assert!(rate > expected_rate / 2, "rate = {rate}, expected_rate = {expected_rate}");
+}
+
+#[test]
+fn restart_of_an_app_that_was_killed_during_a_suspension_ends_its_reservation() {
+    let (mut cluster, capacity) = start_with_full_origin();
+    cluster.advance_ms(2000);
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    for phone in SUSPENDED_PHONES {
+        cluster.phones[phone].acceptances.clear();
+        (0..3).for_each(|replica| _ = cluster.connect_phone(phone, replica));
+    }
+    cluster.advance_ms(5000);
+    assert_reservation(&mut cluster, capacity, false);
+}
+
+/// See journal/bug-closed-connection-ends-reservation.md.
+#[test]
+#[should_panic(expected = "known bug: the takeover has ended the reservation")]
+fn reservation_outlasts_a_disconnection_during_a_suspension_and_a_takeover() {
+    let (mut cluster, _) = start_with_full_origin();
+    cluster.advance_ms(3000);
+    disconnect_phones(&mut cluster, SUSPENDED_PHONES);
+    cluster.advance_ms(2000);
+    let booked_rate = get_nominal_rate(&cluster);
+    assert!(booked_rate > 0);
+    pause_replica(&mut cluster, 0);
+    cluster.advance_ms(4000);
+    let rate = get_nominal_rate(&cluster);
+    assert!(
+        rate > booked_rate / 2,
+        "known bug: the takeover has ended the reservation: rate = {rate}, booked_rate = {booked_rate}"
+    );
 }

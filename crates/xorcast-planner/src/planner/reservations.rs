@@ -1,9 +1,12 @@
 //! Starts and ends the reservations for requests whose phones are silent.
 
+use std::time::Duration;
+
 use xorcast_proto::timing::DEFAULT_DECODE_MB_S;
 use xorcast_proto::{PhoneId, PhoneStatus, RequestId, Timestamp};
 
 use super::{MAX_OPEN_REQUESTS, Planner};
+use crate::admission::HANDOVER_TIME;
 use crate::request::{Request, Stage};
 use crate::{PlacementView, RequestSpec};
 
@@ -56,7 +59,7 @@ impl Planner {
     /// Frees the inherited load of `specs`, which an earlier planner has booked, and whose phones repeat them as undecided.
     pub fn release_repeated_requests(&mut self, now: Timestamp, view: &dyn PlacementView, mut specs: Vec<RequestSpec>) {
         specs.retain(|spec| !self.has_request(spec.id));
-        specs.iter().for_each(|spec| self.admission.silent_requests.remove_resumed_request(spec.id, true));
+        specs.iter().for_each(|spec| self.admission.silent_requests.remove_resumed_request(spec.id, u64::MAX));
         specs.truncate(MAX_OPEN_REQUESTS.saturating_sub(self.cell.requests.len()));
         if specs.is_empty() || !self.admission.has_inherited_load(now, &self.cell) {
             return;
@@ -96,6 +99,12 @@ impl Planner {
     /// Ends the reservations of the silent requests for which `is_unfinished` is false.
     pub fn retain_reservations(&mut self, is_unfinished: impl Fn(RequestId) -> bool) {
         self.admission.silent_requests.retain_requests(is_unfinished);
+    }
+
+    /// Ends the reservations for which `is_resume_due` is true, once their `Resume` has had time to arrive despite a stall.
+    pub fn shorten_reservations(&mut self, now: Timestamp, is_resume_due: impl Fn(RequestId) -> bool) {
+        let timeout = HANDOVER_TIME + Duration::from_secs_f64(self.cell.parameters.tolerated_stall_s);
+        self.admission.silent_requests.limit_expiry(now + timeout, is_resume_due);
     }
 
     pub(super) fn remove_silent_requests(&mut self, now: Timestamp, is_silent: impl Fn(&Request) -> bool) {
