@@ -183,6 +183,10 @@ async fn origin_that_reaches_no_replica_takes_a_change_from_the_other_origin() {
         wait_for_status 'Problem: Origin 0 is down'
         xorcast config set origin_mbit_s=8 --timeout 40s
         call_api --retry 5 --retry-all-errors ${origin_urls[0]}/metrics | grep -x 'xorcast_origin_cap_bytes_per_second 1000000'
+        publish_clip goal --allow-single-copy
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --quota-bytes 0 --no-radio
+        watch_clip goal --retry 20
         "#,
     )
     .await;
