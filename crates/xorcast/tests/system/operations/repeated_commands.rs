@@ -203,3 +203,24 @@ async fn offline_phone_learns_of_its_replicas_moves_from_another_replica() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn revocation_after_a_restore_covers_the_tokens_of_returning_origins_except_its_caller() {
+    run_cluster_script(
+        r#"
+        start_hosts
+        xorcast token issue operator > issuer.token; xorcast backup venue.backup
+        for name in child caller; do xorcast token issue operator --token-file issuer.token > $name.token; done
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_replicas venue.backup
+        for index in 0 1 2; do wait_for_replica $index; done
+        xorcast phase placement --token-file recovery.token
+        xorcast token revoke --file issuer.token --token-file caller.token
+        xorcast clip list --token-file child.token
+        for index in 0 1; do start_server origin-$index; done
+        wait_until 'expect_error revoked xorcast clip list --token-file child.token'
+        xorcast clip list --token-file caller.token
+        "#,
+    )
+    .await;
+}
