@@ -33,6 +33,6 @@ the lease lapses before each renewal. The leader then refused forwarded writes, 
 | With 300 ms | 67, 50 | 16, 18 |
 
 **Cost and limit.** A failed campaign is repeated 150 ms later than before, and the first election after a restart of all replicas begins 300 ms later.
-From about 350 ms, some decisions still exceed their 2.4 s: a command waits for the previous batch, and each takes up to 3.5 round trips.
+[Slower links still refuse](bug-slower-replica-links-refuse-requests.md), and the first version [could block an election](bug-leader-without-quorum-blocks-election.md).
 
 **Tests.** `follower_commits_in_time_at_a_round_trip_of_450_ms` and `leader_with_slow_links_transfers_the_leadership` in `coordinator::slow_transfers` failed without the fix.

@@ -82,12 +82,23 @@ async fn commands_succeed_at_a_round_trip_of_one_second() -> Result<()> {
     Ok(())
 }
 
-/// A commit needs about three round trips.
 #[tokio::test]
 async fn follower_commits_in_time_at_a_round_trip_of_450_ms() {
+    assert_timely_commits(Duration::from_millis(225)).await;
+}
+
+/// See journal/bug-slower-replica-links-refuse-requests.md.
+#[tokio::test]
+#[should_panic(expected = "commits have exceeded")]
+async fn follower_commits_in_time_at_a_round_trip_above_the_lease() {
+    assert_timely_commits(Duration::from_millis(300)).await;
+}
+
+/// A commit needs about three round trips.
+async fn assert_timely_commits(one_way_delay: Duration) {
     let cluster = start_cluster(3).await.unwrap();
     let follower = connect_to_replica(&cluster, (find_leader(&cluster).await.unwrap() + 1) % 3).unwrap();
-    cluster.delay_replica_links(Duration::from_millis(225)).unwrap();
+    cluster.delay_replica_links(one_way_delay).unwrap();
     let mut late_count = 0;
     for _ in 0..12 {
         let result = tokio::time::timeout(COMMIT_TIMEOUT, follower.list_clips()).await;
