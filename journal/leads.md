@@ -10,20 +10,18 @@ Suspicions of independent model testers and developers that no test has confirme
 | Keys | `keys retire` while an origin with a token of the previous key is paused |
 | Replicas | With five replicas and a one-way cut, requests were refused once despite a majority. 250 ms of jitter on one replica's link refused half of the requests once |
 | Replicas | Another user's commit counter with a future modification time. Whether the code keeps every documented contract of openraft and redb |
-| Start time | The slowest starts of one real cell are [slower than with 0.3.0](cost-of-fixes.md). One candidate: since 9d995b1 every sharer syncs its upload count every 3 s, and a test's phones share one disk. An announced prefix blocked for over 1 s once, with lying senders |
-| Phones | The multicast radio after a network change. Swift's `fetchClip` and `openStream` cannot be cancelled. One suspended phone process exited once, perhaps through the tester's harness |
-| Origins | A read of a closed clip that finds no file descriptor may reject the fetch. An upload reserves its `Content-Length` at once. An origin kept a moved replica's address once |
+| Start time | The slowest starts of one real cell were [slower than with 0.3.0](cost-of-fixes.md). One candidate: sharers sync their upload counts, and a test's phones share one disk. An announced prefix blocked for over 1 s in several runs on a busy machine |
+| Phones | Swift's `fetchClip` and `openStream` cannot be cancelled, because UniFFI forwards no cancellation. After repeated restarts, phones once stayed off one replica for over 20 s |
+| Origins | A read of a closed clip that finds no file descriptor may reject the fetch. An upload reserves its `Content-Length` at once. Origins relay no revocations to one that is cut from the replicas |
 | API | A client that trickles a body holds its memory. |
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |
-| Suspensions | A closed connection ends a suspended request's reservation, and a takeover over 10 s after its deadline reserves nothing for it. A phone that silently loses its network may lose its reservation after 13 s |
-| Placement | If only a phone that receives nothing lacks a broadcast's test piece, the other phones may never get the clip. Five lying senders raised a new clip's cost to 2.8 copies once |
-| Gateway | A `DELETE` of a stream's URL may have no effect before the gateway holds its pin. `Closed` has a `Retry-After` |
-| Editor | An HTML page named `.mp4` replaced an AVI clip once. The check for zeroed samples skips ProRes and MJPEG with PCM audio |
-| Media | A forward step of an MPEG-TS clip's timestamps gets no discontinuity, and its duration ignores longer audio. A downloaded clip with rare key frames started after 1.5 s instead of 0.3 s |
-| Restores | An empty cluster takes its settings from a used origin's later revision. A later revision with fewer origins drops a backup's origin. A phone that knows of an origin whose addition was lost is locked out at the next rotation |
-| Commands | After a lost retirement and a lost `add-cell`, `keys retire` takes effect but exits with a 409. One of two concurrent `add-cell` commands failed without naming the cause |
-| Readiness | Its figures have not been compared with real delivery |
+| Suspensions | A suspension can outlast its request's record, and a takedown may then delete the copies that it needs |
+| Placement | Five lying senders raised a new clip's cost to 2.8 copies once |
+| Media | hls.js failed once for a file that starts between key frames. MPEG-TS playlists have not been tried in Safari, AVPlayer or ExoPlayer |
+| Restores | The radios are merged as one setting, and two histories can add different origins at one index |
+| Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit. It briefly counts no phone after `phase placement` |
+| Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Relays may evict pieces that delayed orders need |
 
 ## Not reproduced
 
@@ -31,6 +29,8 @@ Suspicions of independent model testers and developers that no test has confirme
 | --- | --- |
 | A replica and an origin that fail together make requests late | None in 72 simulated seeds, nor in a tester's partition of both on real processes |
 | Requests are late when most senders lie | None in 8 simulated seeds with 60% lying; not tried without an origin |
+| An origin without a replacement keeps a moved replica's address, and requests are late | It keeps the address. With a further replica crash the lease lapsed for 3.7 s, and none was late |
+| A suspended phone process exits | None in 80 suspensions |
 | A repeated `POST /v1/tokens` gives a token that escapes revocation | Disproved by `attempts_of_one_token_request_are_listed_once_and_revoked_together` |
 | A failed compaction loses pieces | Disproved by `failed_compaction_keeps_every_piece_and_its_retry_releases_the_space` |
 

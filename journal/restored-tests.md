@@ -56,7 +56,15 @@ Another independent model reviewer checked these.
 | ba11ba2 | The lease's scripted fetches equalled those of a phone that cannot reach the holder. A simulator test and a phone test replace them |
 | 72acbd1, 38153ec, a736095 | A fixture had an impossible time, an inconsistent deadline, or a record above the cap. No assertion changed |
 
-In 34f523e, 5af2812 and 79f911a, tests' setup moved into shared functions. 0b48087 made the test of an undone fix an expected failure.
+A third one read every test change from 79d34a9 to 288df81, and found no changed seed, floor, workload or checker.
+
+| Commit | Outcome |
+| --- | --- |
+| 34f523e, 5af2812, 79f911a, 8617837, 2827c1a, dba6d47 | Setup moved into shared functions, or gained a field, inside product commits. As strict as before |
+| 0b48087 | The test of an undone fix became an expected failure |
+| 71137db | The lease grew beyond its test's round trip. A new test exceeds it, and is expected to fail |
+| 2cc47bc | An origin is also cut from its peer, which now relays revisions. Another test has the former fault, and serves a request |
+| 8804232 | The offers are read one deadline after the evictions, because sharers keep them that long. Nothing asserts the whole list at the former time |
 
 ## Tests that can fail now and then
 
