@@ -2,7 +2,7 @@
 
 State: open
 
-These are the cases that [bug-unverified-cache-counts-as-intact](bug-unverified-cache-counts-as-intact.md) left. If the check of the storage is unfinished after 2.8 s, the app
+These are the cases of [bug-unverified-cache-counts-as-intact](bug-unverified-cache-counts-as-intact.md) that no second admission can cover. If the check of the storage is unfinished after 2.8 s, the app
 hears of an acceptance for which no capacity is reserved. If the data is damaged too, the request can be late. Only tests show them, and no fix has been tried.
 
 1. **The first acceptance takes over 1.5 s.** A second admission that is as slow cannot commit within 2.4 s of the request. Refusing instead is that bug's failed attempt.

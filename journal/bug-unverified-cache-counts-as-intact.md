@@ -1,19 +1,20 @@
-# A cache that was not verified within 2.8 s counted as intact
+# A cache that is not verified within 2.8 s counts as intact
 
-State: fixed
+State: open
 
-A model's audit of the promises found it. With damaged and slow storage, the app heard of an acceptance that counted on the damaged pieces, and no capacity
-was reserved for them. On real processes, with a damaged cache whose reads stalled for 17.5 s, the request completed after 20.3 and 20.5 s.
+A model's audit of the promises found it. With damaged and slow storage, the app hears of an acceptance that counts on the damaged pieces. The bytes are correct, but no capacity
+is reserved for them. On real processes, with a damaged cache whose reads stalled for 17.5 s, the request completed after 20.3 to 20.5 s.
 
-**Cause.** The decision is due after 2.8 s, and the check of the cache had not finished.
+An independent model tester (phone storage) found that a request also waits for a cache that is intact but very slow. At 600 ms per read, a hit of 4 MB took 30.7 s beside an idle origin.
 
-**Failed attempt.** 41b1dca refused every request whose check had read nothing by then, also in an idle cell. It was undone.
+**Cause.** The decision is due after 2.8 s, and the check of the cache has not finished. The unread pieces count as present, and decoding waits for all of them.
 
-**Fix.** After about 2 s, the phone counts the unverified pieces as missing, also in its progress reports, and has the request admitted again. Each counts again once it is
-verified. The same request now completes after 17.7 and 17.9 s. If the first acceptance takes over 1.5 s, no time is left for a second admission. The pieces then count
-as missing from 2.8 s on, and the planner replaces them like damage that is found after the acceptance. A completed clip that is requested again still counts as intact.
-Both cases are an [open bug](bug-slow-cache-check-without-readmission.md).
+**Failed attempts.**
+- 41b1dca refused every request whose check had read nothing by then, also in an idle cell.
+- 39f4981 counted the unverified pieces as missing after 2 s, and had the request admitted again. The first request then took 17.7 to 17.9 s, and the second still 30.7 s.
+  But [healthy phones were late, and intact caches were refused](bug-slow-cache-hits-take-unbooked-capacity.md).
 
-**Cost.** With a cache that is intact but that slow, a cell without capacity for the unverified pieces refuses the request or selects the low rendition. Other cells send those pieces needlessly.
+**Left to try.** Fetching the unread pieces with spare capacity only, and decoding without them.
 
-**Tests.** In xorcast-phone-core, `slow_and_damaged_cache_is_not_accepted_as_a_hit` and the three tests with `unverified` in their names.
+**Tests.** `slow_and_damaged_cache_is_not_accepted_as_a_hit` and `received_pieces_replace_a_cache_that_is_too_slow` in xorcast-phone-core are expected to fail.
+[Two further cases](bug-slow-cache-check-without-readmission.md) have their own.

@@ -49,8 +49,6 @@ pub(crate) struct Download {
     pub offered_piece_count: u32,
     pub source_bytes: SourceBytes,
     pub cache_check: CacheCheck,
-    /// The check is overdue, so only the cached pieces that it has verified count as present.
-    pub are_unchecked_pieces_withheld: bool,
     /// A check has passed its timeout, and none has finished since.
     pub are_hashes_overdue: bool,
     /// A fetch has ended at its failover timeout, and no origin has sent symbols since.
@@ -100,7 +98,6 @@ impl Download {
             manifest,
             source_bytes: SourceBytes::default(),
             cache_check: CacheCheck::FirstSegment,
-            are_unchecked_pieces_withheld: false,
             are_hashes_overdue: false,
             are_origins_unreachable: false,
             auditor: Auditor::default(),
@@ -182,16 +179,6 @@ impl Download {
         if !self.is_job_running && segments.all(|segment| segment.count_unchecked_bytes() == 0) {
             self.cache_check = CacheCheck::Finished;
         }
-        if self.are_unchecked_pieces_withheld {
-            self.withhold_unchecked_pieces();
-        }
-    }
-
-    /// Counts the unverified cached pieces as missing until the cache check has finished.
-    pub fn withhold_unchecked_pieces(&mut self) {
-        let are_withheld = self.cache_check != CacheCheck::Finished;
-        self.are_unchecked_pieces_withheld = are_withheld;
-        self.segments.iter_mut().for_each(|segment| segment.set_unchecked_pieces_withheld(are_withheld));
     }
 
     /// Returns the union of the pieces that `list_pieces` yields for each segment's store.

@@ -31,8 +31,6 @@ pub(crate) struct SegmentDownload {
     is_stored: bool,
     /// The number of cached pieces whose job has started.
     loaded_count: usize,
-    /// The number of cached pieces whose job has ended.
-    checked_count: usize,
     /// In ascending order.
     undecoded_stripes: Vec<StripeIndex>,
     pub check: Option<Box<SymbolCheck>>,
@@ -60,7 +58,6 @@ impl SegmentDownload {
             store: SymbolStore::new(manifest, cached_pieces.unwrap_or_default(), log_buffer),
             is_stored: cached_pieces.is_none(),
             loaded_count: 0,
-            checked_count: 0,
             undecoded_stripes: (0..manifest.geometry.stripe_count).collect(),
             codeword,
             check: None,
@@ -112,19 +109,6 @@ impl SegmentDownload {
             true => (manifest.size_bytes - self.count_readable_bytes()).max(1),
             false => (self.store.count_cached_pieces() - self.loaded_count) as u64 * manifest.geometry.piece_bytes(),
         }
-    }
-
-    pub fn record_loaded_pieces(&mut self) {
-        self.checked_count = self.loaded_count;
-    }
-
-    /// Counts the cached pieces that no job has verified as missing, or as present again.
-    pub fn set_unchecked_pieces_withheld(&mut self, are_withheld: bool) {
-        self.store.withhold_cached_pieces(if are_withheld {
-            self.checked_count
-        } else {
-            self.store.count_cached_pieces()
-        });
     }
 
     pub fn get_deficit(&self) -> u32 {

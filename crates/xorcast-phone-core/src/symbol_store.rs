@@ -259,18 +259,10 @@ impl SymbolStore {
         self.log.cached_count
     }
 
-    /// Withholds the cached pieces from position `counted_count` on, and restores the earlier ones.
-    pub fn withhold_cached_pieces(&mut self, counted_count: usize) {
-        for stripe in &mut self.stripes {
-            (0..counted_count).for_each(|position| stripe.restore_entry(position));
-            (counted_count..self.log.cached_count).for_each(|position| stripe.withhold_entry(position));
-        }
-    }
-
-    /// Returns the cached pieces that are not withheld and have not been found damaged.
+    /// Returns the cached pieces that have not been found damaged.
     pub fn list_cached_pieces(&self) -> Vec<PieceIndex> {
-        let entries = (0..).zip(&self.list_entries(0)[..self.log.cached_count]);
-        entries.filter(|&(position, _)| self.is_present(0, position)).map(|(_, entry)| entry.piece).collect()
+        let entries = self.list_entries(0)[..self.log.cached_count].iter();
+        entries.filter(|entry| entry.validity == Validity::Verified).map(|entry| entry.piece).collect()
     }
 
     /// Adds a symbol that is absent or verified. A verified one confirms or replaces an unverified one.

@@ -74,9 +74,8 @@ impl Phone {
         let (content, previous_deficit) = (download.content, download.sum_deficits());
         let segment = &mut download.segments[segment_index];
         match outcome {
-            SegmentOutcome::CacheLoaded { failures } if failures.is_empty() => segment.record_loaded_pieces(),
+            SegmentOutcome::CacheLoaded { failures } if failures.is_empty() => {}
             SegmentOutcome::CacheLoaded { failures } => {
-                segment.record_loaded_pieces();
                 for (position, piece, read) in failures {
                     let store = &mut segment.store;
                     store.list_stripes().for_each(|stripe| store.record_verification(stripe, position, false));

@@ -1,15 +1,14 @@
 //! The life of a request, from the fan's call to its `Close`. Only the app can end an accepted request early.
 //!
 //! Admission counts on the phone's placement record, so the app hears of an acceptance only after the download's
-//! [`CacheCheck`]. If that finds fewer pieces than admitted, the request is admitted again, or refused. So it is if the
-//! check is overdue, without the unverified pieces.
+//! [`CacheCheck`]. If that finds fewer pieces than admitted, the request is admitted again, or refused.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use xorcast_coding::{VerifyingKey, hash_encoding, verify_manifest};
-use xorcast_proto::timing::{COMMIT_TIMEOUT, DECISION_TIMEOUT};
+use xorcast_proto::timing::DECISION_TIMEOUT;
 use xorcast_proto::{
     Acceptance, Accepted, ContentId, Epoch, IntactPieces, MAX_CLIP_ID_BYTES, MAX_OPEN_REQUESTS_PER_PHONE, MediaType,
     PhoneMessage, RefusalReason, ReplicaIndex, RequestSerial, Signed, Timestamp, fits_phone_size_limit,
@@ -23,10 +22,6 @@ use crate::{AcceptedClip, ClipVersion, DownloadError, Output, RequestEvent};
 
 /// A local refusal suggests a retry after one to two times this.
 const LOCAL_RETRY_DELAY: Duration = Duration::from_secs(2);
-/// A second admission starts this long and one round trip before [`COMMIT_TIMEOUT`].
-const READMISSION_MARGIN: Duration = Duration::from_millis(400);
-/// A cache check that has had less time than this causes no second admission.
-const MIN_CACHE_CHECK_DURATION: Duration = Duration::from_millis(500);
 
 pub(super) struct UndecidedRequest {
     serial: RequestSerial,
@@ -43,12 +38,6 @@ pub(super) struct UndecidedRequest {
 impl UndecidedRequest {
     pub fn get_timeout(&self) -> Timestamp {
         self.requested_at + DECISION_TIMEOUT
-    }
-
-    fn build_message(&self, now: Timestamp) -> PhoneMessage {
-        let (serial, clip_id, age) = (self.serial, self.clip_id.clone(), now - self.requested_at);
-        let (allows_low_rendition, intact_pieces) = (self.allows_low_rendition, self.intact_pieces.clone());
-        PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces }
     }
 }
 
@@ -73,18 +62,11 @@ pub(super) struct AcceptedRequest {
 struct UnconfirmedAcceptance {
     request: UndecidedRequest,
     admitted_deficit: u32,
-    /// When the request is repeated if the cache check has not finished.
-    readmission_at: Option<Timestamp>,
-    /// The request has been repeated, and its download continues until the planner decides.
-    is_readmission_pending: bool,
 }
 
 impl AcceptedRequest {
     pub fn get_timeout(&self) -> Timestamp {
-        let decision = self
-            .unconfirmed
-            .as_ref()
-            .map(|unconfirmed| unconfirmed.readmission_at.unwrap_or(unconfirmed.request.get_timeout()));
+        let decision = self.unconfirmed.as_ref().map(|unconfirmed| unconfirmed.request.get_timeout());
         let final_fetch = (!self.is_final_fetch_due).then(|| self.get_final_fetch_start());
         decision.into_iter().chain(final_fetch).fold(self.progress.next_report_at, Timestamp::min)
     }
@@ -166,21 +148,20 @@ impl Phone {
         self.accepted_requests.iter().position(|request| request.serial == serial)
     }
 
-    /// A request whose second admission is pending leaves its download behind.
     fn take_undecided_request(&mut self, serial: RequestSerial) -> Option<UndecidedRequest> {
-        let is_pending = |request: &mut AcceptedRequest| {
-            request.serial == serial
-                && request.unconfirmed.as_ref().is_some_and(|unconfirmed| unconfirmed.is_readmission_pending)
-        };
-        let undecided = self.undecided_requests.extract_if(.., |request| request.serial == serial).next();
-        undecided.or_else(|| Some(self.accepted_requests.extract_if(.., is_pending).next()?.unconfirmed?.request))
+        self.undecided_requests.extract_if(.., |request| request.serial == serial).next()
     }
 
     fn send_request(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
         let epoch = self.get_epoch();
         let request = &mut self.undecided_requests[index];
         request.first_epoch = request.first_epoch.or(epoch);
-        self.link.send_to_planner(request.build_message(now), outputs);
+        let (serial, clip_id, age) = (request.serial, request.clip_id.clone(), now - request.requested_at);
+        let (allows_low_rendition, intact_pieces) = (request.allows_low_rendition, request.intact_pieces.clone());
+        self.link.send_to_planner(
+            PhoneMessage::Request { serial, clip_id, allows_low_rendition, age, intact_pieces },
+            outputs,
+        );
         self.link.expect_reply(now);
     }
 
@@ -206,56 +187,13 @@ impl Phone {
             self.refuse_locally(now, serial, RefusalReason::Unavailable, outputs);
             self.cancel_request(now, serial, outputs);
         }
-        (0..self.accepted_requests.len()).for_each(|index| self.start_due_readmission(now, index, outputs));
+        // A refusal is no longer possible, so a cache that is slow to read counts as intact.
         let is_expired = |request: &&AcceptedRequest| {
             request.unconfirmed.as_ref().is_some_and(|unconfirmed| unconfirmed.request.get_timeout() <= now)
         };
         while let Some(request) = self.accepted_requests.iter().find(is_expired) {
-            // No time is left for an admission, but the planner can still send what the check has not verified.
-            let content = request.content;
-            self.confirm_requests(now, content, outputs);
-            self.withhold_unchecked_pieces(content);
+            self.confirm_requests(now, request.content, outputs);
         }
-    }
-
-    fn withhold_unchecked_pieces(&mut self, content: ContentId) {
-        if let Some(index) = self.find_download(content) {
-            self.downloads[index].withhold_unchecked_pieces();
-            self.schedule_piece_set_report(content);
-        }
-    }
-
-    fn start_due_readmission(&mut self, now: Timestamp, index: usize, outputs: &mut Vec<Output>) {
-        let AcceptedRequest { content, ref mut unconfirmed, .. } = self.accepted_requests[index];
-        let Some(mut unconfirmed) =
-            unconfirmed.take_if(|unconfirmed| unconfirmed.readmission_at.is_some_and(|time| time <= now))
-        else {
-            return;
-        };
-        // After a stall of the process, the planner would have no time for the commit.
-        if unconfirmed.readmission_at.take().is_some_and(|time| now - time < READMISSION_MARGIN / 2) {
-            self.withhold_unchecked_pieces(content);
-            if let Some(intact_pieces) = self.find_pieces_for_readmission(content, &unconfirmed) {
-                (unconfirmed.request.intact_pieces, unconfirmed.is_readmission_pending) = (Some(intact_pieces), true);
-                self.link.send_to_planner(unconfirmed.request.build_message(now), outputs);
-            }
-        }
-        self.accepted_requests[index].unconfirmed = Some(unconfirmed);
-    }
-
-    /// Returns the intact pieces if the request lacks more than admitted, and must be repeated with them.
-    fn find_pieces_for_readmission(
-        &self,
-        content: ContentId,
-        unconfirmed: &UnconfirmedAcceptance,
-    ) -> Option<Box<IntactPieces>> {
-        let download = self.get_download(content);
-        let list_intact_pieces =
-            || IntactPieces { content, pieces: download.collect_pieces(SymbolStore::list_cached_pieces) };
-        let intact_pieces =
-            (download.sum_deficits() > unconfirmed.admitted_deficit).then(|| Box::new(list_intact_pieces()));
-        // The same pieces would be admitted in the same way.
-        intact_pieces.filter(|pieces| Some(pieces) != unconfirmed.request.intact_pieces.as_ref())
     }
 
     /// Sends every open request to the planner.
@@ -285,12 +223,8 @@ impl Phone {
             }
             return;
         };
-        if undecided.intact_pieces.as_ref().is_some_and(|intact| intact.content != content) {
-            self.remove_unrequested_downloads(now, outputs);
-        }
         if let Some(reason) = self.find_refusal_reason(&accepted) {
             self.refuse_locally(now, serial, reason, outputs);
-            self.remove_unrequested_downloads(now, outputs);
             return self.link.send_close(now, serial, outputs);
         }
         let deadline = undecided.requested_at + self.config.deadline;
@@ -298,15 +232,7 @@ impl Phone {
         let stalled_time = if was_suspended { now - undecided.requested_at } else { Duration::ZERO };
         let is_resume_needed = was_suspended || !is_from_planner || undecided.first_epoch != self.get_epoch();
         let origin_key = undecided.origin_key.clone();
-        let readmission_at =
-            undecided.requested_at + COMMIT_TIMEOUT.saturating_sub(READMISSION_MARGIN + self.fetcher.round_trip);
-        let readmission_at = (now + MIN_CACHE_CHECK_DURATION <= readmission_at).then_some(readmission_at);
-        let unconfirmed = UnconfirmedAcceptance {
-            request: undecided,
-            admitted_deficit: accepted.admitted_deficit,
-            readmission_at,
-            is_readmission_pending: false,
-        };
+        let unconfirmed = UnconfirmedAcceptance { request: undecided, admitted_deficit: accepted.admitted_deficit };
         let request = AcceptedRequest {
             serial,
             content,
@@ -354,16 +280,11 @@ impl Phone {
         &self.downloads[self.find_download(content).expect("an accepted request has a download")]
     }
 
-    /// Calls [`Self::confirm_requests`] if the [`CacheCheck`] of the download of `content` has finished or is overdue.
+    /// Calls [`Self::confirm_requests`] if the [`CacheCheck`] of the download of `content` has finished.
     pub(super) fn confirm_checked_requests(&mut self, now: Timestamp, content: ContentId, outputs: &mut Vec<Output>) {
         let Some(index) = self.find_download(content) else { return };
-        let is_overdue = self.downloads[index].are_unchecked_pieces_withheld;
         self.downloads[index].update_cache_check();
-        if is_overdue {
-            self.schedule_piece_set_report(content);
-            self.report_progress(now, content, outputs);
-        }
-        if is_overdue || self.downloads[index].cache_check == CacheCheck::Finished {
+        if self.downloads[index].cache_check == CacheCheck::Finished {
             self.confirm_requests(now, content, outputs);
         }
     }
@@ -373,14 +294,14 @@ impl Phone {
         let mut index = 0;
         while let Some(request) = self.accepted_requests.get_mut(index) {
             index += 1;
-            let is_due = |unconfirmed: &mut Box<UnconfirmedAcceptance>| {
-                request.content == content
-                    && (!unconfirmed.is_readmission_pending || unconfirmed.request.get_timeout() <= now)
-            };
-            let Some(unconfirmed) = request.unconfirmed.take_if(is_due) else { continue };
-            let (download, intact_pieces) =
-                (self.get_download(content), self.find_pieces_for_readmission(content, &unconfirmed));
-            if intact_pieces.is_none() || unconfirmed.is_readmission_pending {
+            let Some(unconfirmed) = request.unconfirmed.take_if(|_| request.content == content) else { continue };
+            let download = self.get_download(content);
+            let list_intact_pieces =
+                || IntactPieces { content, pieces: download.collect_pieces(SymbolStore::list_cached_pieces) };
+            // The same pieces would be admitted in the same way.
+            let intact_pieces =
+                (download.sum_deficits() > unconfirmed.admitted_deficit).then(|| Box::new(list_intact_pieces()));
+            if intact_pieces.is_none() || intact_pieces == unconfirmed.request.intact_pieces {
                 let request = &self.accepted_requests[index - 1];
                 let clip = AcceptedClip {
                     clip: request.describe_clip(&download.manifest.payload),
@@ -494,7 +415,6 @@ impl Phone {
         }
         if let Some(undecided) = self.take_undecided_request(serial) {
             self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
-            self.remove_unrequested_downloads(now, outputs);
             // A former planner can have committed its admission.
             if undecided.first_epoch != self.get_epoch() {
                 self.link.send_close(now, serial, outputs);
