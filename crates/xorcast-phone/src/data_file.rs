@@ -1,7 +1,8 @@
 //! A file that a state machine accesses.
 
 use std::fs::File;
-use std::io::IoSliceMut;
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::FileExt;
 
 pub(crate) struct DataFile {
     file: File,
@@ -10,6 +11,23 @@ pub(crate) struct DataFile {
     /// Fault injection: every access stalls while this is locked for writing.
     #[cfg(test)]
     stall_lock: std::sync::Arc<parking_lot::RwLock<()>>,
+    #[cfg(test)]
+    pub slow_device: parking_lot::Mutex<SlowDevice>,
+}
+
+/// Fault injection: the first read of each range takes `read_latency`.
+#[cfg(test)]
+#[derive(Default)]
+pub(crate) struct SlowDevice {
+    pub read_latency: std::time::Duration,
+    cached_ranges: Vec<std::ops::Range<u64>>,
+}
+
+#[cfg(test)]
+impl SlowDevice {
+    fn get_latency(&self, offset: u64) -> std::time::Duration {
+        self.read_latency * u32::from(!self.cached_ranges.iter().any(|range| range.contains(&offset)))
+    }
 }
 
 impl DataFile {
@@ -19,6 +37,8 @@ impl DataFile {
             file: platform::disable_access_times(file),
             #[cfg(test)]
             stall_lock: Default::default(),
+            #[cfg(test)]
+            slow_device: Default::default(),
         }
     }
 
@@ -44,10 +64,23 @@ impl DataFile {
         &self.file
     }
 
+    /// Can block.
+    pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        #[cfg(test)]
+        {
+            let latency = self.slow_device.lock().get_latency(offset);
+            if !latency.is_zero() {
+                std::thread::sleep(latency);
+                self.slow_device.lock().cached_ranges.push(offset..offset + output.len() as u64);
+            }
+        }
+        self.get_file().read_exact_at(output, offset)
+    }
+
     /// Returns whether it has filled `outputs` from the page cache. It never waits for a device.
     pub fn read_cached_bytes(&self, offset: u64, outputs: &mut [IoSliceMut<'_>]) -> bool {
         #[cfg(test)]
-        if self.stall_lock.is_locked_exclusive() {
+        if self.stall_lock.is_locked_exclusive() || !self.slow_device.lock().get_latency(offset).is_zero() {
             return false;
         }
         let byte_count = outputs.iter().map(|output| output.len()).sum();

@@ -97,6 +97,24 @@ impl WaitLimit {
         result
     }
 
+    /// Like [`Self::run_operation`], but blocks no thread, so each call has its own timeout. Returns `false` after one.
+    pub async fn await_operation(&self, operation: impl FnOnce() + Send + 'static) -> bool {
+        if self.has_overdue_operation() {
+            return false;
+        }
+        let token = Arc::new(());
+        let running_operation = Arc::downgrade(&token);
+        let task = self.runtime.spawn_blocking(move || {
+            operation();
+            drop(token);
+        });
+        let is_finished = tokio::time::timeout(STORAGE_TIMEOUT, task).await.is_ok();
+        if !is_finished {
+            self.history.lock().overdue_operation = running_operation;
+        }
+        is_finished
+    }
+
     /// Like [`Self::run_operation`], and records a timeout for [`Self::take_read_timeout`].
     pub fn run_read(
         &self,

@@ -1,7 +1,7 @@
 //! The receive path: from a frame to a symbol of a download. Frames are untrusted; a malformed one is ignored.
 
 use xorcast_coding::xor_into;
-use xorcast_proto::{FrameHeader, PhoneId, StripeIndex, Term, Timestamp};
+use xorcast_proto::{FrameHeader, PhoneId, PieceIndex, StripeIndex, Term, Timestamp};
 
 use super::Phone;
 use crate::Output;
@@ -24,6 +24,23 @@ struct KnownPiece {
 }
 
 impl Phone {
+    /// Returns how many of `terms` a download accepts in any stripe. A frame is decoded if it has exactly one.
+    pub fn count_needed_terms(&self, terms: &[Term]) -> usize {
+        let stripes = 0..self.config.geometry.stripe_count;
+        terms
+            .iter()
+            .filter(|&&term| stripes.clone().any(|stripe| self.locate_needed_symbol(term, stripe).is_some()))
+            .count()
+    }
+
+    /// Returns the indexes of the download, of its segment and of the piece in it, if the segment accepts the symbol.
+    fn locate_needed_symbol(&self, term: Term, stripe: StripeIndex) -> Option<(usize, usize, PieceIndex)> {
+        let index = self.find_download(term.content)?;
+        let download = &self.downloads[index];
+        let (segment, piece) = download.map.locate_piece(term.piece);
+        download.segments[segment].accepts_symbol(stripe, piece).then_some((index, segment, piece))
+    }
+
     pub(super) fn receive_frame(&mut self, now: Timestamp, sender: PhoneId, frame: &[u8], outputs: &mut Vec<Output>) {
         let Ok((header, payload)) = FrameHeader::parse(frame) else { return };
         // An excluded sender's frames count as lost, so the planner allows for them until it quarantines the sender.
@@ -38,10 +55,8 @@ impl Phone {
             }
         }
         let mut needed_terms = header.terms.iter().filter_map(|&term| {
-            let index = self.find_download(term.content)?;
-            let download = &self.downloads[index];
-            let (segment, piece) = download.map.locate_piece(term.piece);
-            download.segments[segment].accepts_symbol(header.stripe, piece).then_some((term, index, segment, piece))
+            let (index, segment, piece) = self.locate_needed_symbol(term, header.stripe)?;
+            Some((term, index, segment, piece))
         });
         let (Some((target, index, segment, piece)), None) = (needed_terms.next(), needed_terms.next()) else { return };
         if self.downloads[index].segments[segment].is_sender_withheld(sender) {

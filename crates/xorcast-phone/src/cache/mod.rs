@@ -150,6 +150,19 @@ impl PieceCache {
         }
     }
 
+    /// Returns whether the cache has the piece, and the page cache lacks it. Only its middle byte is probed.
+    pub(crate) fn can_read_block(&self, term: Term) -> bool {
+        let Some((slot, _)) = self.index.read().locate_piece(term) else { return false };
+        let (file, offset) = (self.get_data_file(), self.get_offset(slot) + self.piece_bytes as u64 / 2);
+        !file.is_in_memory && !file.read_cached_bytes(offset, &mut [io::IoSliceMut::new(&mut [0])])
+    }
+
+    /// Reads the piece into the page cache. [`Self::read_piece`] reports any error.
+    pub(crate) fn read_piece_ahead(&self, term: Term) {
+        let Some((slot, _)) = self.index.read().locate_piece(term) else { return };
+        self.read_slot(slot, &mut vec![0; self.piece_bytes]);
+    }
+
     /// Reads the piece into `output` and returns its stored checksum, or `None` after a timeout.
     fn read_slot(&self, slot: Slot, output: &mut [u8]) -> Option<io::Result<[u8; CHECKSUM_BYTES]>> {
         let (file, offset, mut checksum) = (self.get_data_file(), self.get_offset(slot), [0; CHECKSUM_BYTES]);
@@ -157,7 +170,7 @@ impl PieceCache {
             return Some(Ok(checksum));
         }
         let mut bytes = vec![0; self.get_slot_bytes()];
-        let read = move |bytes: &mut [u8]| file.get_file().read_exact_at(bytes, offset);
+        let read = move |bytes: &mut [u8]| file.read_bytes(offset, bytes);
         let result = match WaitLimit::get_current() {
             Some(limit) => limit.run_read(&mut bytes, read)?,
             None => read(&mut bytes),

@@ -230,7 +230,8 @@ impl super::Driver {
         }
     }
 
-    fn pass_message_to_delivery(&self, replica: ReplicaIndex, message: CoordinatorMessage) {
+    pub(super) fn pass_message_to_delivery(&self, replica: ReplicaIndex, message: CoordinatorMessage) {
+        let Some(message) = self.queue_order(replica, message) else { return };
         if matches!(message, CoordinatorMessage::CheckConnection { .. }) {
             self.connection_retries.send_replace(());
         }

@@ -14,6 +14,7 @@ mod fill_chunks;
 mod placement;
 mod quota;
 mod radio;
+mod read_ahead;
 mod replica_sender;
 mod saves;
 mod timer;
@@ -34,6 +35,7 @@ use self::delivery::{DeliveryState, OutputQueues};
 use self::fill::CacheWriter;
 use self::placement::PlacementState;
 use self::quota::Quota;
+use self::read_ahead::{MAX_QUEUED_ORDERS, QueuedOrder};
 use self::saves::SaveQueue;
 use self::timer::Timer;
 use crate::files::run_blocking;
@@ -54,6 +56,7 @@ pub(crate) struct Driver {
     directory_lock: Mutex<()>,
     saves: Mutex<SaveQueue>,
     wait_limit: Arc<WaitLimit>,
+    queued_orders: mpsc::Sender<QueuedOrder>,
     /// Notified when the upload count must be written.
     upload_count_changed: Notify,
     /// The cell whose planner serves the phone.
@@ -105,6 +108,7 @@ impl Driver {
         let ((radio, radio_queue), (origins, origin_queue)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let [(urgent_jobs, urgent_queue), (offer_jobs, offer_queue)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (cache_operations, cache_queue) = mpsc::unbounded_channel();
+        let (queued_orders, order_queue) = mpsc::channel(MAX_QUEUED_ORDERS);
         let credentials = Credentials::new(cluster.clone(), token.clone())?;
         let driver = Arc::new(Self {
             delivery: Mutex::new(DeliveryState::new(machine, OutputQueues { radio, origins, urgent_jobs, offer_jobs })),
@@ -123,6 +127,7 @@ impl Driver {
             consent_resets: watch::Sender::default(),
             directory_lock: Mutex::default(),
             saves: Mutex::default(),
+            queued_orders,
             wait_limit: WaitLimit::new(tokio::runtime::Handle::current()),
             upload_count_changed: Notify::new(),
             network_changes: watch::Sender::default(),
@@ -156,6 +161,7 @@ impl Driver {
         }
         tasks.spawn(CacheWriter::new(driver.clone(), options.clone()).run(cache_queue));
         tasks.spawn(driver.clone().run_upload_count_writer());
+        tasks.spawn(driver.clone().run_queued_orders(order_queue));
         tasks.spawn(driver.clone().run_scrubber());
         tasks.spawn(driver.clone().run_directory_monitor());
         tasks.spawn(driver.clone().run_placement_timer());

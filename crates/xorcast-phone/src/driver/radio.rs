@@ -63,7 +63,18 @@ impl Driver {
                     self.reopen_radio(&mut radio, &options, phone);
                 }
                 Some(command) = commands.recv() => radio.send_command(command),
-                events = radio.receive_events() => self.handle_radio_events(&events),
+                events = radio.receive_events() => {
+                    let terms = self.list_blocking_terms(&events);
+                    let mut reads = std::pin::pin!(self.read_pieces_ahead(&terms, || true));
+                    loop {
+                        tokio::select! {
+                            biased;
+                            () = &mut reads => break,
+                            Some(command) = commands.recv() => radio.send_command(command),
+                        }
+                    }
+                    self.handle_radio_events(&events);
+                }
             }
         }
     }
@@ -99,7 +110,8 @@ mod tests {
     use xorcast_net::{ClusterSetup, Scope, Topology};
     use xorcast_phone_core::{Output, PieceRead};
     use xorcast_proto::{
-        AssignmentEntry, CellId, ContentId, FrameHeader, Layout, RoundTag, SubsetFamily, Term, VenueParameters,
+        AssignmentEntry, CellId, ContentId, CoordinatorMessage, FrameHeader, Layout, Order, ReplicaIndex, RoundTag,
+        SubsetFamily, Term, Transmission, VenueParameters,
     };
     use xorcast_radio::{BusServer, BusServerOptions, FrameBatchBuilder};
 
@@ -280,6 +292,32 @@ mod tests {
         scrubber.join().unwrap();
         tokio::time::timeout(TIMEOUT, status.wait_for(|status| status.is_sharing)).await.unwrap().unwrap();
         assert_eq!(cache.read_piece(term, &mut piece), PieceRead::Intact);
+    }
+
+    /// Orders the phone to send `piece_count` cached pieces, each of which takes 20 ms to read.
+    fn order_slow_pieces(phone: &Phone, piece_count: u16) {
+        let bytes = vec![1; usize::from(piece_count) * VenueParameters::reference(50).geometry.piece_bytes() as usize];
+        let family = SubsetFamily::Balanced { role_count: 100 };
+        let layout = Layout { content: CONTENT, source_piece_count: 2240, placed_piece_count: 2800, family };
+        let entry = AssignmentEntry { layout, encoding_hash: [1; 32], piece_count: piece_count.into() };
+        let (cache, mut pieces) = (&phone.driver.storage.cache, Vec::new());
+        cache.store_pieces(Default::default(), &entry, 0, &bytes).unwrap();
+        cache.list_pieces(CONTENT, &mut pieces);
+        cache.get_data_file().slow_device.lock().read_latency = Duration::from_millis(20);
+        let build_transmission =
+            |piece| Transmission { terms: [Term { content: CONTENT, piece }].into_iter().collect(), addressee: None };
+        let order = Order { transmissions: pieces.into_iter().map(build_transmission).collect(), ..Order::default() };
+        phone.driver.pass_message_to_delivery(ReplicaIndex(0), CoordinatorMessage::Order(order));
+    }
+
+    /// journal/bug-slow-reads-stop-coded-delivery.md
+    #[tokio::test]
+    async fn order_with_many_slow_reads_is_sent() {
+        let (_directory, phone, mut receiver) = start_sharer_with_budget().await;
+        order_slow_pieces(&phone, 15);
+        assert!(phone.get_status().is_sharing, "the slow reads have paused sharing");
+        assert_eq!(phone.get_uploaded_bytes(), 0, "the slow reads have blocked the phone");
+        assert_eq!(receive_stripe(&mut receiver).await, 0);
     }
 
     #[tokio::test]

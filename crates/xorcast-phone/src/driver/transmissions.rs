@@ -41,7 +41,7 @@ impl DeliveryState {
         }
     }
 
-    fn pause_sharing(&mut self, now: Timestamp) {
+    pub(super) fn pause_sharing(&mut self, now: Timestamp) {
         self.transmissions.paused_until = Some(now + PAUSE_INTERVAL);
         self.machine.set_storage_stalled(now, true, &mut self.outputs);
         self.discard_transmissions(now);
