@@ -79,3 +79,11 @@ fn extents_that_were_split_for_other_reasons_are_no_seek_points() {
     playback.extents = vec![0..3000, 3000..9000];
     assert_eq!(SeekPoints::from_playback(&playback), None);
 }
+
+/// journal/bug-open-gop-seek-hangs.md
+#[test]
+#[should_panic(expected = "known bug: a frame that is not IDR is a seek point")]
+fn open_groups_of_pictures_have_no_seek_points() {
+    let bytes = encode_file("a.ts", "-c:v libx264 -g 25 -sc_threshold 0 -x264-params open-gop=1");
+    assert_eq!(list_times_s(&list_seek_points(&bytes)), [0.0], "known bug: a frame that is not IDR is a seek point");
+}
