@@ -415,8 +415,8 @@ impl Phone {
         }
         if let Some(undecided) = self.take_undecided_request(serial) {
             self.emit_event(now, serial, RequestEvent::Refused { reason, retry_after }, outputs);
-            // A former planner can have committed its admission.
-            if undecided.first_epoch != self.get_epoch() {
+            // A former planner can have committed its admission, and a second admission follows a committed one.
+            if undecided.first_epoch != self.get_epoch() || undecided.intact_pieces.is_some() {
                 self.link.send_close(now, serial, outputs);
             }
         } else if let Some(index) = self.find_accepted_request(serial) {

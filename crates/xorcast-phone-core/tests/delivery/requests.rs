@@ -322,3 +322,32 @@ fn intact_cache_is_served_although_its_check_starts_after_the_decision_timeout()
         assert_eq!(fixture.verify_completion(1, &clip), [cached_count.into(), 0.0, 0.0, admitted_deficit.into()]);
     }
 }
+
+#[test]
+fn slow_cache_reports_only_the_admitted_deficit() {
+    let (mut fixture, _) = admit_damaged_cache_hit();
+    fixture.advance_time(DECISION_TIMEOUT + PROGRESS_INTERVAL);
+    assert_eq!(fixture.get_last_progress().sum_deficits(), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the request waits for its cache")]
+fn received_pieces_replace_a_cache_that_is_too_slow() {
+    let (mut fixture, clip) = admit_damaged_cache_hit();
+    // The job that loads the cache never returns.
+    fixture.log.jobs.clear();
+    fixture.are_jobs_deferred = false;
+    fixture.advance_time(DEADLINE / 2);
+    fixture.deliver_pieces(PEER, &clip, 0..8);
+    assert_eq!(fixture.phone.count_open_requests(), 0, "known bug: the request waits for its cache");
+    fixture.verify_completion(1, &clip);
+}
+
+#[test]
+fn refusal_of_a_second_admission_closes_the_first() {
+    let (mut fixture, _) = admit_damaged_cache_hit();
+    fixture.run_jobs();
+    let (serial, reason) = (RequestSerial(1), RefusalReason::Overloaded);
+    fixture.send_message(0, CoordinatorMessage::Refused { serial, reason, retry_after: DEADLINE });
+    assert!(fixture.has_sent_close(0, 1));
+}
