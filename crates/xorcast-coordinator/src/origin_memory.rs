@@ -11,7 +11,7 @@ use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, buil
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
 use crate::context::Context;
-use crate::restore::merge_lost_config;
+use crate::restore::{MergeScope, allows_unsafe_merge, merge_lost_config};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The memory of a full catalog has a few megabytes.
@@ -120,7 +120,8 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     }
     context.raft.skip_remembered_terms(catalog.history_id).await?;
     for text in [config].into_iter().chain(superseded_config) {
-        commit_lost_changes(context, &ClusterConfig::parse(&text).map_err(io::Error::other)?).await?;
+        commit_lost_changes(context, origin_index.into(), &ClusterConfig::parse(&text).map_err(io::Error::other)?)
+            .await?;
     }
     // This precedes the origin's own revocations, which can have kept some of its tokens.
     if context.venue.read_state().get_unmerged_restore_time(origin_index).is_some() {
@@ -132,14 +133,29 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     Ok(())
 }
 
-/// Commits the changes of an origin's configuration that the cluster's lacks.
-async fn commit_lost_changes(context: &Context, remembered: &ClusterConfig) -> io::Result<()> {
+/// Commits the changes of an origin's configuration that the cluster's lacks. `xorcast status` reports those that are
+/// unsafe for accepted requests.
+async fn commit_lost_changes(context: &Context, origin_index: usize, remembered: &ClusterConfig) -> io::Result<()> {
     loop {
-        let base_revision = context.venue.read_state().get_config().revision;
+        let (base_revision, is_idle, is_confirmed) = {
+            let state = context.venue.read_state();
+            (state.get_config().revision, allows_unsafe_merge(&state), state.get_unconfirmed_restore_time().is_none())
+        };
         let current = context.get_committed_config().map_err(io::Error::other)?;
-        let Some(next) = merge_lost_config(context, &current, remembered) else { return Ok(()) };
+        // The origin's own move stops nothing, unless another process answers at its configured address.
+        let is_answering = context.origin_survey.lock().list_samples().any(|(index, _)| index == origin_index);
+        let scope = MergeScope::Safe { movable_origin: (!is_answering).then_some(origin_index) };
+        let safe = merge_lost_config(context, &current, remembered, scope);
+        let next =
+            if is_idle { merge_lost_config(context, &current, remembered, MergeScope::All) } else { safe.clone() };
+        let needs_idle_cluster = is_confirmed && next != safe;
+        let Some(next) = next else { return Ok(()) };
         let config = StoredConfig { revision: next.revision, text: next.to_toml() };
-        if commit_command(context, &Command::MergeConfig { base_revision, config }).await? == Response::Done {
+        let mut command = Command::MergeConfig { base_revision, config };
+        if needs_idle_cluster {
+            command = Command::WhileIdle { command: Box::new(command), pauses_admission: true };
+        }
+        if commit_command(context, &command).await? == Response::Done {
             let changes = current.list_changes(&next).join(", ");
             tracing::warn!(revision = next.revision, changes, "committed the configuration that an origin remembers");
             return Ok(());

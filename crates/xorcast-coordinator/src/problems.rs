@@ -55,6 +55,7 @@ pub fn list_server_problems(context: &Context) -> Vec<Problem> {
         }));
     }
     problems.extend(config.trust.is_retirement_partial().then(describe_lost_retirement));
+    problems.extend(list_unapplied_changes(&survey.origins, &config));
     problems.extend(list_lost_changes(&context.venue.read_state()));
     problems.extend(list_config_problems(&survey, &config, get_timestamp() - *context.config_adopted_at.lock()));
     let unreached_origins = survey.list_running_servers().filter(|&(server, _)| survey.is_unreached_origin(server));
@@ -113,6 +114,20 @@ pub fn describe_lost_retirement() -> Problem {
         summary: "An origin remembers a `xorcast keys retire` that the restore has undone".to_owned(),
         remedy: "Restore a later backup, or run `xorcast config pull` and repeat `xorcast keys retire`".to_owned(),
     }
+}
+
+fn list_unapplied_changes(origins: &Survey, config: &ClusterConfig) -> Vec<Problem> {
+    let reports = origins.list_samples().filter(|(_, sample)| sample.config.revision == config.revision);
+    reports
+        .filter(|(_, sample)| !sample.report.unapplied_changes.is_empty())
+        .map(|(index, sample)| Problem {
+            summary: format!(
+                "Origin {index} remembers changes of the configuration that the restore has undone: {}",
+                sample.report.unapplied_changes.join(", ")
+            ),
+            remedy: "After the match, repeat those that you need with `xorcast config`".to_owned(),
+        })
+        .collect()
 }
 
 /// Names every clip, because the operator must repeat each change.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use xorcast_api::Phase;
 use xorcast_control::{Command, VenueState};
 use xorcast_net::{ClusterConfig, ClusterSampler, get_timestamp};
 use xorcast_proto::{ReplicaIndex, Timestamp};
@@ -31,11 +32,6 @@ pub async fn restore_backup(backup: Vec<u8>, config: &ClusterConfig, data_direct
         // A later revision can be from after the restore of an earlier backup, and lack changes of this one.
         let add_lost_changes = |later: &ClusterConfig| {
             let stored = stored.as_ref().filter(|stored| stored.is_superseded_by(later))?;
-            let mut later = later.clone();
-            // A file that a client of the API has written does not show which of the backup's settings it has changed.
-            if later.setting_revisions.is_empty() {
-                later.setting_revisions.clone_from(&stored.setting_revisions);
-            }
             later.merge_changes(stored, get_timestamp().0 / 1_000_000).map(Arc::new)
         };
         latest_config = add_lost_changes(config);
@@ -157,18 +153,45 @@ async fn check_clock(context: &Context, successors: &mut impl Iterator<Item = Re
     !is_clock_wrong
 }
 
+/// Which of the changes that an origin remembers a merge applies.
+#[derive(Clone, Copy)]
+pub enum MergeScope {
+    All,
+    /// See [`ClusterConfig::select_safe_changes`].
+    Safe {
+        movable_origin: Option<usize>,
+    },
+}
+
+/// Returns whether a merge may stop a server or take capacity.
+pub fn allows_unsafe_merge(state: &VenueState) -> bool {
+    state.get_unconfirmed_restore_time().is_some()
+        || (state.get_phase() != Phase::Live && state.count_open_requests() == 0)
+}
+
 /// Returns the successor of `current` with the changes that only an origin's `remembered` configuration has, if any.
 pub fn merge_lost_config(
     context: &Context,
     current: &ClusterConfig,
     remembered: &ClusterConfig,
+    scope: MergeScope,
 ) -> Option<ClusterConfig> {
     let min_revision = context.venue.read_state().get_min_config_revision();
-    let merged = current.merge_changes(remembered, min_revision)?;
+    let revision = min_revision.max(current.revision.max(remembered.revision) + 1);
+    let mut merged = current.merge_changes(remembered, min_revision)?;
+    if let MergeScope::Safe { movable_origin } = scope {
+        let safe = current.select_safe_changes(&merged, movable_origin);
+        // An origin with a later revision takes the cluster's settings only from a successor of that.
+        if safe == *current && remembered.revision <= current.revision {
+            return None;
+        } else if safe != merged {
+            merged = safe.with_revision(revision);
+        }
+    }
     if is_config_usable(context, current, &merged) {
         return Some(merged);
     }
-    let mut next = ClusterConfig { revision: current.revision, trust: current.trust.clone(), ..merged.clone() };
+    let mut next = ClusterConfig { trust: current.trust.clone(), ..merged.with_revision(current.revision) };
     let retired = ClusterConfig { trust: current.trust.with_partial_retirement(), ..next.clone() };
     if merged.trust.has_retired_key_of(&current.trust)
         && retired.trust.is_retirement_partial()
@@ -179,8 +202,7 @@ pub fn merge_lost_config(
         // `xorcast status` reports the origin's revision, which a successor would replace.
         return None;
     }
-    let revision = min_revision.max(current.revision.max(remembered.revision) + 1);
-    (next != *current).then_some(ClusterConfig { revision, ..next })
+    (next != *current).then(|| next.with_revision(revision))
 }
 
 /// A configuration that has retired the key of the restored manifests would make every clip unplayable.

@@ -15,7 +15,7 @@ use xorcast_net::{
 
 use crate::admission_pause::control_admission;
 use crate::context::{ClockState, Context};
-use crate::restore::merge_lost_config;
+use crate::restore::{MergeScope, allows_unsafe_merge, merge_lost_config};
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -104,8 +104,10 @@ fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<Cl
     let min_revision = context.venue.read_state().get_min_config_revision();
     let config =
         context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
+    let is_idle = allows_unsafe_merge(&context.venue.read_state());
+    let scope = if is_idle { MergeScope::All } else { MergeScope::Safe { movable_origin: None } };
     // If the origin's revision lacks changes of `current`, the merge of its memory commits a successor of both.
-    (merge_lost_config(context, current, &config)? == *config).then_some(config)
+    (merge_lost_config(context, current, &config, scope)? == *config).then_some(config)
 }
 
 /// After a restore, the replicated state can lack the configuration that the nodes have.

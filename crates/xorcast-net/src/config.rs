@@ -1,6 +1,5 @@
 //! The cluster configuration. It holds no secret, so every node and every phone can have a copy.
 
-use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::Write;
 use std::ops::Range;
@@ -40,9 +39,9 @@ pub struct ClusterConfig {
     /// The simulated buses. Empty in a venue with another radio back end.
     #[serde(default)]
     pub radios: Vec<RadioConfig>,
-    /// The revision of the last change of each setting that has had one. See [`Self::merge_changes`].
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub setting_revisions: BTreeMap<String, u64>,
+    /// The revision in which an operator committed these settings, if it is another. See [`Self::merge_changes`].
+    #[serde(skip)]
+    pub settings_revision: Option<u64>,
     pub trust: TrustAnchors,
 }
 
@@ -128,21 +127,29 @@ impl ConfigError {
 impl ClusterConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        load_toml(path, validate_config)
+        parse_file(path, Self::parse)
     }
 
     /// Parses and validates the text of a configuration file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        parse_toml(text, validate_config)
+        let mut config: Self = parse_toml(text, validate_config)?;
+        config.read_revision_comment(text);
+        Ok(config)
     }
 
     pub fn to_toml(&self) -> String {
-        format_toml(self)
+        self.format_text(self.settings_revision.is_some())
+    }
+
+    fn format_text(&self, has_revision_comment: bool) -> String {
+        let text = format_toml(self);
+        if has_revision_comment { text + &self.format_revision_comment() } else { text }
     }
 
     /// Writes the configuration to `path`, replacing any file there atomically.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        replace_file(path, &self.to_toml(), 0o644)
+        // In a file, the comment also shows a later reset of `revision`.
+        replace_file(path, &self.format_text(self.revision > 0 || self.settings_revision.is_some()), 0o644)
     }
 
     /// Lists the HTTPS addresses of the servers of `role`. A radio has none.
@@ -216,8 +223,12 @@ pub(crate) fn load_toml<T: DeserializeOwned>(
     path: &Path,
     validate: impl FnOnce(&T) -> Result<(), InvalidSetting>,
 ) -> Result<T, ConfigError> {
+    parse_file(path, |text| parse_toml(text, validate))
+}
+
+fn parse_file<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, ConfigError>) -> Result<T, ConfigError> {
     let text = std::fs::read_to_string(path).map_err(ConfigError::from_io(path))?;
-    parse_toml(&text, validate).map_err(|cause| ConfigError::File { path: path.to_owned(), cause: Box::new(cause) })
+    parse(&text).map_err(|cause| ConfigError::File { path: path.to_owned(), cause: Box::new(cause) })
 }
 
 fn parse_toml<T: DeserializeOwned>(

@@ -1,136 +1,110 @@
 //! Merges two revisions of the cluster configuration, of which neither need descend from the other.
 //!
-//! After a restore, a change of the configuration gets a higher revision than the lost changes that a stopped origin
-//! remembers. So each setting has the revision of its own last change, and a merge keeps the later value of each.
-
-use std::collections::BTreeMap;
-
-use toml::{Table, Value};
+//! A merge keeps what no change can undo: cells, origins and the later generation of keys. It takes all other settings
+//! from the revision that an operator has committed last, and never combines them.
 
 use crate::ClusterConfig;
 
-const OPTIONAL_KEY: &str = "replicas_per_phone";
-const TRUST_KEY: &str = "trust";
+/// `settings_revision` is a comment, because version 0.3.0 rejects unknown keys.
+const COMMENT_PREFIX: &str = "# Revision ";
+const COMMENT_SEPARATOR: &str = " has the settings of revision ";
 
 impl ClusterConfig {
-    /// Sets `setting_revisions` for a change from `previous`. Call it once `revision` is final.
-    pub fn record_changes(&mut self, previous: &Self) {
-        let mut base = previous.clone();
-        // The extension of a radio follows from `venue.cell_count`, and must not override a move of that radio.
-        base.set_cell_count(self.venue.cell_count);
-        base.venue.cell_count = previous.venue.cell_count;
-        let base_settings = base.split_settings();
-        let mut settings = self.split_settings();
-        // The keys themselves show the order of their generations.
-        settings.remove(TRUST_KEY);
-        self.setting_revisions = base.setting_revisions;
-        for (key, _) in settings.into_iter().filter(|(key, value)| base_settings.get(key) != Some(value)) {
-            let revision = self.setting_revisions.entry(key).or_default();
-            // `revision` starts again at 0 in an empty cluster.
-            *revision = self.revision.max(revision.saturating_add(1));
-        }
-    }
-
     /// Returns a later revision that also has the changes of `other`, or `None` if this one lacks none, or if the two are
     /// of different clusters. The result is `other`, or else has a new revision of at least `min_revision`.
     pub fn merge_changes(&self, other: &Self, min_revision: u64) -> Option<Self> {
         self.check_fixed_settings(other).ok()?;
         let (earlier, later) = if self.revision < other.revision { (self, other) } else { (other, self) };
-        let merged = later.combine_settings(earlier).unwrap_or_else(|error| {
-            let (earlier_revision, changes) = (earlier.revision, later.list_changes(earlier).join(", "));
-            tracing::warn!(earlier_revision, changes, %error, "cannot merge an earlier revision of the configuration");
-            later.clone()
-        });
-        if merged.split_settings() == later.split_settings() {
-            return (later.revision > self.revision).then(|| later.clone());
+        // An operator who sets `revision = 0` for an empty cluster can edit the settings too.
+        let rank_settings =
+            |config: &Self| (config.get_settings_revision(), config.get_settings_revision() > config.revision);
+        let (source, replaced) =
+            if rank_settings(earlier) > rank_settings(later) { (earlier, later) } else { (later, earlier) };
+        let mut merged = source.with_revision(later.revision);
+        // Every replica has answered at its present address since the restore, and a lost move would stop it.
+        merged.coordinators.clone_from(&later.coordinators);
+        merged.trust = if earlier.trust.is_later_than(&later.trust) { &earlier.trust } else { &later.trust }.clone();
+        merged.add_cells(replaced.venue.cell_count);
+        merged
+            .edit_if_valid(|config| config.origins.extend(replaced.origins.iter().skip(source.origins.len()).cloned()));
+        if merged == *later {
+            return (later.revision > self.revision).then_some(merged);
         }
-        Some(Self { revision: min_revision.max(later.revision + 1), ..merged })
+        Some(merged.with_revision(min_revision.max(later.revision + 1)))
     }
 
-    fn get_setting_revision(&self, key: &str) -> u64 {
-        self.setting_revisions.get(key).copied().unwrap_or_default()
+    /// Returns `merged` if accepted requests are safe with it. Otherwise returns these settings with only its keys,
+    /// its cells and its addresses of `movable_origin`, and with this revision.
+    pub fn select_safe_changes(&self, merged: &Self, movable_origin: Option<usize>) -> Self {
+        let mut safe = Self { trust: merged.trust.clone(), ..self.clone() };
+        safe.add_cells(merged.venue.cell_count);
+        if let Some(index) = movable_origin.filter(|&index| index < self.origins.len().min(merged.origins.len())) {
+            safe.edit_if_valid(|config| config.origins[index] = merged.origins[index].clone());
+        }
+        let keeps_servers = merged.coordinators == safe.coordinators && merged.origins == safe.origins;
+        if keeps_servers && self.list_unsafe_changes(merged).is_empty() { merged.clone() } else { safe }
     }
 
-    fn set_cell_count(&mut self, cell_count: u32) {
-        let first_new_cell = std::mem::replace(&mut self.venue.cell_count, cell_count);
-        self.extend_last_radio(first_new_cell);
+    /// Returns a copy with `revision`, whose settings count as no later than these.
+    pub fn with_revision(&self, revision: u64) -> Self {
+        let settings_revision = Some(self.get_settings_revision()).filter(|&source| source != revision);
+        Self { revision, settings_revision, ..self.clone() }
     }
 
-    /// Takes the settings that `earlier` has changed last. Cells and origins cannot be removed, so all are kept.
-    fn combine_settings(&self, earlier: &Self) -> Result<Self, Box<dyn std::error::Error>> {
-        let cell_count = self.venue.cell_count.max(earlier.venue.cell_count);
-        let [mut settings, earlier_settings] = [self, earlier].map(|config| {
-            let mut config = config.clone();
-            config.set_cell_count(cell_count);
-            config.split_settings()
+    fn get_settings_revision(&self) -> u64 {
+        self.settings_revision.unwrap_or(self.revision)
+    }
+
+    pub(crate) fn format_revision_comment(&self) -> String {
+        format!("\n{COMMENT_PREFIX}{}{COMMENT_SEPARATOR}{}\n", self.revision, self.get_settings_revision())
+    }
+
+    /// Sets `settings_revision` from the comment in `text`, unless a client has raised `revision` since.
+    pub(crate) fn read_revision_comment(&mut self, text: &str) {
+        let parse_line = |line: &str| {
+            let (revision, source) = line.trim().strip_prefix(COMMENT_PREFIX)?.split_once(COMMENT_SEPARATOR)?;
+            (revision.parse::<u64>().ok()? >= self.revision).then_some(source.parse().ok()?)
+        };
+        self.settings_revision = text.lines().rev().find_map(parse_line).filter(|&source| source != self.revision);
+    }
+
+    fn add_cells(&mut self, min_cell_count: u32) {
+        self.edit_if_valid(|config| {
+            let first_new_cell = config.venue.cell_count;
+            config.venue.cell_count = first_new_cell.max(min_cell_count);
+            config.extend_last_radio(first_new_cell);
         });
-        // An operator who sets `revision = 0` for an empty cluster can edit `[venue]` too, which records no change.
-        let is_reset = earlier.setting_revisions.values().any(|&revision| revision > earlier.revision);
-        for (key, value) in earlier_settings {
-            let order = earlier.get_setting_revision(&key).cmp(&self.get_setting_revision(&key));
-            let is_later = match key.as_str() {
-                TRUST_KEY => earlier.trust.is_later_than(&self.trust),
-                _ => order.is_gt() || (order.is_eq() && is_reset && key.starts_with("venue.")),
-            };
-            if is_later || !settings.contains_key(&key) {
-                settings.insert(key, value);
+    }
+
+    /// An invalid part of a merge, such as an address that two origins would share, must not drop the other parts.
+    fn edit_if_valid(&mut self, edit: impl FnOnce(&mut Self)) {
+        let mut edited = self.clone();
+        edit(&mut edited);
+        match crate::validate_config(&edited) {
+            Ok(()) => *self = edited,
+            Err(error) => {
+                let changes = self.list_changes(&edited).join(", ");
+                tracing::warn!(changes, %error, "cannot merge a change of another revision of the configuration");
             }
         }
-        let mut config = self.join_settings(settings)?;
-        for (key, &revision) in &earlier.setting_revisions {
-            config.setting_revisions.insert(key.clone(), revision.max(self.get_setting_revision(key)));
-        }
-        Ok(config)
-    }
-
-    /// Lists the units of a merge. The replicas' addresses are none: every replica has answered at its present address
-    /// since the restore, and a lost move would stop it.
-    fn split_settings(&self) -> BTreeMap<String, Value> {
-        let mut settings = BTreeMap::new();
-        for (key, value) in Table::try_from(self).expect("configuration types are representable in TOML") {
-            match (key.as_str(), value) {
-                ("revision" | "setting_revisions" | "coordinators", _) => {}
-                ("venue", Value::Table(venue)) => {
-                    settings.extend(venue.into_iter().map(|(name, value)| (format!("venue.{name}"), value)))
-                }
-                ("origins", Value::Array(origins)) => {
-                    settings.extend((0..).zip(origins).map(|(index, value)| (format!("origins.{index}"), value)))
-                }
-                (_, value) => drop(settings.insert(key, value)),
-            }
-        }
-        // TOML has no null.
-        settings.entry(OPTIONAL_KEY.to_owned()).or_insert(Value::Boolean(false));
-        settings
-    }
-
-    /// Inverts [`Self::split_settings`], and validates the combination.
-    fn join_settings(&self, mut settings: BTreeMap<String, Value>) -> Result<Self, Box<dyn std::error::Error>> {
-        let (mut table, mut venue) = (Table::try_from(self)?, Table::new());
-        let origins = Vec::from_iter((0..).map_while(|index| settings.remove(&format!("origins.{index}"))));
-        for (key, value) in settings {
-            match key.strip_prefix("venue.") {
-                Some(name) => venue.insert(name.to_owned(), value),
-                None if key == OPTIONAL_KEY && value.is_bool() => table.remove(&key),
-                None => table.insert(key, value),
-            };
-        }
-        table.extend([("venue".to_owned(), venue.into()), ("origins".to_owned(), origins.into())]);
-        Ok(Self::parse(&toml::to_string(&table)?)?)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ClusterSetup;
     use crate::rollout::tests::generate_config;
+    use crate::{ClusterSetup, OriginConfig};
 
     fn change_config(previous: &ClusterConfig, revision: u64, edit: impl Fn(&mut ClusterConfig)) -> ClusterConfig {
-        let mut config = ClusterConfig { revision, ..previous.clone() };
+        let mut config = ClusterConfig { revision, settings_revision: None, ..previous.clone() };
         edit(&mut config);
-        config.record_changes(previous);
         config
+    }
+
+    fn create_origin(host: &str) -> OriginConfig {
+        let [fetch_address, http_address] = [1, 2].map(|port| format!("{host}:{port}").parse().unwrap());
+        OriginConfig { fetch_address, http_address }
     }
 
     #[test]
@@ -143,28 +117,64 @@ mod tests {
     }
 
     #[test]
-    fn merge_keeps_the_last_change_of_each_setting_and_every_cell_and_origin() {
+    fn merge_keeps_the_last_settings_and_every_cell_and_origin() {
         let base = generate_config(3, 2);
         let lost = change_config(&base, 2, |config| {
-            (config.venue.bus_mbit_s, config.venue.origin_mbit_s, config.replicas_per_phone) = (1.0, 2.0, Some(2));
-            config.origins.push(config.origins[0].clone());
-            config.origins[0].http_address.host = "moved".into();
-            config.origins[0].fetch_address.host = "moved".into();
-            config.radios[0].address.host = "moved".into();
-            config.coordinators[0].api_address.host = "moved".into();
+            config.venue.origin_mbit_s = 2.0;
+            config.origins.push(create_origin("added"));
+            config.add_cells(41);
         });
-        let restored = change_config(&base, 100, |config| {
-            config.venue.origin_mbit_s = 3.0;
-            config.set_cell_count(41);
-        });
+        let restored = change_config(&base, 100, |config| config.venue.origin_mbit_s = 3.0);
         let actual = restored.merge_changes(&lost, 100).unwrap();
-        let mut expected = ClusterConfig { revision: 101, coordinators: base.coordinators, ..lost.clone() };
-        expected.setting_revisions.extend(restored.setting_revisions.clone());
+        let mut expected = ClusterConfig { revision: 101, settings_revision: Some(100), ..lost.clone() };
         expected.venue.origin_mbit_s = 3.0;
-        expected.set_cell_count(41);
-        assert_eq!(actual, expected);
+        assert_eq!((&actual, actual.venue.cell_count), (&expected, 41));
         assert_eq!(lost.merge_changes(&restored, 100), Some(expected));
         assert_eq!([lost, restored].map(|other| actual.merge_changes(&other, 100)), [None, None]);
+    }
+
+    #[test]
+    fn undone_setting_stays_undone_in_either_order_of_origins() {
+        let base = generate_config(3, 2);
+        let changed = change_config(&base, 1, |config| config.venue.origin_mbit_s = 2.0);
+        let undone = change_config(&base, 2, |_| {});
+        for origins in [[&changed, &undone], [&undone, &changed]] {
+            let merge = |config: ClusterConfig, other| config.merge_changes(other, 100).unwrap_or(config);
+            assert_eq!(origins.into_iter().fold(base.with_revision(100), merge).venue, base.venue);
+        }
+    }
+
+    #[test]
+    fn settings_revision_is_a_comment_that_a_raised_revision_invalidates() {
+        let config = change_config(&generate_config(3, 2), 2, |_| {}).with_revision(100);
+        let text = config.to_toml();
+        assert_eq!(ClusterConfig::parse(&text).unwrap(), config);
+        let mut keys = Vec::from_iter(text.parse::<toml::Table>().unwrap().keys().cloned());
+        keys.sort();
+        assert_eq!(keys, ["coordinators", "emulate_control_rtt", "origins", "radios", "revision", "trust", "venue"]);
+        let raised = ClusterConfig::parse(&text.replace("revision = 100", "revision = 101")).unwrap();
+        assert_eq!(raised.settings_revision, None);
+    }
+
+    #[test]
+    fn safe_changes_take_no_capacity_and_stop_no_server() {
+        let base = generate_config(3, 2);
+        let raised = change_config(&base, 1, |config| config.venue.origin_mbit_s *= 2.0);
+        assert_eq!(base.select_safe_changes(&raised, None), raised);
+        let expected = change_config(&base, base.revision, |config| {
+            config.origins[1] = create_origin("returned");
+            config.add_cells(41);
+        });
+        let edits: [fn(&mut ClusterConfig); _] = [
+            |config| config.venue.origin_mbit_s /= 2.0,
+            |config| config.origins[0] = create_origin("moved"),
+            |config| config.origins.push(create_origin("added")),
+            |config| config.radios[0].address.host = "moved".into(),
+            |config| config.coordinators[0].api_address.host = "moved".into(),
+        ];
+        for edit in edits {
+            assert_eq!(base.select_safe_changes(&change_config(&expected, 1, edit), Some(1)), expected);
+        }
     }
 
     #[test]
@@ -184,23 +194,27 @@ mod tests {
     }
 
     #[test]
-    fn invalid_combination_leaves_the_later_revision() {
-        let base = generate_config(3, 2);
-        let [lost, restored] = [(0, 2), (1, 100)].map(|(index, revision)| {
-            change_config(&base, revision, |config| config.origins[index].http_address = "moved:1".parse().unwrap())
+    fn conflicting_address_drops_no_other_change() {
+        let base = ClusterSetup::generate_successor(&generate_config(3, 2)).unwrap().config;
+        let lost = change_config(&base, 2, |config| {
+            config.origins.push(create_origin("spare"));
+            config.trust = config.trust.without_previous_keys();
+            config.add_cells(41);
         });
-        assert_eq!(restored.merge_changes(&lost, 100), None);
+        let restored = change_config(&base, 100, |config| config.origins[0] = create_origin("spare"));
+        let merged = restored.merge_changes(&lost, 100).unwrap();
+        assert_eq!((merged.trust, merged.venue.cell_count, merged.origins), (lost.trust, 41, restored.origins));
     }
 
     #[tokio::test]
     async fn overwritten_changes_stay_stored_across_later_revisions() {
         let (directory, base) = (tempfile::tempdir().unwrap(), generate_config(3, 2));
-        let lost = change_config(&base, 2, |config| config.venue.bus_mbit_s = 1.0);
+        let lost = change_config(&base, 2, |config| config.add_cells(41));
         let first = change_config(&base, 100, |config| config.venue.origin_mbit_s = 2.0);
         let second = change_config(&first, 101, |config| config.venue.origin_mbit_s = 3.0);
         first.save_latest_with_retries(&lost, directory.path()).await;
         second.save_latest_with_retries(&first, directory.path()).await;
         let venue = second.load_stored_changes(directory.path()).unwrap().venue;
-        assert_eq!((venue.bus_mbit_s, venue.origin_mbit_s), (1.0, 3.0));
+        assert_eq!((venue.cell_count, venue.origin_mbit_s), (41, 3.0));
     }
 }

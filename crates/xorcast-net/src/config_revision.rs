@@ -143,11 +143,11 @@ impl ClusterConfig {
     pub fn load_latest(&self, data_directory: &Path) -> Self {
         match load_copy(&data_directory.join(LATEST_CONFIG_FILE)) {
             Some(copy) if self.is_superseded_by(&copy) => copy,
-            // A file that a client of the API has written lacks the `setting_revisions` of its commit.
+            // A file that a client of the API has written can lack the comment with `settings_revision`.
             Some(copy)
                 if copy.revision == self.revision && copy.revision > 0 && self.check_fixed_settings(&copy).is_ok() =>
             {
-                Self { setting_revisions: copy.setting_revisions, ..self.clone() }
+                Self { settings_revision: copy.settings_revision, ..self.clone() }
             }
             _ => self.clone(),
         }
@@ -163,7 +163,7 @@ impl ClusterConfig {
     /// Keeps the revision, because only a commit assigns one.
     fn add_changes(self, other: &Self) -> Self {
         let revision = self.revision;
-        Self { revision, ..self.merge_changes(other, 0).unwrap_or(self) }
+        self.merge_changes(other, 0).unwrap_or(self).with_revision(revision)
     }
 
     /// Stores the changes that this revision lacks, from `previous` and from the copy that it is about to replace.

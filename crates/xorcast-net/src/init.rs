@@ -115,7 +115,7 @@ impl ClusterSetup {
         };
         let config = ClusterConfig {
             revision: 0,
-            setting_revisions: Default::default(),
+            settings_revision: None,
             emulate_control_rtt: false,
             replicas_per_phone: None,
             venue,

@@ -89,7 +89,7 @@ impl ClusterConfig {
         // The pattern is exhaustive, so a new field does not compile without a rule.
         let Self {
             revision: _,
-            setting_revisions: _,
+            settings_revision: _,
             trust: _,
             emulate_control_rtt,
             replicas_per_phone,

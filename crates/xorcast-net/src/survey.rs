@@ -79,6 +79,9 @@ pub struct NodeReport {
     /// Empty unless the server is a ready replica.
     #[serde(default)]
     pub is_origin_merged: Vec<bool>,
+    /// Describes the changes, except of keys, that an origin remembers and that `latest_config` lacks.
+    #[serde(default)]
+    pub unapplied_changes: Vec<String>,
     /// Zero for an origin.
     #[serde(default)]
     pub applied_log_index: u64,
@@ -114,6 +117,7 @@ impl NodeReport {
             connected_replicas: Vec::new(),
             is_origin_alive: Vec::new(),
             is_origin_merged: Vec::new(),
+            unapplied_changes: Vec::new(),
             applied_log_index: 0,
             log_write_s: 0.0,
             disk_fault: None,

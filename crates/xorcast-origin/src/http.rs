@@ -35,7 +35,8 @@ pub fn build_router(context: Arc<Context>, origin_index: u8, token: &xorcast_net
     let token_key = keys.find(|key| token.verify(key, get_timestamp()).is_ok());
     let started_at = get_timestamp();
     let get_node_report = async move |state: State<Arc<Context>>| {
-        let report = NodeReport::new(state.config.revision, &state.config, started_at);
+        let mut report = NodeReport::new(state.config.revision, &state.config, started_at);
+        report.unapplied_changes.clone_from(&state.memory.unapplied_changes);
         let disk_fault = state.disk_monitor.get_fault().map(|fault| fault.to_string());
         let PhoneContact { reached_at, failed_over_at } = state.pacer.get_phone_contact();
         let is_ready = check_service(&state).is_ok();

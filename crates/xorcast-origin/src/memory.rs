@@ -25,6 +25,8 @@ struct StoredRecord<R> {
 pub struct CatalogMemory {
     /// See [`xorcast_api::OriginMemory::superseded_config`].
     pub superseded_config: Option<String>,
+    /// See [`xorcast_net::NodeReport::unapplied_changes`].
+    pub unapplied_changes: Vec<String>,
     cluster_id: String,
     file: StateFile,
     record: Mutex<Arc<CatalogRecord>>,
@@ -34,12 +36,15 @@ impl CatalogMemory {
     /// A missing or damaged file, or that of another cluster, counts as the record of an empty catalog.
     pub fn open(data_directory: &Path, config: &ClusterConfig) -> Self {
         let cluster_id = config.get_cluster_id();
-        let superseded_config = config.load_stored_changes(data_directory).map(|merged| merged.to_toml());
+        let merged = config.load_stored_changes(data_directory);
+        let superseded_config = merged.as_ref().map(ClusterConfig::to_toml);
+        let list_changes = |merged| config.list_changes(&ClusterConfig { trust: config.trust.clone(), ..merged });
         let path = data_directory.join(RECORD_FILE);
         let stored = serde_json::from_slice::<StoredRecord<_>>(&std::fs::read(&path).unwrap_or_default()).ok();
         let record = stored.filter(|stored| stored.cluster_id == cluster_id).map(|stored| stored.record);
         Self {
             superseded_config,
+            unapplied_changes: merged.map(list_changes).unwrap_or_default(),
             cluster_id,
             file: StateFile::new(path),
             record: Mutex::new(Arc::new(record.unwrap_or_default())),

@@ -37,8 +37,7 @@ impl<'a> ConfigChange<'a> {
     pub async fn load_with_token(api: &'a ApiArguments, wait: &WaitArguments, token: &Token) -> anyhow::Result<Self> {
         let local = ClusterConfig::load(&api.config)?;
         let client = wait.configure_client(ApiClient::for_cluster(&local, token)?);
-        let committed =
-            ClusterConfig::parse(&client.get_config_with_revisions().await?).context("the cluster's configuration")?;
+        let committed = ClusterConfig::parse(&client.get_config().await?).context("the cluster's configuration")?;
         Ok(Self { api, timeout: wait.get_timeout(), client, local, committed, is_exclusive: false })
     }
 
@@ -60,11 +59,12 @@ impl<'a> ConfigChange<'a> {
     /// Returns the committed configuration and the text for the operator.
     pub async fn commit_config(&self, mut config: ClusterConfig) -> anyhow::Result<(ClusterConfig, String)> {
         config.revision = self.committed.revision;
-        config.setting_revisions.clone_from(&self.committed.setting_revisions);
+        config.settings_revision = self.committed.settings_revision;
         let sampler = ClusterSampler::new(&config)?;
         let first_survey = sampler.fetch_survey().await;
         if config != self.committed {
             config.revision += 1;
+            config.settings_revision = None;
             self.committed.validate_successor(&config)?;
             xorcast_net::validate_config(&config)?;
         }
@@ -73,7 +73,6 @@ impl<'a> ConfigChange<'a> {
             true => self.client.set_config_exclusively(config.to_toml()).await?,
             false => self.client.set_config(config.to_toml()).await?,
         };
-        config.record_changes(&self.committed);
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);

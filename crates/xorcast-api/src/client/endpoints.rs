@@ -207,16 +207,7 @@ impl ApiClient {
 
     /// Returns the text of the committed cluster configuration.
     pub async fn get_config(&self) -> Result<String, ApiError> {
-        self.get_config_text("/v1/config").await
-    }
-
-    /// Like [`Self::get_config`], with the table `[setting_revisions]`, which the cluster maintains.
-    pub async fn get_config_with_revisions(&self) -> Result<String, ApiError> {
-        self.get_config_text("/v1/config?has_setting_revisions=true").await
-    }
-
-    async fn get_config_text(&self, path: &str) -> Result<String, ApiError> {
-        Ok(self.send_with_failover(Method::GET, path, |request| request).await?.text().await?)
+        Ok(self.send_with_failover(Method::GET, "/v1/config", |request| request).await?.text().await?)
     }
 
     /// Commits a cluster configuration whose `revision` follows the committed one. Returns the revision that it gets,

@@ -1,6 +1,5 @@
 //! The handlers that change the cluster configuration and replace signatures.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,25 +39,9 @@ pub async fn get_node_report(State(context): ContextState) -> Json<NodeReport> {
     Json(context.build_node_report())
 }
 
-#[derive(Deserialize)]
-pub struct ConfigQuery {
-    /// Without it, a client reads the text that it has written.
-    #[serde(default)]
-    has_setting_revisions: bool,
-}
-
-pub async fn get_config(State(context): ContextState, Query(query): Query<ConfigQuery>) -> Result<String, HttpError> {
+pub async fn get_config(State(context): ContextState) -> Result<String, HttpError> {
     merge_returned_origins(&context).await;
-    let mut config = Arc::unwrap_or_clone(get_committed_config(&context)?);
-    config.setting_revisions =
-        if query.has_setting_revisions { read_setting_revisions(&context, &config) } else { BTreeMap::new() };
-    Ok(config.to_toml())
-}
-
-/// The replica can have `config` from a file that a client of the API has written, which lacks them.
-fn read_setting_revisions(context: &Context, config: &ClusterConfig) -> BTreeMap<String, u64> {
-    let stored = ClusterConfig::parse(&context.venue.read_state().get_config().text).ok();
-    stored.as_ref().filter(|stored| stored.revision == config.revision).unwrap_or(config).setting_revisions.clone()
+    Ok(get_committed_config(&context)?.to_toml())
 }
 
 #[derive(Deserialize)]
@@ -76,17 +59,16 @@ pub async fn set_config(
     mut committer: Committer,
     text: String,
 ) -> JsonResult<u64> {
-    let (mut current, mut next) =
+    let (current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
     let (is_successor, phase, min_revision) = {
         let state = context.venue.read_state();
         (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
     };
-    Arc::make_mut(&mut current).setting_revisions = read_setting_revisions(&context, &current);
-    next.setting_revisions.clone_from(&current.setting_revisions);
+    next.settings_revision = current.settings_revision;
     if next != *current {
         next.revision = next.revision.max(min_revision);
-        next.record_changes(&current);
+        next.settings_revision = None;
     }
     if committer.is_repeated() {
         return Ok(Json(next.revision));

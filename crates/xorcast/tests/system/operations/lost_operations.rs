@@ -335,3 +335,60 @@ async fn phone_that_knows_a_lost_origin_follows_the_next_revision() {
     "#;
     run_restore_script(&format!("{ADD_ORIGIN}{script}")).await;
 }
+
+#[tokio::test]
+async fn origin_that_returns_during_a_match_lowers_no_cap() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup; expected=$(grep '^origin_mbit_s' cluster.toml)
+        xorcast config set origin_mbit_s=3; xorcast config add-cell
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore live
+        for index in 0 1; do start_server origin-$index; done
+        wait_until "xorcast config pull && grep -x 'cell_count = 4' cluster.toml"
+        grep -x "$expected" cluster.toml; wait_for_status 'remembers changes.*origin_mbit_s.* to 3'
+        xorcast phase closed; xorcast config set origin_mbit_s=3
+        wait_until "! xorcast status 2>&1 | grep 'remembers changes'"
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn returning_origins_override_no_setting_that_a_command_has_confirmed() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast config set origin_mbit_s=12000; xorcast backup venue.backup
+        xorcast config set origin_mbit_s=13000; xorcast config add-cell
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore placement
+        xorcast config pull; xorcast config set origin_mbit_s=12000 forecast_burst_s=80
+        for index in 0 1; do start_server origin-$index; done
+        wait_until "xorcast config pull && grep -x 'cell_count = 4' cluster.toml"
+        grep -x 'origin_mbit_s = 12000.0' cluster.toml
+        "#,
+    )
+    .await;
+}
+
+/// See journal/bug-phones-keep-lost-revision.md.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known bug: a phone keeps a revision that a restore has lost")]
+async fn phone_drops_the_move_of_an_origin_that_a_restore_has_lost() {
+    let output = run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup
+        xorcast token issue phone --phone-id 1 > phone.token
+        start_phone --config hosts/app/cluster.toml; wait_for_listing goal
+        stop_process ${pids[origin-0]}; xorcast config move origin 0 127.0.0.2
+        wait_until "grep -F 127.0.0.2 phone/latest-cluster.toml"; stop_process ${pids[origin-1]}
+        restore_cluster 0 venue.backup; start_server origin-0; confirm_restore placement
+        xorcast config pull; cp goal.bin save.bin; xorcast clip publish --allow-single-copy save.bin
+        wait_for_listing goal save
+        grep -F 127.0.0.2 phone/latest-cluster.toml || echo "move:" dropped
+        "#,
+    )
+    .await;
+    assert!(output.contains("move: dropped"), "known bug: a phone keeps a revision that a restore has lost: {output}");
+}
