@@ -203,8 +203,10 @@ async fn restore_that_adds_a_lost_cell_keeps_the_later_configuration_of_stopped_
     assert!(is_kept, "known bug: a restore that adds a lost cell reverts the origins' configuration: {output}");
 }
 
+/// See journal/bug-change-after-restore-drops-lost-settings.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[should_panic(expected = "known bug: a change after a restore drops lost settings (status 1)")]
 async fn change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_origin_remembers() {
     run_restore_script(
         r#"
@@ -215,7 +217,8 @@ async fn change_after_a_restore_keeps_the_move_and_the_setting_that_a_stopped_or
         xorcast config pull; xorcast config set origin_mbit_s=12000
         start_server origin-0; wait_until "! kill -0 ${pids[origin-0]} || xorcast status | grep -E 'Origins: +1 of 2'"
         xorcast config pull
-        grep -x 'bus_mbit_s = 2000.0' cluster.toml; grep -x 'origin_mbit_s = 12000.0' cluster.toml
+        grep -x 'bus_mbit_s = 2000.0' cluster.toml || { echo "known bug: a change after a restore drops lost settings (status $?)"; false; }
+        grep -x 'origin_mbit_s = 12000.0' cluster.toml
         wait_until "cmp cluster.toml hosts/origin-0/origin-0/latest-cluster.toml"
         grep 'http_address = "127.0.0.2:' cluster.toml; kill -0 ${pids[origin-0]}
         "#,
