@@ -6,8 +6,8 @@ A model developer reproduced this lead on real processes. `cluster.toml` got `re
 
 **Cause.** The origins' revision was higher, and replaced every setting.
 
-**Fix.** In [the merge of revisions](bug-restored-cell-reverts-configuration.md), a file whose `[setting_revisions]` exceed its `revision` keeps each value of `[venue]` that the origin has not changed later.
+**Fix.** In [the merge of revisions](bug-restored-cell-reverts-configuration.md), a file whose comment names a higher revision than its `revision` keeps its settings.
 
-**Limit.** A file without that table looks like an outdated one, so the origin's settings still replace its own.
+**Limit.** The origin's settings still replace those of a file without that comment, or of a file that was older than the origin's revision.
 
 **Test.** `operations::lost_operations::empty_cluster_keeps_the_edits_of_a_file_whose_revision_is_reset` failed without the fix.
