@@ -94,3 +94,22 @@ fn evicted_clip_sends_its_recovery_pieces() {
     let frames = fixture.order_transmission(EPOCH, &[(&clip, 4)]);
     assert!(frames.is_some(), "known bug: an eviction deleted the recovery pieces");
 }
+
+/// journal/bug-watched-clips-exhaust-disk-reserve.md
+#[test]
+#[should_panic(expected = "ended downloads occupy the disk reserve")]
+fn disk_reserve_of_three_clips_suffices_for_consecutive_requests() {
+    let mut fixture = Fixture::new();
+    *fixture.storage.max_buffer_bytes.lock().unwrap() = Some(3 * 10 * PIECE_BYTES);
+    for content in 0..5 {
+        let clip = Clip::new(content, 10);
+        fixture.start_download(content.into(), &clip);
+        fixture.deliver_pieces(PEER, &clip, 0..10);
+        let is_accepted = fixture.log.get_accepted_clip(content.into()).is_some();
+        assert!(content == 0 || is_accepted, "ended downloads occupy the disk reserve: {:?}", fixture.log.events);
+        fixture.verify_completion(content.into(), &clip);
+        // The events hold references to the clip's buffer.
+        fixture.log = OutputLog::default();
+        fixture.advance_time(2 * DEADLINE);
+    }
+}

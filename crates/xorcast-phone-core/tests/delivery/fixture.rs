@@ -6,7 +6,7 @@ use std::io;
 use std::mem::take;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 use std::time::Duration;
 
 use xorcast_coding::{
@@ -204,6 +204,9 @@ pub struct TestStorage {
     /// `None` is a damaged piece.
     pieces: Mutex<BTreeMap<(ContentId, PieceIndex), StoredPiece>>,
     pub is_full: AtomicBool,
+    /// Limits the total expected size of the buffers that exist at one time.
+    pub max_buffer_bytes: Mutex<Option<u64>>,
+    buffer_sizes: Mutex<Vec<(Weak<TestBuffer>, u64)>>,
 }
 
 type StoredPiece = Option<Vec<u8>>;
@@ -238,11 +241,17 @@ impl Storage for TestStorage {
         }
     }
 
-    fn create_buffer(&self, _expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
-        match self.is_full.load(Ordering::Relaxed) {
-            true => Err(io::ErrorKind::StorageFull.into()),
-            false => Ok(Arc::new(TestBuffer::default())),
+    fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>> {
+        let mut buffer_sizes = self.buffer_sizes.lock().unwrap();
+        buffer_sizes.retain(|(buffer, _)| buffer.strong_count() > 0);
+        let total_bytes = expected_bytes + buffer_sizes.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
+        let exceeds_limit = self.max_buffer_bytes.lock().unwrap().is_some_and(|max_bytes| total_bytes > max_bytes);
+        if exceeds_limit || self.is_full.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        let buffer = Arc::new(TestBuffer::default());
+        buffer_sizes.push((Arc::downgrade(&buffer), expected_bytes));
+        Ok(buffer)
     }
 }
 
