@@ -11,6 +11,7 @@ use xorcast_proto::{Grant, GrantSerial, Priority, RELAY_BUFFER_PIECES, Timestamp
 use crate::cell::Cell;
 use crate::open_grants::{OpenGrant, OpenGrants};
 use crate::phones::PhoneSlot;
+use crate::relays::has_relay;
 use crate::request::{Request, RequestSlot};
 use crate::schedule::{
     CellSchedule, Class, GRANT_TIME_S, MIN_GRANT_PIECES, OUTCOME_TIME_S, OriginWork, PREEMPTIBLE_LIFETIME,
@@ -102,12 +103,13 @@ impl GrantIssuer {
                 }
                 let (mut work, count) = (*work, if is_probe { 1.0 } else { count });
                 work.is_relayed &= !is_probe;
-                self.advance_count += f64::from(work.class == Class::Deadline) * count;
-                self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
+                let deferred_count = self.issue_work(now, cell, (&work, due_at), count as usize, outputs);
+                self.advance_count += f64::from(work.class == Class::Deadline) * (count - deferred_count as f64);
             }
         }
     }
 
+    /// Returns how many of the `count` pieces must wait for space in a relay buffer.
     fn issue_work(
         &mut self,
         now: Timestamp,
@@ -115,44 +117,66 @@ impl GrantIssuer {
         (work, due_at): (&OriginWork, Timestamp),
         mut count: usize,
         outputs: &mut Vec<PlannerOutput>,
-    ) {
+    ) -> usize {
         let relay_limit = (cell.envelope.origin_share_rate * RELAY_GRANT_S).max(MIN_GRANT_PIECES) as usize;
         let limit = if work.is_relayed { relay_limit.min(RELAY_BUFFER_PIECES) } else { count };
         while count > 0 {
             let fetcher = match work.is_relayed {
                 true => self.select_fetcher(now, cell, work.part, limit),
-                false => Fetcher::Requester(work.part.request),
+                false => Some(Fetcher::Requester(work.part.request)),
             };
-            self.issue_grant(now, cell, (work, due_at), fetcher, count.min(limit), outputs);
-            count = count.saturating_sub(limit);
+            let mut grant_count = count.min(limit);
+            let Some(fetcher) = fetcher.or_else(|| self.select_fallback_fetcher(now, cell, work, grant_count)) else {
+                break;
+            };
+            if let Fetcher::Relay(relay) = fetcher {
+                grant_count = grant_count.min(self.open.relays.count_free_pieces(relay));
+            }
+            self.issue_grant(now, cell, (work, due_at), fetcher, grant_count, outputs);
+            count -= grant_count;
         }
+        count
     }
 
     /// Chooses who fetches the shortfall of `part`: its own phone if no other waits. Otherwise many relays do, so that
-    /// no single opt-out loses much.
-    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Fetcher {
+    /// no single opt-out loses much. Returns `None` if no relay has space for `piece_count` and no requester can relay.
+    fn select_fetcher(&mut self, now: Timestamp, cell: &mut Cell, part: Part, piece_count: usize) -> Option<Fetcher> {
         let slot = part.request;
         let Request { phone, clip, deadline, allowances, .. } = cell.requests[slot];
         let requests = cell.clips[clip].requesters.iter().map(|&other| (other, &cell.requests[other]));
         let mut waiting =
             requests.filter(|(_, other)| other.is_active() && other.estimate_remaining(part.segment) > 0.0);
         if allowances.relay <= 0 || waiting.clone().count() <= 1 {
-            return Fetcher::Requester(slot);
+            return Some(Fetcher::Requester(slot));
         }
         if let Some(relay) = self.open.relays.find_free_relay(cell, clip, piece_count) {
-            return Fetcher::Relay(relay);
+            return Some(Fetcher::Relay(relay));
         }
         if cell.phones.can_relay(phone) {
-            return Fetcher::Requester(slot);
+            return Some(Fetcher::Requester(slot));
         }
         // The grant counts as the fetcher's own supply, so it must not be due after the fetcher's request.
         let can_fetch = |other: &Request| {
             other.deadline >= deadline && other.is_reporting(now) && cell.phones.can_relay(other.phone)
         };
-        if let Some((other, _)) = waiting.find(|(_, other)| can_fetch(other)) {
-            return Fetcher::Requester(other);
+        waiting.find(|(_, other)| can_fetch(other)).map(|(other, _)| Fetcher::Requester(other))
+    }
+
+    /// Chooses a relay whose buffer is in use. Returns `None` if `work` must wait until the bus has drained one.
+    fn select_fallback_fetcher(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        work: &OriginWork,
+        piece_count: usize,
+    ) -> Option<Fetcher> {
+        let clip = cell.requests[work.part.request].clip;
+        if let Some(relay) = self.open.reclaim_relay(now, cell, clip, piece_count) {
+            return Some(Fetcher::Relay(relay));
         }
-        self.open.relays.reclaim_relay(cell, clip, piece_count).map_or(Fetcher::Requester(slot), Fetcher::Relay)
+        // Admission has booked one copy for all requesters, so only preemptible work may cost a copy for each.
+        let must_wait = work.class == Class::Deadline && has_relay(cell, clip);
+        (!must_wait).then_some(Fetcher::Requester(work.part.request))
     }
 
     /// Grants `fetcher` up to `count` pieces of `work`.

@@ -67,6 +67,18 @@ impl OpenGrants {
         self.grants.retain(|grant| grant.request.is_some() || now - grant.issued_at < grant.request_deadline - now);
     }
 
+    /// See [`RelayBuffers::reclaim_relay`].
+    pub fn reclaim_relay(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        clip: ClipSlot,
+        piece_count: usize,
+    ) -> Option<PhoneSlot> {
+        let is_open = |serial| self.grants.iter().any(|grant| grant.serial == serial);
+        self.relays.reclaim_relay(now, cell, clip, piece_count, is_open)
+    }
+
     /// Returns the pieces that the bus should leave to the origin.
     pub fn count_exclusive_pieces(&self, now: Timestamp, cell: &Cell, demand: &Demand) -> f64 {
         let can_wait = demand.due_in_s >= OUTCOME_TIME_S;

@@ -1,12 +1,14 @@
 //! The planner's copy of the phones' relay buffers, which hold origin pieces of clips that they have not requested.
 
 use rustc_hash::FxHashSet;
-use xorcast_proto::{GrantSerial, PieceIndex, RELAY_BUFFER_PIECES, RequestId};
+use xorcast_proto::{GrantSerial, PieceIndex, RELAY_BUFFER_PIECES, RequestId, Timestamp};
 
 use crate::bits;
 use crate::cell::Cell;
 use crate::clip::ClipSlot;
 use crate::phones::PhoneSlot;
+use crate::request::Request;
+use crate::schedule::MIN_GRANT_PIECES;
 
 /// Of this many phones with free space, the one that buffers the fewest pieces becomes the relay.
 const CANDIDATE_COUNT: usize = 16;
@@ -67,13 +69,28 @@ impl RelayBuffers {
             .select_least_used(candidates.iter().filter(|&&(_, count)| count == min_count).map(|&(phone, _)| phone))
     }
 
-    /// Like [`Self::find_free_relay`], but gives up pieces that have been broadcast. A later requester needs them again.
-    pub fn reclaim_relay(&mut self, cell: &mut Cell, clip: ClipSlot, piece_count: usize) -> Option<PhoneSlot> {
+    /// Like [`Self::find_free_relay`], but evicts loads that await no broadcast. A later requester needs them again.
+    /// The load of a grant for which `is_open` is true stays, because its pieces can still arrive.
+    /// If no relay has space for `piece_count` pieces even then, it returns one that has space for a smaller grant.
+    pub fn reclaim_relay(
+        &mut self,
+        now: Timestamp,
+        cell: &mut Cell,
+        clip: ClipSlot,
+        piece_count: usize,
+        is_open: impl Fn(GrantSerial) -> bool,
+    ) -> Option<PhoneSlot> {
+        if let Some(relay) = self.find_free_relay(cell, clip, piece_count) {
+            return Some(relay);
+        }
         let (mut blocked_phones, mut index) = (Vec::new(), 0);
         while let Some(load) = self.loads.get(index) {
             if blocked_phones.contains(&load.phone) {
                 index += 1;
-            } else if is_relay(cell, clip, load.phone) && load.is_broadcast(cell) {
+            } else if is_relay(cell, clip, load.phone)
+                && !load.is_awaiting_broadcast(now, cell)
+                && !is_open(load.serial)
+            {
                 let load = self.loads.remove(index);
                 if let Some(evicted_clip) = load.clip {
                     cell.clips[evicted_clip].remove_relayed_pieces(load.phone, &load.pieces);
@@ -85,7 +102,11 @@ impl RelayBuffers {
                 blocked_phones.push(load.phone);
             }
         }
-        None
+        self.find_free_relay(cell, clip, MIN_GRANT_PIECES as usize)
+    }
+
+    pub fn count_free_pieces(&self, phone: PhoneSlot) -> usize {
+        RELAY_BUFFER_PIECES.saturating_sub(self.count_pieces(phone))
     }
 
     fn count_pieces(&self, phone: PhoneSlot) -> usize {
@@ -93,18 +114,34 @@ impl RelayBuffers {
     }
 
     fn has_space(&self, phone: PhoneSlot, piece_count: usize) -> bool {
-        self.count_pieces(phone) + piece_count <= RELAY_BUFFER_PIECES
+        piece_count <= self.count_free_pieces(phone)
     }
 }
 
 impl RelayLoad {
-    /// Returns whether most of the pieces have been sent to `request`, or that request has ended.
-    fn is_broadcast(&self, cell: &Cell) -> bool {
-        cell.find_request(self.request).map(|slot| &cell.requests[slot]).is_none_or(|request| {
-            let unsent = self.pieces.iter().filter(|&&piece| bits::contains(&request.unsent, piece.into()));
-            2 * unsent.count() < self.pieces.len()
-        })
+    /// Returns whether the bus has yet to send at least half of the pieces. It never sends those that no listening
+    /// requester needs, such as the surplus of a complete segment, nor those that the relay no longer holds.
+    fn is_awaiting_broadcast(&self, now: Timestamp, cell: &Cell) -> bool {
+        let Some(request) = cell.find_request(self.request).map(|slot| &cell.requests[slot]) else { return false };
+        let Some(clip) = self.clip.map(|slot| &cell.clips[slot]) else { return false };
+        let is_pending = |&&piece: &&PieceIndex| {
+            let needs_piece = |other: &Request| {
+                other.is_reporting(now)
+                    && cell.is_on_bus(other)
+                    && bits::contains(&other.unsent, piece.into())
+                    && other.estimate_remaining(clip.segments.get_segment(piece)) > 0.0
+            };
+            bits::contains(&request.unsent, piece.into())
+                && bits::contains(clip.get_holders(piece), self.phone)
+                && clip.requesters.iter().any(|&slot| needs_piece(&cell.requests[slot]))
+        };
+        2 * self.pieces.iter().filter(is_pending).count() >= self.pieces.len()
     }
+}
+
+/// Returns whether any phone can buffer pieces of `clip`, now or after a broadcast.
+pub fn has_relay(cell: &Cell, clip: ClipSlot) -> bool {
+    bits::iterate(cell.phones.get_sharers()).any(|phone| is_relay(cell, clip, phone))
 }
 
 /// A requester of `clip` stores fetched pieces in its download instead.

@@ -138,3 +138,16 @@ fn consecutive_stalls_on_a_saturated_bus_make_no_request_late() {
 fn request_that_waits_for_a_stalled_requester_keeps_its_stall_reserve() {
     assert_promises_and_share(&load_workload("deferred-flow-9200091", &[]), Scheme::Coded, 1, 0.5, 9200091);
 }
+
+/// Each cell has 4 sharers, and 9 other phones that request 24 nearly uncached clips in groups of three.
+#[test]
+fn full_relay_buffers_make_no_request_late() {
+    let workload = load_workload("full-relay-buffers", &[]);
+    assert_promises_and_share(&workload, Scheme::Coded, 1, 0.55, "full-relay-buffers");
+}
+
+/// The largest relayed grant needs an empty buffer, and each of the 32 sharers soon holds a smaller one.
+#[test]
+fn partly_full_relay_buffers_make_no_request_late() {
+    assert_workload("partly-full-relay-buffers", 0.55);
+}
