@@ -21,6 +21,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use xorcast_net::{ROUTE_POLL_INTERVAL, get_timestamp, sleep_until};
+use xorcast_proto::timing::FRAME_LIFETIME;
 use xorcast_proto::wire::encode_message;
 use xorcast_proto::{CellId, FrameHeader, PhoneId, Timestamp};
 
@@ -212,6 +213,10 @@ impl MulticastLink {
     /// Sends the frames that are due, one at a time, until the link is congested.
     fn advance_pacer(&mut self, pacer: &mut Bus) {
         let now = get_timestamp();
+        // After a suspension, the pacer must not catch up with expired frames. Setting the rate restarts it at `now`.
+        if !self.is_congested && pacer.next_timeout().is_some_and(|timeout| timeout + FRAME_LIFETIME < now) {
+            pacer.set_rate(now, self.config.mbit_s);
+        }
         while let Some(timeout) = pacer.next_timeout().filter(|&timeout| timeout <= now) {
             pacer.advance_time(timeout, self);
             if !self.is_congested && self.sockets.as_ref().is_some_and(|sockets| !sockets.is_writable()) {

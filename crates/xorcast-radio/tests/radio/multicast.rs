@@ -216,3 +216,21 @@ async fn frames_that_a_slow_link_cannot_carry_wait_where_a_purge_reaches_them() 
     sender.endpoint.transmit_frames(&[6], 5, None).await;
     receiver.endpoint.expect_events((0..5).map(|stripe| Event::Frame(1, stripe))).await;
 }
+
+#[tokio::test]
+async fn frames_expire_while_the_sender_is_suspended() {
+    if run_in_namespaces() {
+        return;
+    }
+    let switch = create_switch();
+    let mut sender = create_host(&switch, 1).await;
+    // At the first confirmation, the pacer has the second batch, which needs 0.4 s of airtime.
+    let frame_count = (400_000 / FRAME_BYTES) as u16;
+    for command in [build_transmit(&[5], 20, None), build_transmit(&[5], frame_count, None)] {
+        sender.endpoint.radio.send_command(command);
+    }
+    sender.endpoint.expect_events([SENT]).await;
+    // This blocks the runtime's only thread.
+    sender.runtime.as_ref().unwrap().spawn(async { std::thread::sleep(Duration::from_secs(1)) });
+    sender.endpoint.expect_events([DROPPED]).await;
+}

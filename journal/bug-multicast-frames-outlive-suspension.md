@@ -1,0 +1,13 @@
+# Multicast frames outlived a suspension
+
+State: fixed
+
+An independent model tester (clients) suspended a sharer for 7 s. It then sent up to 33 frames of the old round.
+
+**Cause.** The pacer caught up with each past timeout, and compared a frame's expiry with that time instead of the clock.
+
+**Fix.** A pacer that is late by over a frame's lifetime restarts at the present time, which drops the expired frames.
+
+**Limit.** After a delay of under 500 ms the pacer still catches up, so a frame can leave up to 1 s after it was queued.
+
+**Test.** `frames_expire_while_the_sender_is_suspended` in xorcast-radio failed without the fix.
