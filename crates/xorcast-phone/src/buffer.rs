@@ -34,13 +34,29 @@ pub fn create_buffer(directory: &Path, expected_bytes: u64) -> io::Result<Arc<dy
     }
     let buffer = FileBuffer::new(directory, expected_bytes);
     let new_buffer = buffer.clone();
-    let create_file = move || new_buffer.get_file().map(drop);
-    match WaitLimit::get_current() {
-        // A creation that fails after the timeout leaves every block on the heap.
-        Some(limit) => limit.run_operation(create_file).unwrap_or(Ok(()))?,
-        None => create_file()?,
-    }
+    // A creation that fails after the timeout leaves every block on the heap.
+    run_within_wait_limit(move || new_buffer.get_file().map(drop))?;
     Ok(buffer)
+}
+
+/// Fails if a buffer of `expected_bytes` and its copy in the cache would leave less than `min_free_bytes` in `directory`.
+pub(crate) fn check_fill_buffer_space(directory: &Path, expected_bytes: u64, min_free_bytes: u64) -> io::Result<()> {
+    if expected_bytes <= MAX_MEMORY_BUFFER_BYTES {
+        return Ok(());
+    }
+    let (directory, required_bytes) = (directory.to_owned(), min_free_bytes.saturating_add(2 * expected_bytes));
+    // The creation of the buffer handles a missing directory.
+    run_within_wait_limit(move || {
+        std::fs::File::open(directory).map_or(Ok(()), |file| require_free_space(&file, required_bytes))
+    })
+}
+
+/// A timeout counts as a success.
+fn run_within_wait_limit(operation: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+    match WaitLimit::get_current() {
+        Some(limit) => limit.run_operation(operation).unwrap_or(Ok(())),
+        None => operation(),
+    }
 }
 
 /// Reads up to `max_bytes` from the start of `range`, without blocking a runtime's thread.
@@ -325,6 +341,20 @@ mod tests {
         buffer.read_at(3, &mut actual).unwrap();
         assert!(actual == expected[3..]);
         assert_eq!(buffer.heap_blocks.read().len(), 3);
+    }
+
+    #[test]
+    fn fill_buffer_on_disk_needs_space_beside_the_reserve() {
+        let directory = tempfile::tempdir().unwrap();
+        let cases = [
+            (MAX_MEMORY_BUFFER_BYTES, u64::MAX),
+            (MAX_MEMORY_BUFFER_BYTES + 1, 0),
+            (MAX_MEMORY_BUFFER_BYTES + 1, u64::MAX),
+        ];
+        let has_space = |(byte_count, min_free_bytes)| {
+            check_fill_buffer_space(directory.path(), byte_count, min_free_bytes).is_ok()
+        };
+        assert_eq!(cases.map(has_space), [true, true, false]);
     }
 
     #[tokio::test]

@@ -12,6 +12,7 @@ use xorcast_radio::EventBatch;
 
 use super::Driver;
 use super::fill::{BatchProgress, CacheOperation};
+use crate::buffer::check_fill_buffer_space;
 use crate::files::run_blocking;
 use crate::storage::DiskStorage;
 use crate::{PhoneOptions, PlacementRecord};
@@ -48,8 +49,12 @@ impl PlacementState {
         // A crash has interrupted an eviction.
         let is_evicting =
             storage.cache.has_unused_slots() && cache_operations.send(CacheOperation::Evict(Vec::new())).is_ok();
-        let mut machine =
-            Placement::new(config, holdings, Box::new(move |byte_count| storage.create_buffer(byte_count)));
+        let (directory, min_free_bytes) = (options.data_directory.clone(), options.min_free_bytes);
+        let create_buffer = move |byte_count| {
+            check_fill_buffer_space(&directory, byte_count, min_free_bytes)?;
+            storage.create_buffer(byte_count)
+        };
+        let mut machine = Placement::new(config, holdings, Box::new(create_buffer));
         machine.set_cached_role(cached_role);
         machine.set_fill_allowed(false);
         Self {

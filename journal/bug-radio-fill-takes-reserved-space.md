@@ -1,0 +1,13 @@
+# Placement over the radio took the disk space that is reserved for requests
+
+State: fixed
+
+An independent model tester (clients) started a match for a phone whose fill had stopped with 31.5 MB free. 20 s later 53 kB were free, and each request failed. 0.3.0 does the same.
+
+**Cause.** A collection's buffer ignored `min_free_bytes`. Storing its pieces then failed, and the complete collection kept its buffer.
+
+**Fix.** A buffer on disk needs space for itself and for its pieces in the cache, beside the reserve.
+
+**Cost.** A phone with less space does not collect a share of over 4 MiB from the radio.
+
+**Test.** `fill_buffer_on_disk_needs_space_beside_the_reserve` in xorcast-phone uses the new function, so it was not run without the fix.
