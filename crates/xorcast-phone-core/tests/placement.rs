@@ -524,3 +524,23 @@ fn phone_that_has_lost_its_cache_downloads_only_with_a_grant_for_its_corrected_r
     }
     assert_eq!(model.stored, model.assigned);
 }
+
+/// journal/bug-brief-radio-outage-uses-origin.md
+#[test]
+#[should_panic(expected = "known bug: a brief radio outage starts a download")]
+fn brief_radio_outage_starts_no_download() {
+    use xorcast_radio_core::RadioEvent;
+    let mut model = Model::new(&[(3, 20)], 1.0);
+    model.is_live = true;
+    model.placement.handle_radio_event(RadioEvent::Cell(Some(CellId(0))));
+    while !model.requests.iter().any(|(_, message)| matches!(message, PhoneMessage::Fill(_))) {
+        assert!(model.run_step());
+    }
+    assert_eq!(model.download, None);
+    for cell in [None, Some(CellId(0))] {
+        model.placement.handle_radio_event(RadioEvent::Cell(cell));
+        model.poll_phone();
+        model.now += Duration::from_millis(300);
+    }
+    assert_eq!(model.download, None, "known bug: a brief radio outage starts a download");
+}
