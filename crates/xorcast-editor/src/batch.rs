@@ -15,13 +15,20 @@ pub struct Batch {
     pub(crate) clips: Vec<CheckedClip>,
     /// The weights of clips that the batch does not publish.
     pub(crate) other_weights: Vec<Forecast>,
+    /// The IDs of the clips that had never been published at the check.
+    pub(crate) unused_ids: BTreeSet<String>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
 }
 
 impl Batch {
     /// Checks each draft alone, and the limits of the catalog.
-    pub(crate) fn new(drafts: Vec<Draft>, catalog: Vec<Clip>, geometry: Geometry) -> Result<Self, EditorError> {
+    pub(crate) fn new(
+        drafts: Vec<Draft>,
+        catalog: Vec<Clip>,
+        known_ids: &[String],
+        geometry: Geometry,
+    ) -> Result<Self, EditorError> {
         let mut poster_bytes: usize = catalog.iter().filter_map(|clip| clip.poster_bytes).sum();
         let catalog: BTreeMap<_, _> = catalog.into_iter().map(|clip| (clip.clip_id.clone(), clip)).collect();
         let mut clip_ids = BTreeSet::new();
@@ -49,7 +56,8 @@ impl Batch {
             return Err(EditorError::PostersTooLarge);
         }
         let warnings = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
-        Ok(Self { clips, other_weights: Vec::new(), warnings })
+        known_ids.iter().for_each(|clip_id| _ = clip_ids.remove(clip_id));
+        Ok(Self { clips, other_weights: Vec::new(), unused_ids: clip_ids.into_iter().cloned().collect(), warnings })
     }
 
     /// Lists the clips whose current version the batch replaces.

@@ -23,6 +23,8 @@ pub(crate) struct CheckedClip {
     pub(crate) original: Option<MediaFile>,
     /// `original` is the file of `current`.
     pub(crate) is_unchanged: bool,
+    /// Of the original that the clip will have.
+    pub(crate) summary: Option<FileSummary>,
     pub(crate) low_rendition: Option<MediaFile>,
     pub(crate) forecast_weight: Option<f64>,
     /// Without the low rendition, whose manifest the upload yields.
@@ -55,7 +57,6 @@ impl CheckedClip {
             if is_unchanged || original.is_none() {
                 file.match_stored_duration(summary);
             }
-            file.check_low_rendition(summary)?;
             low_rendition = Some(file);
         }
         let poster = (draft.poster.as_ref())
@@ -68,7 +69,17 @@ impl CheckedClip {
             ..ClipDetails::default()
         };
         let (clip_id, forecast_weight, warnings) = (draft.clip_id.clone(), draft.forecast_weight, loader.warnings);
-        Ok(Self { clip_id, current, original, is_unchanged, low_rendition, forecast_weight, details, warnings })
+        Ok(Self {
+            clip_id,
+            current,
+            original,
+            is_unchanged,
+            summary,
+            low_rendition,
+            forecast_weight,
+            details,
+            warnings,
+        })
     }
 
     pub(crate) fn list_files(&self) -> impl Iterator<Item = &MediaFile> {

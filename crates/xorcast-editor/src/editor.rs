@@ -55,9 +55,12 @@ impl Editor {
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
     /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
     pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
-        let mut batch = Batch::new(drafts, self.api.list_clips().await?, self.geometry)?;
+        let known_ids = self.api.list_known_clip_ids().await?;
+        let mut batch = Batch::new(drafts, self.api.list_clips().await?, &known_ids, self.geometry)?;
         let mut unsegmented_count = 0;
         for clip in &mut batch.clips {
+            self.check_truncated_copies(clip).await?;
+            self.check_low_rendition(clip, self.geometry).await?;
             self.check_video_tracks(clip, allows_type_change, self.geometry).await?;
             self.check_unread_video(clip, allows_type_change).await?;
             let (Some(file), Some(current)) = (&mut clip.original, &clip.current) else { continue };
@@ -118,6 +121,7 @@ impl Editor {
         if !updates.is_empty() {
             return self.commit_updates(&updates).await;
         }
+        self.check_takedowns(&batch.unused_ids).await?;
         let send_part = async |mut part: BatchPart, clips: &_| {
             if !batch.other_weights.is_empty() {
                 if part.part_index == 0 {
@@ -128,6 +132,16 @@ impl Editor {
             self.api.publish_part(part, clips).await
         };
         Ok(commit_in_parts(&publications, self.max_body_bytes, send_part).await?)
+    }
+
+    /// Fails if one of `unused_ids` has been published and taken down, which an `expected_version` of 0 does not detect.
+    async fn check_takedowns(&self, unused_ids: &BTreeSet<String>) -> Result<(), EditorError> {
+        let known_ids = if unused_ids.is_empty() { Vec::new() } else { self.api.list_known_clip_ids().await? };
+        let mut clip_ids = unused_ids & &BTreeSet::from_iter(known_ids);
+        if !clip_ids.is_empty() {
+            self.api.list_clips().await?.iter().for_each(|clip| _ = clip_ids.remove(&clip.clip_id));
+        }
+        if clip_ids.is_empty() { Ok(()) } else { Err(EditorError::UnknownClips(Vec::from_iter(clip_ids))) }
     }
 
     /// Makes the publication of `batch` also set the weights of stored or taken-down clips. An ID can have an extension.
@@ -240,8 +254,9 @@ impl Editor {
         let file =
             MediaFile::probe(temporary_file.path(), self.geometry, duration.or(FileSummary::from(clip).duration))?;
         let manifest = if file.playback.is_some() { Some(file.upload_content(&self.publisher).await?) } else { None };
-        let low =
+        let mut low =
             low_file.as_ref().and_then(|low| MediaFile::probe(low.path(), self.geometry, file.summary.duration).ok());
+        low.iter_mut().for_each(|low| low.omit_gaps_of(&file));
         let low_rendition =
             match low.filter(|low| low.playback.is_some() && low.check_low_rendition(file.summary).is_ok()) {
                 Some(low) => Some(LowRendition {

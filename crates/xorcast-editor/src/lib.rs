@@ -14,6 +14,7 @@ mod error;
 mod file_filter;
 mod hls;
 mod listing;
+mod low_rendition;
 mod media_file;
 mod poster;
 mod selection;

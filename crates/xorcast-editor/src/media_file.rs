@@ -40,6 +40,7 @@ pub(crate) struct MediaFile {
     pub(crate) playback: Option<Playback>,
     pub(crate) has_slow_start: bool,
     has_no_samples: bool,
+    pub(crate) has_unstated_length: bool,
     /// Not set for an HLS video.
     is_audio_only: bool,
     /// The duration that version 0.3 stored for such a file.
@@ -73,6 +74,7 @@ impl MediaFile {
             playback,
             has_slow_start,
             has_unconfirmed_end,
+            has_unstated_length,
             has_no_samples,
             is_audio_only,
             start_offset,
@@ -93,6 +95,7 @@ impl MediaFile {
             playback,
             has_slow_start,
             has_no_samples,
+            has_unstated_length,
             is_audio_only,
             former_duration: frames_duration.or(duration.map(|duration| duration.saturating_add(start_offset))),
             truncations: Vec::from_iter(has_unconfirmed_end.then(|| PossibleTruncation {
@@ -117,6 +120,7 @@ impl MediaFile {
             playback: Some(playback),
             has_slow_start: false,
             has_no_samples: false,
+            has_unstated_length: false,
             is_audio_only: false,
             former_duration: None,
             truncations: archive.truncations,
@@ -159,6 +163,10 @@ impl MediaFile {
 
     pub(crate) fn is_stored_as(&self, clip: &Clip) -> bool {
         self.clip_hash == clip.clip_hash
+    }
+
+    pub(crate) fn is_prefix_of(&self, content: impl Read) -> std::io::Result<bool> {
+        Ok(blake3::Hasher::new().update_reader(content.take(self.summary.size_bytes))?.finalize() == self.clip_hash)
     }
 
     pub(crate) fn has_duration_of(&self, clip: &Clip) -> bool {
@@ -227,6 +235,20 @@ impl MediaFile {
         };
         if former.abs_diff(original) < playback.duration.abs_diff(original) {
             (playback.duration, self.summary.duration) = (former, Some(former));
+        }
+    }
+
+    /// An MPEG-TS file's duration omits the gaps between its recordings, which a transcoder keeps if they are short.
+    /// A low rendition with those gaps gets the duration of `original`.
+    pub(crate) fn omit_gaps_of(&mut self, original: &Self) {
+        if let (Some(playback), Some(duration), Some(duration_with_gaps)) =
+            (&mut self.playback, original.summary.duration, original.former_duration)
+            && original.summary.media_type == MediaType::MpegTs
+            && duration_with_gaps > duration
+            && validate_low_duration(playback.duration, duration).is_err()
+            && validate_low_duration(playback.duration, duration_with_gaps).is_ok()
+        {
+            (playback.duration, self.summary.duration) = (duration, Some(duration));
         }
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 use xorcast_api::Clip;
 use xorcast_proto::MediaType;
 
-use crate::DraftError;
+use crate::checked_clip::CheckedClip;
+use crate::{DraftError, Editor, EditorError};
 
 /// An index can change a file's duration by a few frames.
 const MAX_DURATION_DIFFERENCE_S: f64 = 0.2;
@@ -43,6 +44,30 @@ impl PossibleTruncation {
             }
             _ => Ok(self.to_string()),
         }
+    }
+}
+
+impl Editor {
+    /// Refuses a file of unstated length that is a prefix of the longer rendition that it replaces, which it downloads.
+    pub(crate) async fn check_truncated_copies(&self, clip: &CheckedClip) -> Result<(), EditorError> {
+        let Some(current) = &clip.current else { return Ok(()) };
+        for (file, stored) in [(&clip.original, Some(current)), (&clip.low_rendition, current.low_rendition.as_deref())]
+        {
+            // A rendition that no origin has must remain replaceable.
+            if let (Some(file), Some(stored)) = (file, stored)
+                && file.has_unstated_length
+                && file.summary.media_type == stored.media_type
+                && file.summary.size_bytes < stored.size_bytes
+                && let Ok(content) = self.download_clip(stored).await
+                && std::fs::File::open(content.path()).and_then(|content| file.is_prefix_of(content)).unwrap_or(false)
+            {
+                let (sign, duration) =
+                    (TruncationSign::UnmarkedEnd(stored.media_type), file.summary.duration.unwrap_or_default());
+                let truncation = PossibleTruncation { path: file.path.clone(), sign, duration };
+                truncation.check_replacement(Some(stored)).map_err(EditorError::for_clip(&clip.clip_id))?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -52,10 +52,8 @@ fn describe_non_video(file: &MediaFile) -> Option<String> {
         MediaKind::Image | MediaKind::Subtitles => Some(file.summary.media_type.to_string()),
         MediaKind::Opaque => {
             let prefix = read_prefix(&file.path).ok()?;
-            // HTML, XML and JSON need no line break.
-            let is_markup =
-                matches!(prefix.trim_ascii_start(), [b'<' | b'{', ..]) && !prefix.iter().any(u8::is_ascii_control);
-            if is_markup || is_text(&prefix) {
+            let is_single_line = !prefix.iter().any(u8::is_ascii_control);
+            if is_single_line || is_text(&prefix) {
                 return Some("text".to_owned());
             }
             prefix.iter().all(|&byte| byte == 0).then(|| "content that starts with zeros".to_owned())

@@ -1,6 +1,7 @@
 //! Reads a file's media type, and the duration and read order of MP4, Matroska and MPEG-TS files
 //! (journal/mp4-layout.md). Memory does not depend on the size of the media data.
 
+mod audio_continuity;
 mod audio_only;
 mod avi;
 mod key_frame;
@@ -42,6 +43,8 @@ pub struct Media {
     /// same if it had been cut between two fragments. Or it is a Matroska file without a segment size that ends within
     /// an element, or before its stated duration, or an MPEG-TS file that seems to end within a frame.
     pub has_unconfirmed_end: bool,
+    /// The file is a Matroska file that states neither its size nor its duration, so a cut between elements leaves no sign.
+    pub has_unstated_length: bool,
     /// The file is an MP4 initialization section, or was cut before its first fragment or whole frame.
     pub has_no_samples: bool,
     /// The file is known to have tracks, of which none is video.
@@ -61,6 +64,7 @@ impl From<MediaType> for Media {
             playback: None,
             has_slow_start: false,
             has_unconfirmed_end: false,
+            has_unstated_length: false,
             has_no_samples: false,
             is_audio_only: false,
             start_offset: Duration::ZERO,

@@ -104,7 +104,14 @@ pub(crate) fn read_media(
     let duration = if has_unconfirmed_end { walker.last_time } else { stated_duration.max(walker.last_time) };
     let is_valid = !duration.is_zero() && duration <= MAX_DURATION;
     let playback = is_valid.then(|| walker.order.build_playback(geometry, duration).0);
-    Ok(Media { playback, has_unconfirmed_end, is_audio_only: !walker.has_video, ..media_type.into() })
+    let has_unstated_length = walker.is_live_recording && stated_duration.is_zero();
+    Ok(Media {
+        playback,
+        has_unconfirmed_end,
+        has_unstated_length,
+        is_audio_only: !walker.has_video,
+        ..media_type.into()
+    })
 }
 
 impl<R: Read + Seek> Walker<R> {

@@ -1,6 +1,6 @@
 //! Reads the timestamps of an MPEG transport stream, which has neither an index nor a stated duration.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Read, Seek, SeekFrom};
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use mpeg2ts_reader::pes::{PesContents, PesHeader, PtsDts, Timestamp};
 use xorcast_proto::transport_stream::{M2TS_PREFIX_BYTES, SIGNATURE_BYTES, find_prefix_bytes};
 use xorcast_proto::{Geometry, MediaType};
 
+use crate::audio_continuity::AudioContinuity;
 use crate::key_frame::{START_CODE_PREFIX, detect_key_frame};
 use crate::segment::Counter;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SeekPoints, SegmentSummary, read_range};
@@ -69,6 +70,10 @@ struct Timeline {
     missing_pes_bytes: Option<usize>,
     /// Another elementary stream has had a packet within one of this stream's PES packets.
     is_interleaved: bool,
+    /// The offsets of the packets before and after each step that seems to be a gap of all streams.
+    gaps: Vec<(u64, u64)>,
+    /// Empty for video.
+    audio: AudioContinuity,
 }
 
 impl Timeline {
@@ -266,8 +271,22 @@ pub(crate) fn read_media(
     })
 }
 
-/// The keys are packet IDs. Bytes between packets are skipped.
+/// The keys are packet IDs. Only later audio shows that a gap is one of dropped frames, which needs a second pass.
 fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Result<BTreeMap<u16, Timeline>> {
+    let timelines = scan_packets(file, size_bytes, &BTreeSet::new())?;
+    let gaps = timelines.values().flat_map(|timeline| timeline.gaps.iter().copied());
+    let spanned_gaps =
+        gaps.filter(|&(start, end)| timelines.values().any(|other| other.audio.is_continuous(start..end)));
+    let spanned_gap_ends = BTreeSet::from_iter(spanned_gaps.map(|(_, end)| end));
+    if spanned_gap_ends.is_empty() { Ok(timelines) } else { scan_packets(file, size_bytes, &spanned_gap_ends) }
+}
+
+/// Bytes between packets are skipped. The packets at the offsets `spanned_gap_ends` follow no gap of all streams.
+fn scan_packets(
+    file: &mut (impl Read + Seek),
+    size_bytes: u64,
+    spanned_gap_ends: &BTreeSet<u64>,
+) -> std::io::Result<BTreeMap<u16, Timeline>> {
     let prefix_bytes = find_prefix_bytes(&read_range(file, 0..size_bytes.min(SIGNATURE_BYTES))?).unwrap_or(0) as u64;
     file.seek(SeekFrom::Start(prefix_bytes))?;
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
@@ -295,15 +314,22 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
         if let Some(payload) = packet.payload_unit_start_indicator().then(|| packet.payload()).flatten()
             && let Some((timestamp, delay_ticks)) = read_timestamps(payload)
         {
-            let is_discontinuity = timelines.get(&id).is_some_and(|own| {
-                own.is_discontinuity(timestamp, &timelines)
-                    || (counter_gap_offset > own.last_packet_offset && own.is_gap_of_all_streams(timestamp, &timelines))
-            });
+            let own = timelines.get(&id);
+            let is_gap = !spanned_gap_ends.contains(&offset)
+                && own.is_some_and(|own| {
+                    counter_gap_offset > own.last_packet_offset && own.is_gap_of_all_streams(timestamp, &timelines)
+                });
+            let is_discontinuity = is_gap || own.is_some_and(|own| own.is_discontinuity(timestamp, &timelines));
             let timeline = timelines.entry(id).or_default();
+            timeline.gaps.extend(is_gap.then_some((timeline.last_packet_offset, offset)));
             if timeline.points.is_empty() {
                 timeline.counter.first = packet.continuity_counter().count().into();
             }
             timeline.is_video = is_video_pes(payload);
+            if !timeline.is_video {
+                timeline.audio.start_pes_packet(offset, subtract_timestamps(timestamp, timeline.last_timestamp));
+                timeline.audio.append_payload(skip_pes_header(payload));
+            }
             let is_marked = packet.adaptation_field().is_some_and(|field| field.random_access_indicator());
             // Reordered frames without a decode time step backward a little.
             let is_restart = is_discontinuity
@@ -327,6 +353,7 @@ fn read_timelines(file: &mut (impl Read + Seek), size_bytes: u64) -> std::io::Re
             } else {
                 timeline.is_interleaved |= previous_pid != Some(packet.pid());
                 timeline.classify_frame(payload);
+                timeline.audio.append_payload(payload);
             }
             timeline.missing_pes_bytes = timeline.missing_pes_bytes.and_then(|count| count.checked_sub(payload.len()));
             (timeline.last_packet_offset, previous_pid) = (offset, Some(packet.pid()));

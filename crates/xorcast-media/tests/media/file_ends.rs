@@ -281,3 +281,35 @@ fn long_frame_with_continuous_audio_is_no_discontinuity() {
     let bytes = encode_file("a.ts", "-f lavfi -i sine=d=16 -vf setpts=PTS+floor(N/50)*12/TB -vsync vfr -g 1");
     assert_eq!(list_restart_offsets(&bytes), [0; 0]);
 }
+
+#[test]
+fn dropped_frames_between_segments_with_continuous_audio_are_no_discontinuity() {
+    for dropped_count in [2, 5, 27, 40] {
+        let directory = tempfile::tempdir().unwrap();
+        let video = format!("-vf select='not(between(n,{},49))' -vsync vfr -c:v libx264 -bf 0", 50 - dropped_count);
+        let output = "-c:a aac -force_key_frames 2 -f segment -segment_time 2 %d.ts";
+        let arguments = format!("-f lavfi -i testsrc2=d=4:s=160x90 {AUDIO_INPUT} {video} {output}");
+        run_program("ffmpeg", directory.path(), &arguments);
+        let segments = ["0.ts", "1.ts"].map(|name| std::fs::read(directory.path().join(name)).unwrap());
+        assert_eq!(list_restart_offsets(&segments.concat()), [0; 0], "{dropped_count} frames");
+    }
+}
+
+#[test]
+fn gap_of_all_streams_that_is_shorter_than_their_skew_is_a_discontinuity() {
+    let recordings =
+        [0.0, 4.8].map(|offset_s| encode_file("a.ts", &format!("{AUDIO_INPUT} -c:a aac -output_ts_offset {offset_s}")));
+    assert_eq!(list_restart_offsets(&recordings.concat()).len(), 1);
+}
+
+/// journal/bug-long-caption-looks-truncated.md
+#[test]
+#[should_panic(expected = "known bug: a caption that outlasts the video counts as a truncation")]
+fn piped_matroska_file_whose_caption_outlasts_the_video_is_complete() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("a.srt"), "1\n00:00:03,000 --> 00:00:06,000\nCAPTION\n").unwrap();
+    run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=4:s=160x90 -i a.srt a.mkv");
+    run_program("ffmpeg", directory.path(), "-i a.mkv -map 0 -c copy -seekable 0 piped.mkv");
+    let media = probe_bytes(&std::fs::read(directory.path().join("piped.mkv")).unwrap()).unwrap();
+    assert!(!media.has_unconfirmed_end, "known bug: a caption that outlasts the video counts as a truncation");
+}

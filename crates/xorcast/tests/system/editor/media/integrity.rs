@@ -361,3 +361,80 @@ async fn publication_sets_the_weight_of_the_stored_clip_with_the_exact_id() -> R
     assert_eq!(["save", "save "].map(get_weight), [1.0, 7.0]);
     Ok(())
 }
+
+#[tokio::test]
+async fn text_without_a_line_break_does_not_replace_a_video_of_an_unread_container() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    editor.create_video("goal.avi", 1, "")?;
+    editor.run_line("publish goal.avi").await?;
+    for text in ["404: Not Found", r#"[{"error":1}]"#] {
+        editor.write_file("download.avi", text)?;
+        editor.assert_failures(&[("replace goal download.avi", "is text")]).await;
+    }
+    Ok(())
+}
+
+/// Publishes a Matroska file with neither a size nor a duration as `goal`, and writes the first clusters of `source_name`
+/// to cut.mkv. recut.mkv is a shorter, complete file of that kind.
+async fn prepare_cut_matroska_file(editor: &Editor, source_name: &str) -> Result<()> {
+    editor.create_video("goal.mkv", 4, "-g 25 -live 1")?;
+    editor.create_video("recut.mkv", 3, "-vf hflip -g 25 -live 1")?;
+    editor.run_line("publish goal.mkv").await?;
+    let bytes = fs::read(editor.get_path(source_name))?;
+    let cluster_offset = bytes.windows(4).rposition(|id| id == b"\x1f\x43\xb6\x75").unwrap();
+    Ok(fs::write(editor.get_path("cut.mkv"), &bytes[..cluster_offset])?)
+}
+
+#[tokio::test]
+async fn prefix_of_a_matroska_file_without_a_duration_does_not_replace_it() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    prepare_cut_matroska_file(&editor, "goal.mkv").await?;
+    editor.assert_failures(&[("replace goal cut.mkv", "may be truncated")]).await;
+    editor.run_line("replace goal recut.mkv").await.map(drop)
+}
+
+/// journal/bug-cut-matroska-without-duration.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a cut export replaces a complete version")]
+async fn new_matroska_export_without_a_duration_is_refused_if_cut_between_clusters() {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await.unwrap();
+    prepare_cut_matroska_file(&editor, "recut.mkv").await.unwrap();
+    let result = editor.run_line("replace goal cut.mkv").await;
+    assert!(result.is_err(), "known bug: a cut export replaces a complete version");
+}
+
+/// Returns whether `goal` is in the catalog after another editor has published it and taken it down during its upload.
+async fn publish_across_takedown(editor: &Editor) -> Result<bool> {
+    let setup = &editor.cluster.setup;
+    let library = xorcast_editor::Editor::new(&setup.config, &setup.issue_token(xorcast_net::Scope::Editor))?;
+    editor.write_file("goal.bin", "content")?;
+    let drafts = select_new_clips(&[editor.get_path("goal.bin")], &Default::default())?.drafts;
+    let batch = library.check_drafts(drafts, false).await?;
+    editor.run_line("publish goal.bin").await?;
+    editor.run_line("take-down goal").await?;
+    if let Err(error) = library.commit_batch(batch, drop).await {
+        assert!(error.to_string().contains("is not in the catalog"), "{error}");
+    }
+    Ok(!editor.list_entries().await?.is_empty())
+}
+
+#[tokio::test]
+async fn first_publication_does_not_undo_a_takedown_during_its_upload() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    assert!(!publish_across_takedown(&editor).await?);
+    editor.run_line("publish goal.bin").await.map(drop)
+}
+
+/// journal/bug-new-publication-undoes-takedown.md
+#[tokio::test]
+#[should_panic(expected = "known bug: a publication undoes a second takedown")]
+async fn publication_of_a_taken_down_id_does_not_undo_a_second_takedown_during_its_upload() {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await.unwrap();
+    assert!(!publish_across_takedown(&editor).await.unwrap());
+    assert!(!publish_across_takedown(&editor).await.unwrap(), "known bug: a publication undoes a second takedown");
+}

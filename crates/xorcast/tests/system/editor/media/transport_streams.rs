@@ -113,3 +113,24 @@ async fn clip_of_an_earlier_release_takes_a_low_rendition_and_gets_seek_points_f
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn low_rendition_may_include_the_gap_between_concatenated_recordings() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let editor = Editor::start().await?;
+    let mut content = Vec::new();
+    for (name, offset_s) in [("a.ts", 0), ("b.ts", 10)] {
+        editor.create_video(name, 4, &format!("-f lavfi -i sine=d=4 -output_ts_offset {offset_s}"))?;
+        content.extend(fs::read(editor.get_path(name))?);
+    }
+    fs::write(editor.get_path("goal.ts"), content)?;
+    for duration_s in [8, 14, 20] {
+        editor.create_video(&format!("low{duration_s}.mp4"), duration_s, "-s 32x18")?;
+    }
+    for command in ["publish goal.ts", "update goal"] {
+        editor.run_line(&format!("{command} --low-rendition low14.mp4")).await?;
+        editor.run_line(&format!("{command} --low-rendition low8.mp4")).await?;
+        editor.assert_failures(&[(&format!("{command} --low-rendition low20.mp4"), "lasts 20.0 s")]).await;
+    }
+    Ok(())
+}
