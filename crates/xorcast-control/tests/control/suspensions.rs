@@ -506,6 +506,7 @@ fn assert_reservation_of_reconnected_phone(reconnects_after_requests: bool) {
     }
     suspend_phones(&mut cluster, 0..6);
     let booked_rate = get_nominal_rate(&cluster);
+    assert_ne!(booked_rate, 0);
     pause_replica(&mut cluster, 0);
     let rate = get_nominal_rate(&cluster);
     assert!(rate > booked_rate / 2, "the successor reserves rate = {rate} of booked_rate = {booked_rate}");

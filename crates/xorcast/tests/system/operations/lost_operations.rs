@@ -117,7 +117,7 @@ async fn returning_origins_show_a_lost_retirement_after_a_change_of_the_configur
         for index in 0 1; do start_server origin-$index; done
         wait_for_servers; result=erased
         for attempt in {1..15}; do
-            if xorcast status | grep 'keys retire' || ! xorcast clip list --token-file hosts/app/secrets/operator.token; then
+            if xorcast status | grep 'keys retire' || expect_error 'not issued by this cluster' xorcast clip list --token-file hosts/app/secrets/operator.token; then
                 result=kept; break
             fi
             sleep 0.2
