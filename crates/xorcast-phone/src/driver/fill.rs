@@ -220,3 +220,63 @@ async fn read_chunk(received: ReceivedPieces, chunk: &[ChunkPart], piece_bytes: 
     let mut data = vec![0; piece_count * piece_bytes];
     run_blocking(move || received.read_pieces(position, &mut data).map(|()| data.into())).await
 }
+
+#[cfg(test)]
+mod tests {
+    use xorcast_net::{ClusterSetup, Scope, Topology};
+    use xorcast_phone_core::placement::{Placement, PlacementOutput};
+    use xorcast_proto::*;
+    use xorcast_radio::RadioEvent;
+
+    use crate::{FillError, Phone, PhoneOptions};
+
+    /// Assigns `piece_count` pieces of one clip during a match, and polls the phone for them.
+    fn poll_for_assigned_pieces(placement: &mut Placement, now: Timestamp, piece_count: u32) {
+        let (replica, content, mut outputs) = (ReplicaIndex(0), ContentId(0), Vec::new());
+        placement.set_fill_allowed(true);
+        placement.set_replica_connected(replica, true);
+        placement.handle_radio_event(RadioEvent::Cell(Some(CellId(0))));
+        placement.poll_outputs(now, &mut outputs);
+        let Some(PlacementOutput::Send { message: PhoneMessage::Enrol { options, .. }, .. }) = outputs.pop() else {
+            panic!("the phone has sent no enrolment");
+        };
+        let family = SubsetFamily::Balanced { role_count: 10 };
+        let layout = Layout { content, source_piece_count: 8000, placed_piece_count: 10_000, family };
+        let payload = FillGrant { phone: PhoneId(1), byte_count: u64::MAX, expires_at: Timestamp(u64::MAX) };
+        let assignment = Assignment {
+            kept_lengths: Vec::new(),
+            retired_contents: Vec::new(),
+            enrolment_serial: options.serial,
+            role: Role(0),
+            first_live_content: Some(content),
+            revision: 1,
+            report_sequence: 0,
+            entries: vec![AssignmentEntry { layout, encoding_hash: [0; 32], piece_count }],
+            fill_grant: Some(Signed { payload, signature: [[0; 32]; 2] }),
+        };
+        placement.handle_message(now, replica, CoordinatorMessage::Assignment(Box::new(assignment)));
+        placement.poll_outputs(now, &mut outputs);
+        placement.handle_message(now, replica, CoordinatorMessage::Fill(FillCommand::Poll(content)));
+    }
+
+    #[tokio::test]
+    async fn radio_fill_opens_no_buffer_in_the_disk_reserve() {
+        for (min_free_bytes, is_collection_expected) in [(0, true), (u64::MAX, false)] {
+            let (directory, venue) = (tempfile::tempdir().unwrap(), VenueParameters::reference(1));
+            let piece_count = ((5 << 20) / venue.geometry.piece_bytes()) as u32;
+            let topology = Topology::allocate_loopback(3, 1, venue.cell_count).unwrap();
+            let setup = ClusterSetup::generate(venue, topology).unwrap();
+            let token = setup.issue_token(Scope::Phone(PhoneId(1)));
+            let options =
+                PhoneOptions::new(setup.config.clone(), token, directory.path().to_owned(), CellId(0), 1 << 30);
+            let phone = Phone::start(PhoneOptions { min_free_bytes, ..options }).await.unwrap();
+            phone.driver.update_placement(|placement, now| {
+                poll_for_assigned_pieces(placement, now, piece_count);
+                assert_eq!(placement.is_collecting(), is_collection_expected, "min_free_bytes is {min_free_bytes}");
+            });
+            let fill_error = phone.get_status().fill_error;
+            let is_disk_full = matches!(fill_error, Some(FillError::DiskFull(_)));
+            assert_eq!(is_disk_full, !is_collection_expected, "fill_error is {fill_error:?}");
+        }
+    }
+}

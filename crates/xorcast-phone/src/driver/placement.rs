@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use xorcast_net::{generate_random_bytes, get_timestamp};
 use xorcast_phone_core::placement::{Placement, PlacementConfig, PlacementOutput};
@@ -13,9 +14,9 @@ use xorcast_radio::EventBatch;
 use super::Driver;
 use super::fill::{BatchProgress, CacheOperation};
 use crate::buffer::check_fill_buffer_space;
-use crate::files::run_blocking;
+use crate::files::{clone_error, run_blocking};
 use crate::storage::DiskStorage;
-use crate::{PhoneOptions, PlacementRecord};
+use crate::{FillError, PhoneOptions, PlacementRecord};
 
 /// After a scrub, the next one waits this many times its duration, so a failing disk cannot occupy the phone.
 const SCRUB_PAUSE_FACTOR: u32 = 4;
@@ -27,6 +28,8 @@ pub(super) struct PlacementState {
     /// Bytes of the current download, which the state machine does not count yet.
     uncommitted_bytes: u64,
     queued_eviction_count: usize,
+    /// The error of the last free-space check for a radio buffer, until the status has it.
+    buffer_error: Arc<Mutex<Option<FillError>>>,
     cache_operations: mpsc::UnboundedSender<CacheOperation>,
     records: Option<mpsc::UnboundedSender<PlacementRecord>>,
 }
@@ -50,8 +53,11 @@ impl PlacementState {
         let is_evicting =
             storage.cache.has_unused_slots() && cache_operations.send(CacheOperation::Evict(Vec::new())).is_ok();
         let (directory, min_free_bytes) = (options.data_directory.clone(), options.min_free_bytes);
+        let buffer_error = Arc::new(Mutex::new(None));
+        let shared_error = buffer_error.clone();
         let create_buffer = move |byte_count| {
-            check_fill_buffer_space(&directory, byte_count, min_free_bytes)?;
+            check_fill_buffer_space(&directory, byte_count, min_free_bytes)
+                .inspect_err(|error| *shared_error.lock() = Some(clone_error(error).into()))?;
             storage.create_buffer(byte_count)
         };
         let mut machine = Placement::new(config, holdings, Box::new(create_buffer));
@@ -62,6 +68,7 @@ impl PlacementState {
             is_cache_verified: false,
             uncommitted_bytes: 0,
             queued_eviction_count: usize::from(is_evicting),
+            buffer_error,
             cache_operations,
             records: options.placement_records.clone(),
         }
@@ -88,6 +95,9 @@ impl Driver {
         let state = &mut *self.placement.lock();
         let now = get_timestamp();
         update(state, now);
+        if let Some(error) = state.buffer_error.lock().take() {
+            self.update_status(|status| _ = status.fill_error.get_or_insert(error));
+        }
         if !state.is_cache_verified {
             return;
         }
