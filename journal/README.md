@@ -7,31 +7,38 @@ The testers' scripts that these files mention are not in the repository.
 ## Open
 
 - [Accepted requests are late when all replicas suddenly starve](bug-all-replicas-starved.md)
+- [A radio outage of 0.3 s sends a cell's top-up to the origin](bug-brief-radio-outage-uses-origin.md)
+- [A change after a restore without origins drops the lost settings that they remember](bug-change-after-restore-drops-lost-settings.md)
+- [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
-- [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
-- [The console drops errors of invalid commands although its parent reads](bug-console-drops-errors.md)
+- [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
+- [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
+- [An evicted copy can supply less than admission has counted on](bug-evicted-copy-supplies-less.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
+- [A complete piped MKV file whose caption outlasts the video cannot replace its source](bug-long-caption-looks-truncated.md)
+- [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bug-lost-caller-escapes-revocation.md)
+- [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
+- [A slow publication of a clip that is not in the catalog undoes a takedown](bug-new-publication-undoes-takedown.md)
+- [A seek in an MPEG-TS clip with open groups of pictures hangs](bug-open-gop-seek-hangs.md)
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
-- [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
-- [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
-- [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
-- [A restore that adds a lost cell reverts the later configuration of stopped origins](bug-restored-cell-reverts-configuration.md)
+- [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
+- [A follower that loses only TCP to the leader keeps its cells, which refuse for 15 s](bug-replica-without-commits-keeps-cells.md)
+- [A sharer that returns from a suspension transmits after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
-- [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
-- [At a round trip of 300 ms between all replicas, half or more of the requests are refused](bug-slow-replica-links-refuse-requests.md)
+- [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
+- [From a round trip of 400 ms between all replicas, requests are refused](bug-slower-replica-links-refuse-requests.md)
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
-- [A requester that stalls shortly before its deadline can wait for a saturated origin](bug-stalled-requester-waits-for-origin.md)
-- [Stalled storage blocks a phone, so frames follow an opt-out and decisions are late](bug-stalled-storage-blocks-phone.md)
-- [A seek in an MPEG-TS clip can hang or miss its position while the playlist is an estimate](bug-transport-stream-estimated-playlist.md)
-- [The fan page skips frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
+- [A truncated FLV, WMV, Ogg, MXF or MPEG program stream can replace a complete one](bug-truncated-opaque-video-replaces.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
+- [Watched clips exhaust the disk reserve, and later requests fail](bug-watched-clips-exhaust-disk-reserve.md)
 
 ## Fixed
 
+- [Overlapping `add-cell` commands from two directories both succeeded, and added one cell](bug-add-cell-from-two-directories.md)
 - [The HTTP API confirmed a publication with one copy](bug-api-publication-with-one-copy.md)
 - [Audio in a video's container replaced a video](bug-audio-file-replaces-video.md)
 - [A replica that returned after minutes was ready without its phones](bug-backoff-outlasts-outage.md)
@@ -47,9 +54,12 @@ The testers' scripts that these files mention are not in the repository.
 - [After the servers' clocks were corrected backwards, every cell booked the whole origin](bug-clock-step-overbooks-origin.md)
 - [A request that ended at a takeover stayed open](bug-close-ignored-after-takeover.md)
 - [`phase closed` made phones evict pieces while accepted requests were open](bug-closed-match-evicts.md)
+- [Two concurrent `add-cell` commands added one cell, and one failed without a cause](bug-concurrent-add-cell.md)
+- [After a restore without origins, a change of the configuration erases a lost `keys retire`](bug-config-change-erases-retirement.md)
 - [`config set` overwrote an uncommitted edit, and a timeout of `phase placement` misreported the phase](bug-config-set-overwrites-edit.md)
 - [An origin or a radio whose disk was briefly full never stored a change of the configuration](bug-config-write-not-repeated.md)
 - [The console's last event could deny that the phone shared](bug-consent-event-order.md)
+- [The console dropped errors of invalid commands although its parent read](bug-console-drops-errors.md)
 - [An MP4 file with cover art started only when its download ended](bug-cover-art-start.md)
 - [A CSV row changed another clip than that of its exact ID](bug-csv-exact-id.md)
 - [Commands disagreed about the IDs of one CSV file](bug-csv-id-spellings.md)
@@ -66,10 +76,13 @@ The testers' scripts that these files mention are not in the repository.
 - [An interrupted `config set` overrode the command that undid it](bug-delayed-config-overrides-undo.md)
 - [A delayed enrolment restored an old quota, and the phone evicted pieces](bug-delayed-enrolment.md)
 - [A report that arrived after `phase placement` counted in the next match](bug-delayed-report-in-next-match.md)
+- [A `DELETE` did not release a stream whose response was open](bug-delete-misses-open-stream.md)
 - [`DELETE` of a request's URL released the pin of the listed URL](bug-delete-releases-listed-pin.md)
 - [One `DELETE` released the pins of other streams](bug-delete-releases-other-streams.md)
 - [Requests failed after a deletion of the data directory](bug-deleted-data-directory.md)
 - [A directory lost videos of rare formats, and published source code](bug-directory-filter-mistakes.md)
+- [Dropped frames between two MPEG-TS segments froze the video](bug-dropped-frames-at-joint.md)
+- [After a takeover, phones that return early end the reservation of other suspended phones](bug-early-return-releases-suspended-requests.md)
 - [Editors' downloads of different clips moved the cap lease](bug-editor-downloads-move-lease.md)
 - [Replicas that all started on empty directories displaced the real ones](bug-empty-cluster-displaces-state.md)
 - [An empty cluster beside used origins fixed its layouts before any phone had enrolled](bug-empty-cluster-freezes-layouts.md)
@@ -85,6 +98,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A former planner postponed a request by 80 s](bug-former-planner-postpones.md)
 - [After a partition of the planner, requests that have ended count as open](bug-former-planner-reopens-requests.md)
 - [A forward step of the servers' clocks made the open requests late](bug-forward-clock-step-delays-requests.md)
+- [Requests were late without a fault when no relay buffer was free](bug-full-relay-buffers.md)
 - [A directory from a time of fast clocks displaced a later restore](bug-future-history-displaces-restore.md)
 - [After a brief clock fault, one old directory replaced two current ones](bug-future-term-history.md)
 - [The pacing of grants withheld a request's last piece](bug-grant-pacing-delays-last-piece.md)
@@ -98,31 +112,46 @@ The testers' scripts that these files mention are not in the repository.
 - [Idle sockets without a token locked out operators and phones](bug-idle-sockets-block-accept.md)
 - [An added index broke uncompressed audio, and dropped sample groups](bug-index-changes-playback.md)
 - [A cache stayed above its quota after an interrupted eviction](bug-interrupted-eviction.md)
+- [An isolated replica reported that the cluster had lost a change](bug-isolated-replica-misreports-configuration.md)
+- [Joined MPEG-TS recordings refused their low rendition](bug-joined-recordings-refuse-low-rendition.md)
 - [A browser could not play two concatenated MPEG-TS recordings](bug-joined-transport-stream.md)
+- [Apps that are killed in the background and restarted make an idle venue refuse for 30 s](bug-killed-background-app-keeps-reservation.md)
 - [A publication above 64 MiB of manifests and posters was not atomic](bug-large-batch-not-atomic.md)
 - [Requests were late when a cell's last sharer left](bug-last-relay-leaves.md)
+- [After a restore, a token that a late origin remembered survived the revocation of its issuer](bug-late-origin-token-escapes-revocation.md)
+- [A takeover over 10 s after a suspended request's deadline reserved nothing for it](bug-late-takeover-ends-reservation.md)
 - [A later backup, restored after a confirmed earlier one, revived a replaced file without naming it](bug-later-backup-hides-replacement.md)
+- [A leader without a quorum blocked the election for 15 s](bug-leader-without-quorum-blocks-election.md)
 - [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
+- [An origin that returned during a match lowered the cap, or stopped a server](bug-live-merge-breaks-deadlines.md)
 - [No leader was elected after the replacement of the replica with the longest log](bug-log-floor-outlives-replica.md)
 - [A cell that lost every frame fetched a new clip again and again](bug-lossy-cell-refetches-new-clip.md)
 - [Origins that remembered a lost `add-cell` followed no later configuration](bug-lost-cell-blocks-rollouts.md)
+- [A phone that knew of a lost origin missed the next rotation](bug-lost-origin-locks-out-phone.md)
+- [With no origin running, accepted requests hung for one lost symbol](bug-lost-symbol-waits-for-origin.md)
 - [`clip segment` left low renditions unsegmented](bug-low-rendition-not-segmented.md)
 - [After an upgrade, an unchanged low rendition with a start offset was refused](bug-low-rendition-start-offset.md)
 - [The planner kept ordering a lying sender that all requesters had reported](bug-lying-sole-holder.md)
 - [A publication was confirmed although no origin had its file](bug-manifest-without-file.md)
 - [A part with a misspelled `batch_id` was committed at once](bug-misspelled-batch-id.md)
 - [A move stopped the last origin, which one replica could not reach](bug-move-of-unreached-server.md)
+- [A move stopped the only origin that phones reached](bug-move-stops-reached-origin.md)
 - [A move ended the majority while one link between replicas was down](bug-move-with-missing-link.md)
+- [Movers were late if only their old cell had completed copies](bug-mover-leaves-completed-copies.md)
 - [A requester of a new clip that changed its cell waited for a saturated origin](bug-mover-waits-for-saturated-origin.md)
 - [Movers of a crowd were late in cells that had not fetched their clip](bug-movers-of-a-crowd.md)
 - [An MP4 file that was cut at its first fragment replaced a complete one](bug-mp4-cut-at-first-fragment.md)
 - [An MP4 file that was cut between fragments replaced a complete one](bug-mp4-cut-between-fragments.md)
 - [Multicast frames left a phone after its opt-out](bug-multicast-after-opt-out.md)
+- [Multicast frames outlived a suspension](bug-multicast-frames-outlive-suspension.md)
 - [An idle phone and a running fill followed a network change late](bug-network-change-while-idle.md)
+- [After a restore, no highlight started with 5% of the demand](bug-new-clip-share-after-restore.md)
+- [With `replicas_per_phone`, a phone that missed the moves of its replicas never connected](bug-offline-phone-ignores-other-replicas.md)
 - [A directory that was moved back, or rolled back in place, voted at once](bug-old-directory-votes.md)
+- [An origin that had missed the upgrade counted as alive](bug-old-origin-counts-as-alive.md)
 - [Moving the only replica started an empty cluster](bug-only-replica-move.md)
 - [An opt-out waited for the console's output, or for another thread's write](bug-opt-out-waits-for-output-or-disk.md)
 - [Origins never left a partitioned replica to read the catalog](bug-origin-catalog-failover.md)
@@ -146,8 +175,10 @@ The testers' scripts that these files mention are not in the repository.
 - [An assignment for a quota that had been raised since evicted pieces](bug-outdated-quota-evicts.md)
 - [The overflow of a saturated bus can starve an uncached clip](bug-overflow-starves-uncached-clip.md)
 - [A batch beyond the catalog's limits was told to send its parts again](bug-oversized-batch-error.md)
+- [An origin that was cut from the replicas kept the lease with its old cap and keys](bug-partitioned-origin-keeps-old-cap.md)
 - [After `peering off`, a takeover made most accepted requests late](bug-peering-off-takeover.md)
 - [After 8.5 minutes of stalled writes, the console ignored an opt-out](bug-periodic-saves-exhaust-pool.md)
+- [The reserves for one lossy receiver and one mover covered one request](bug-phone-with-several-requests.md)
 - [Pins of different kinds counted one clip several times](bug-pin-kinds-count-twice.md)
 - [A pin outlasted a takedown that a publication followed](bug-pin-outlasts-takedown.md)
 - [Honest requests exhausted the planner's limits](bug-planner-limits-exhausted.md)
@@ -157,16 +188,22 @@ The testers' scripts that these files mention are not in the repository.
 - [A shared cache could serve fills without a token](bug-public-fill-responses.md)
 - [A publication was confirmed with one copy](bug-publication-with-one-copy.md)
 - [`clip publish --csv` set the weight of another stored clip](bug-publish-csv-weights-other-clip.md)
+- [Placement over the radio took the disk space that is reserved for requests](bug-radio-fill-takes-reserved-space.md)
 - [The bus radio stayed dead after a network change](bug-radio-ignores-network-change.md)
 - [The radio followed no change after all replicas had moved](bug-radio-ignores-replica-moves.md)
+- [After a restore, a 1% larger quota lifts the limit on downloads](bug-raised-quota-lifts-download-limit.md)
 - [`readiness` counted the phones of earlier matches](bug-readiness-counts-departed-phones.md)
+- [`readiness` reported 89% of requests where the cell served 52%](bug-readiness-ignores-bus-loss.md)
 - [A refused `config add-cell` made a later one do nothing](bug-refused-add-cell-stays-pending.md)
 - [After a partition of a planner, an idle cell refuses repeated requests, and they stay open](bug-refused-request-stays-open.md)
+- [A request that its second admission refused counted as open for 30 to 45 s](bug-refused-second-admission-stays-open.md)
 - [`restore` refused the directory of a replica that had advised it](bug-refused-start-blocks-restore.md)
 - [A revoked phone answered `HEAD` with a retry time](bug-rejected-phone-head.md)
 - [A takedown of an unknown clip gave unrelated publications a 503](bug-rejected-write-conflicts.md)
+- [After the removal of their commit counters, abandoned directories displaced a restore](bug-removed-counter-revives-directory.md)
 - [A phone that restarted during a second key rotation used a retired token](bug-renewed-token-ignored.md)
 - [An interrupted `keys rotate --discard-new-keys` could not be repeated](bug-repeated-discarding-rotation.md)
+- [A successor refuses repeated requests that the former planner has booked without sharers](bug-repeated-requests-refused.md)
 - [A second restore named the wrong takedowns](bug-repeated-restore-hides-takedowns.md)
 - [An interrupted and repeated `keys rotate` deleted the keys that it committed](bug-repeated-rotation-loses-keys.md)
 - [`status` still named a lost low rendition after its repetition](bug-repeated-update-stays-lost.md)
@@ -174,6 +211,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Replays of one clip evicted the pin of another](bug-replays-evict-other-pins.md)
 - [Running phones ignored a changed `replicas_per_phone`](bug-replicas-per-phone-not-followed.md)
 - [Publishing a lost clip again repaired nothing](bug-republication-repairs-nothing.md)
+- [A restarted planner can release suspended phones' capacity in favour of phones that have left](bug-restart-releases-suspended-requests.md)
 - [After a takeover, the earlier requests of restarted apps made an idle venue refuse for 30 s](bug-restarted-apps-book-dead-requests.md)
 - [After a move, a restore revived revoked tokens, or formed no cluster](bug-restore-after-move.md)
 - [After a restore as root, a plain restart needed every replica](bug-restore-as-root.md)
@@ -186,6 +224,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A second restore reused content IDs and version numbers, and froze the phones' catalogs](bug-restore-reuses-identifiers.md)
 - [A backup from before `keys retire` made the retired tokens valid again](bug-restore-revives-retired-keys.md)
 - [A restore on a host with a fast clock could not be confirmed, and the next needed no confirmation](bug-restore-trusts-host-clock.md)
+- [A restore that adds a lost cell reverts the later configuration of stopped origins](bug-restored-cell-reverts-configuration.md)
 - [Commands did not wait for a resumed request](bug-resumed-request-not-awaited.md)
 - [Requests that return from a suspension use the reserve for a cell outage](bug-resumed-requests-spend-outage-reserve.md)
 - [`keys retire` invalidated the token of running origins](bug-retire-invalidates-origin-token.md)
@@ -201,25 +240,33 @@ The testers' scripts that these files mention are not in the repository.
 - [After a rollback that lost only placement records, running phones never reported again](bug-rollback-forgets-phones.md)
 - [A rollback revived a token that an origin listed as revoked](bug-rollback-revives-revocation.md)
 - [After a rollback of all replicas, the unconfirmed cluster gave phones the old catalog](bug-rollback-serves-phones.md)
+- [In `placement`, a rollout without a replacement waited for an idle cluster, and refused nothing](bug-rollout-without-replacement-never-idle.md)
 - [After a restore as root, a directory that was moved back counted as current](bug-root-restore-resets-counter.md)
 - [A held-up rollout called a running server "down"](bug-running-server-called-down.md)
 - [A second suspension was postponed by the first one's duration again](bug-second-postponement.md)
 - [A restore dropped a cell of its backup, after the restore of an earlier one](bug-second-restore-drops-cell.md)
+- [A restore dropped an origin of its backup, after the restore of an earlier one](bug-second-restore-drops-origin.md)
 - [A second restore did not name the changes of an origin that was down during the first](bug-second-restore-misses-origin.md)
 - [After an upgrade had been undone with its backup, the next one stopped the venue and named the opposite changes](bug-second-upgrade-shows-false-loss.md)
 - [Without a reboot, the upgrade after an undone one still stopped the venue](bug-second-upgrade-stops-venue.md)
 - [A wrong or malformed secrets file put a private key into the log](bug-secret-in-error-message.md)
 - [`check` reported `invalid_seek` for two seeks before an acceptance](bug-seek-before-acceptance.md)
 - [`clip segment` undid another editor's low rendition](bug-segment-reverts-low-rendition.md)
+- [The merge of single settings reverted confirmed ones, and broke the way back to 0.3.0](bug-setting-merge-reverts-settings.md)
 - [A share was shown as 100.0% although requests had failed](bug-share-rounded-to-all.md)
 - [Configuration and sidecar files were published, and a transport stream was not](bug-sidecar-files.md)
 - [An origin that reached no replica kept admission paused](bug-silent-origin-holds-rollout.md)
 - [Suspended requests lost their capacity after 6 s, and took it from others on their return](bug-silent-requests-lose-capacity.md)
+- [An error text without a line break replaced an AVI clip](bug-single-line-replaces-unread-video.md)
+- [Cache hits on slow disks took unreserved capacity, so other phones were late](bug-slow-cache-hits-take-unbooked-capacity.md)
+- [A replica sheds originals for 10 s after a CPU shortage](bug-slow-end-of-shedding.md)
 - [The planner granted a slow phone the same pieces again](bug-slow-link-repeated-grants.md)
 - [An origin with slow links to the other servers kept the cap lease from a healthy one](bug-slow-origin-keeps-lease.md)
 - [A request never completed on a slow or distant link to the origins](bug-slow-origin-link.md)
 - [Two origins with slow links traded the cap lease](bug-slow-origins-trade-lease.md)
+- [Slow reads counted as a stall, so coded delivery stopped and requests were late](bug-slow-reads-stop-coded-delivery.md)
 - [A replica behind a link below 2 MB/s never caught up](bug-slow-replica-link.md)
+- [At a round trip of 300 ms between all replicas, half of the requests were refused](bug-slow-replica-links-refuse-requests.md)
 - [A replica's slow link blocked every takeover that phones asked for](bug-slow-standby-blocks-takeover.md)
 - [A venue of under 20 cells tolerated the loss of no cell's radio or sharers](bug-small-venue-outage-default.md)
 - [A new read got a replaced or taken-down version](bug-stale-gateway-reads.md)
@@ -230,18 +277,28 @@ The testers' scripts that these files mention are not in the repository.
 - [With one stalled disk, a change of the configuration refused all requests indefinitely](bug-stalled-disk-pauses-admission.md)
 - [A stalled origin disk hung `clip publish`](bug-stalled-origin-disk.md)
 - [A replica with a stalled disk kept its cells and refused their requests](bug-stalled-replica-disk.md)
+- [Consecutive stalls of requesters made a saturated bus late](bug-stalled-requester-waits-for-origin.md)
+- [Stalled storage blocked a phone, so frames followed an opt-out and decisions were late](bug-stalled-storage-blocks-phone.md)
 - [A replica that was cut from the phones only takes over a cell without its sharers](bug-standby-cut-from-phones.md)
 - [After its partition had ended, a replica took a cell whose sharers it could not reach](bug-standby-without-phones.md)
 - [A replica that its machine starved of CPU kept its cells, and their requests were late](bug-starved-replica-keeps-cells.md)
 - [MPEG-TS files with one picture, or with VC-2 video, could not replace a video](bug-still-transport-stream-refused.md)
 - [A fill that a match had stopped did not continue at `phase placement`](bug-stopped-fill-not-resumed.md)
 - [A brief suspension postponed a request by up to 80 s](bug-suspended-request-postponed.md)
+- [After a takedown or replacement, phones deleted a new clip while its requests were open](bug-takedown-purges-requested-copies.md)
 - [A taken-down ID that ends with an extension names another clip](bug-taken-down-id-with-extension.md)
 - [After a takeover, the requests of killed apps make an idle venue refuse for 30 s](bug-takeover-books-dead-requests.md)
 - [A takeover ends the reservation for suspended requests](bug-takeover-forgets-suspended-requests.md)
+- [A takeover released the capacity of suspended phones that had once reconnected](bug-takeover-releases-reconnected-phones.md)
+- [Phones that receive nothing could keep a new clip from the whole cell](bug-test-piece-blocks-placement.md)
+- [An HTML page replaced an AVI clip](bug-text-replaces-unread-video.md)
 - [Running phones ignored a changed `tolerated_stall_s`](bug-tolerated-stall-not-followed.md)
+- [An MPEG-TS clip's duration lacked its longer audio and its long frames](bug-transport-stream-duration.md)
+- [A seek in an MPEG-TS clip could hang or miss its position while the playlist was an estimate](bug-transport-stream-estimated-playlist.md)
+- [The fan page skipped frames of joined MPEG-TS recordings whose timestamps step forward](bug-transport-stream-forward-step.md)
 - [`xorcast.m3u8` returned video bytes, or an unplayable playlist](bug-transport-stream-playlist.md)
 - [A seek in an MPEG-TS clip hung, or played from up to 22 s later](bug-transport-stream-seek.md)
+- [A truncated AVI file replaced a complete one](bug-truncated-avi-replaces.md)
 - [Truncated CMAF, MP3, AC-3 and AAC segments replaced a complete HLS video](bug-truncated-cmaf-and-audio-segments.md)
 - [An invalid write was committed and exhausted the replicas' memory, and an accepted duration aborted phones](bug-unbounded-write.md)
 - [An unknown ID with a dot changed another clip](bug-unknown-id-changes-other-clip.md)
@@ -250,9 +307,12 @@ The testers' scripts that these files mention are not in the repository.
 - [In `placement`, a change that needs an idle cluster refused no request, and timed out](bug-unsafe-change-starves.md)
 - [A clip that an idle bus cannot stream was always refused](bug-unstreamable-clip-always-refused.md)
 - [A crash lost the upload count](bug-upload-count-lost.md)
+- [A used origin reverted the edited settings of an empty cluster](bug-used-origin-reverts-edits.md)
 - [Requests were late on a bus with a configured loss of 80%](bug-very-lossy-bus.md)
+- [Plain viewing evicted the copies on which admission had counted](bug-viewing-evicts-requested-copies.md)
 - [A warm-up in a lightly loaded venue cost the origin 15.5 copies](bug-warm-up-of-light-venue.md)
 - [A new write hid the loss of a takedown or a revocation](bug-write-masks-lost-writes.md)
 - [The response to a publication described a later state](bug-write-response-from-later-state.md)
 - [`clip replace`, or a retried write, undid a confirmed takedown](bug-write-undoes-takedown.md)
 - [An unfinished copy of an MP4 file replaced the complete version](bug-zero-filled-mp4-replaces.md)
+- [An unfinished copy of a ProRes or MJPEG file replaced the complete version](bug-zero-filled-prores-replaces.md)

@@ -17,9 +17,10 @@ Suspicions of independent model testers and developers that no test has confirme
 | Tests | Only a tester's script covers the coordinator's detection of a lost phone connection. No test covers the timer that retries a failed compaction |
 | Takeovers | A slow replica no longer blocks phones' reports of a planner, which weakens the guard against repeated takeovers. That was not run at full scale |
 | Suspensions | A suspension can outlast its request's record, and a takedown may then delete the copies that it needs |
-| Placement | Five lying senders raised a new clip's cost to 2.8 copies once |
+| Placement | Five lying senders raised a new clip's cost to 2.8 copies once, token renewals to 3.5, and a planner's crash to 2.2 |
+| Editor | MP4 and MPEG-TS files with a zeroed middle replaced complete ones once. A retried `publish` of a directory may revert another editor's replacement |
 | Media | hls.js failed once for a file that starts between key frames. MPEG-TS playlists have not been tried in Safari, AVPlayer or ExoPlayer |
-| Restores | The radios are merged as one setting, and two histories can add different origins at one index |
+| Restores | Two histories can add different origins at one index. A replica may adopt a returning origin's unsafe revision just as requests begin |
 | Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit. It briefly counts no phone after `phase placement` |
 | Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Relays may evict pieces that delayed orders need |
 

@@ -18,7 +18,7 @@ A model's audit of 0.3.0 listed tests that had become weaker. These are the outc
 | The three tests in under_load.rs | 183a576 | Restored: players pause only after a failure |
 | `own_fetch_presents_the_acceptance_with_its_new_signature` | 4f71d3e | Restored. The renewal test checks the fetch's authorization too |
 | `queue_pauses_orders_until_it_drains` | df9f5da | Restored 750 to 800 ms |
-| `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [expected to fail](bug-slow-end-of-shedding.md) |
+| `cpu_shortage_reduces_the_search…` | 14c9302, b59f07d | Restored the effort at four times the delay, and its recovery in 60 rounds. The new test of that recovery found a rounding residue that prolonged refusals, which is fixed. "No shedding at four times the delay" is not restored: such rounds leave the bus idle, and shedding only after that made requests late. The test asserts that no request is refused outright. The end of shedding in 120 rounds is [restored](bug-slow-end-of-shedding.md) |
 | `calibration_returns_a_rate_for_the_smallest_and_the_largest_symbols` | 6258a9f | Restored in xorcast-phone, with the real CPU clock |
 | `share_is_rounded_to_neither_none_nor_all` | 717547b | Restored, with [its fix](bug-share-rounded-to-all.md) |
 | `added_index_starts…changes_no_frame` | 2de669d, af89f19 | Restored: decoded frames, both seeks, and ismv with fragments of 4 s |
@@ -65,6 +65,15 @@ A third one read every test change from 79d34a9 to 288df81, and found no changed
 | 71137db | The lease grew beyond its test's round trip. A new test exceeds it, and is expected to fail |
 | 2cc47bc | An origin is also cut from its peer, which now relays revisions. Another test has the former fault, and serves a request |
 | 8804232 | The offers are read one deadline after the evictions, because sharers keep them that long. Nothing asserts the whole list at the former time |
+
+A fourth read those up to 13a833d.
+
+| Commit | Outcome |
+| --- | --- |
+| 5c847ef | The test of a [reopened case](bug-change-after-restore-drops-lost-settings.md) became an expected failure, so its later checks, of a lost move, do not run |
+| e675788 | Three tests of the removed per-setting merge were rewritten inside the product commit. The check that a lost replica move is ignored was dropped, and is restored |
+| 65c2a0e | A revert removed its fix's three tests, and restored the expected failure |
+| ad582d2, 0399c28 | A byte comparison expects a new comment, and a fixture can inject faults. As strict as before |
 
 ## Tests that can fail now and then
 
