@@ -320,6 +320,15 @@ mod tests {
         assert_eq!(receive_stripe(&mut receiver).await, 0);
     }
 
+    /// journal/bug-lease-renewal-overtakes-orders.md
+    #[tokio::test]
+    async fn lease_request_is_queued_behind_an_order_with_slow_reads() {
+        let (_directory, phone, _receiver) = start_sharer_with_budget().await;
+        order_slow_pieces(&phone, 15);
+        let request = CoordinatorMessage::RequestLease { sent_at: xorcast_net::get_timestamp(), is_retry: true };
+        assert!(phone.driver.queue_order(ReplicaIndex(0), request).is_none(), "the request has overtaken the order");
+    }
+
     #[tokio::test]
     async fn stalled_poll_of_the_data_directory_delays_no_decision() {
         let (_directory, phone, _receiver) = start_sharer_with_budget().await;

@@ -23,12 +23,13 @@ pub(super) struct QueuedOrder {
 }
 
 impl Driver {
-    /// Returns `message` unless it is an order that has to wait for the storage.
+    /// Returns `message` unless it is an order that has to wait for the storage, or a lease request.
+    /// A renewal that overtook the queued orders would make the planner send further ones.
     pub(super) fn queue_order(&self, issuer: ReplicaIndex, message: CoordinatorMessage) -> Option<CoordinatorMessage> {
-        let Some(order) = message.get_order() else { return Some(message) };
-        let terms = order.transmissions.iter().flat_map(|transmission| transmission.terms.iter().copied());
+        let transmissions = message.get_order().into_iter().flat_map(|order| &order.transmissions);
+        let terms = transmissions.flat_map(|transmission| transmission.terms.iter().copied());
         let terms: Vec<_> = terms.filter(|&term| self.storage.cache.can_read_block(term)).collect();
-        if !terms.is_empty()
+        if (!terms.is_empty() || matches!(message, CoordinatorMessage::RequestLease { .. }))
             && let Ok(permit) = self.queued_orders.try_reserve()
         {
             permit.send(QueuedOrder { received_at: get_timestamp(), issuer, message, terms });
