@@ -67,7 +67,8 @@ pub async fn set_config(
     };
     next.settings_revision = current.settings_revision;
     if next != *current {
-        next.revision = next.revision.max(min_revision);
+        // After a reset to `revision = 0`, `settings_revision` exceeds `revision`, and a change must outrank both.
+        next.revision = next.revision.max(min_revision).max(current.settings_revision.map_or(0, |source| source + 1));
         next.settings_revision = None;
     }
     if committer.is_repeated() {
