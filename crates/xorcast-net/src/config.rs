@@ -239,3 +239,17 @@ fn parse_toml<T: DeserializeOwned>(
     validate(&value)?;
     Ok(value)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bug-crlf-configuration-refused.md.
+    #[test]
+    #[should_panic(expected = "known bug: CRLF changes the authority")]
+    fn line_endings_do_not_change_the_trust_table() {
+        let config = crate::rollout::tests::generate_config(3, 2);
+        let parsed = ClusterConfig::parse(&config.to_toml().replace('\n', "\r\n")).unwrap();
+        assert!(parsed.trust == config.trust, "known bug: CRLF changes the authority");
+    }
+}

@@ -177,6 +177,31 @@ mod tests {
         }
     }
 
+    /// See journal/bug-live-merge-ignores-added-origin.md.
+    #[test]
+    #[should_panic(expected = "known bug: a safe merge omits the returning origin")]
+    fn safe_changes_include_the_addition_of_the_returning_origin() {
+        let base = generate_config(3, 1);
+        let lost = change_config(&base, 2, |config| config.origins.push(create_origin("added")));
+        let safe = base.select_safe_changes(&base.merge_changes(&lost, 100).unwrap(), Some(1));
+        assert_eq!(safe.origins, lost.origins, "known bug: a safe merge omits the returning origin");
+    }
+
+    /// See journal/bug-live-merge-revives-replaced-cap.md.
+    #[test]
+    #[should_panic(expected = "known bug: a safe merge applies a replaced cap")]
+    fn safe_changes_omit_a_cap_that_an_omitted_revision_has_replaced() {
+        let base = generate_config(3, 2);
+        let raised = change_config(&base, 2, |config| config.venue.origin_mbit_s *= 2.0);
+        let lowered = change_config(&base, 3, |config| config.venue.origin_mbit_s /= 2.0);
+        let merge_safely = |config: ClusterConfig, other| match config.merge_changes(other, 100) {
+            Some(merged) => config.select_safe_changes(&merged, None).with_revision(100.max(config.revision + 1)),
+            None => config,
+        };
+        let actual = [&lowered, &raised].into_iter().fold(base.clone(), merge_safely).venue.origin_mbit_s;
+        assert!(actual <= base.venue.origin_mbit_s, "known bug: a safe merge applies a replaced cap");
+    }
+
     #[test]
     fn rotation_and_retirement_of_an_earlier_revision_are_kept() {
         let base = generate_config(3, 2);

@@ -309,6 +309,17 @@ mod tests {
         }
     }
 
+    /// journal/bug-unreached-origin-blocks-cap-raise.md
+    #[test]
+    #[should_panic(expected = "known bug: an earlier failover blocks a higher cap")]
+    fn cap_can_rise_during_a_match_after_a_failover() {
+        let (current, survey) = create_failover_survey("NN NNN", 0, 99);
+        let mut next = current.clone();
+        next.venue.origin_mbit_s *= 2.0;
+        let condition = survey.find_change_condition(&current, &next, true);
+        assert_eq!(condition, ChangeCondition::None, "known bug: an earlier failover blocks a higher cap");
+    }
+
     /// journal/bug-move-trusts-untried-origin.md
     #[test]
     #[should_panic(expected = "the move relies on origin 0")]

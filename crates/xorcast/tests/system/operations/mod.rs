@@ -2,6 +2,7 @@
 
 mod access;
 mod attendance;
+mod config_merges;
 mod histories;
 mod lost_operations;
 #[cfg(target_os = "linux")]
