@@ -134,6 +134,17 @@ mod tests {
     }
 
     #[test]
+    fn merge_ignores_a_lost_move_of_a_replica() {
+        let base = generate_config(3, 2);
+        let lost = change_config(&base, 2, |config| {
+            config.coordinators[0].api_address.host = "moved".into();
+            config.venue.origin_mbit_s = 2.0;
+        });
+        let merged = base.with_revision(100).merge_changes(&lost, 100).unwrap();
+        assert_eq!((merged.coordinators, merged.venue), (base.coordinators, lost.venue));
+    }
+
+    #[test]
     fn undone_setting_stays_undone_in_either_order_of_origins() {
         let base = generate_config(3, 2);
         let changed = change_config(&base, 1, |config| config.venue.origin_mbit_s = 2.0);
