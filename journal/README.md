@@ -12,10 +12,14 @@ The testers' scripts that these files mention are not in the repository.
 - [A suspended request whose connection closes can lose its capacity](bug-closed-connection-ends-reservation.md)
 - [A complete WebM or MKV recut from a pipe cannot replace a longer version](bug-complete-piped-webm-refused.md)
 - [A complete MPEG-TS file cannot replace a longer version](bug-complete-transport-stream-refused.md)
+- [A cluster.toml with CRLF line endings counts as having another authority](bug-crlf-configuration-refused.md)
 - [A WebM or MKV file without a duration that is cut between clusters replaces a complete version](bug-cut-matroska-without-duration.md)
 - [The playlist of an MPEG-TS clip from an earlier release is partly an estimate during the download](bug-earlier-transport-stream-estimate.md)
 - [An evicted copy can supply less than admission has counted on](bug-evicted-copy-supplies-less.md)
 - [A directory from a time of fast clocks can displace a restore at which no origin ran](bug-future-history-without-origins.md)
+- [An origin whose addition a restore has lost is ignored if it returns during a match](bug-live-merge-ignores-added-origin.md)
+- [An outdated origin that returns during a match revives a replaced cap](bug-live-merge-revives-replaced-cap.md)
+- [An origin that returns during a match stops a radio whose move a restore has lost](bug-live-merge-stops-moved-radio.md)
 - [A complete piped MKV file whose caption outlasts the video cannot replace its source](bug-long-caption-looks-truncated.md)
 - [After a restore without origins, a lost token that revokes another escapes the revocation of its issuer](bug-lost-caller-escapes-revocation.md)
 - [A move relies on an origin that phones have not tried](bug-move-trusts-untried-origin.md)
@@ -25,6 +29,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
 - [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
 - [A follower that loses only TCP to the leader keeps its cells, which refuse for 15 s](bug-replica-without-commits-keeps-cells.md)
+- [A later restore applies a setting that a merge had omitted](bug-restore-applies-omitted-setting.md)
 - [A sharer that returns from a suspension transmits after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
 - [After a reboot of all replicas on earlier disk images, the old state is served while the origins are down](bug-rollback-without-origins.md)
 - [Slow and damaged storage can still be accepted as a cache hit](bug-slow-cache-check-without-readmission.md)
@@ -32,6 +37,7 @@ The testers' scripts that these files mention are not in the repository.
 - [Without an outage reserve, requests are late when a small cell loses nearly all of its sharers](bug-small-cell-sharer-loss.md)
 - [Phones that resume reading together get their buffered data above the cap](bug-stalled-readers-exceed-cap.md)
 - [A truncated FLV, WMV, Ogg, MXF or MPEG program stream can replace a complete one](bug-truncated-opaque-video-replaces.md)
+- [After a failover between origins, the cap cannot be raised during a match](bug-unreached-origin-blocks-cap-raise.md)
 - [A cache that is not verified within 2.8 s counts as intact](bug-unverified-cache-counts-as-intact.md)
 - [The origin sends every piece of a spread clip that an unfinished cache lacks](bug-warm-up-of-spread-clips.md)
 - [Watched clips exhaust the disk reserve, and later requests fail](bug-watched-clips-exhaust-disk-reserve.md)
@@ -123,6 +129,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A later backup, restored after a confirmed earlier one, revived a replaced file without naming it](bug-later-backup-hides-replacement.md)
 - [A leader without a quorum blocked the election for 15 s](bug-leader-without-quorum-blocks-election.md)
 - [The cap lease flapped between two healthy origins](bug-lease-flaps.md)
+- [Sharers with slow reads kept their leases, and made healthy phones' requests late](bug-lease-renewal-overtakes-orders.md)
 - [A directory that a restore under 0.3.0 had abandoned diverged when it returned after the upgrade](bug-legacy-directory-diverges.md)
 - [The playlist parser lost audio and keys, and changed unchanged videos](bug-lenient-playlist-parser.md)
 - [A cut link between the origins stalled every change, also outside a match](bug-link-cut-stalls-rollout.md)
@@ -233,6 +240,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A request failed with an invalid manifest signature during `keys retire`](bug-retirement-overtakes-acceptance.md)
 - [Each retry of a slow write added another copy of it to the log](bug-retry-copies-write.md)
 - [A final refusal had a retry time](bug-retry-time-of-final-refusal.md)
+- [After `revision = 0`, a restore of a current backup reverted later settings](bug-revision-reset-reverts-settings.md)
 - [After a restore, a revocation spared the staff tokens that had been issued since the backup](bug-revocation-misses-later-tokens.md)
 - [Revoking an issuer left its phone tokens valid, and the radio accepted revoked tokens](bug-revocation-misses-phones-and-radio.md)
 - [A revoked phone's requests hung while a replica was paused](bug-revoked-request-hangs.md)

@@ -3,7 +3,7 @@
 Release builds of 0.3.0 (ffd9e2e) and of the commits named below ran the same workloads.
 Every run of the comparison is listed, and each passed all checks.
 
-Served and coded shares did not change measurably. In the real cell, the slowest starts are slower, and in two of the last four runs startup p99 was 1.8 s instead of 0.5 s.
+Served and coded shares did not change measurably. In the latest comparison of a real cell, startup p99 is 0.5 s instead of 0.4 s.
 
 ## One real cell
 
@@ -45,6 +45,17 @@ A second comparison, with more fixes, shows that this is no chance. Run 8 had he
 Every slow start whose row was kept was requested in the last 11 s of the burst, and completed within 16 s. One kind has almost nothing cached, and the simulator
 shows it with 0.3.0 too. In runs 4 and 8, many requests on the bus fell behind their playback together, which the simulator does not show. The responsible commit is unknown.
 
+A third comparison followed the fixes for stalled storage. Runs 4 to 6 had contention on their host. Three runs cannot show that the slow kind is gone.
+
+| Run | Commit | Served | Coded share | Startup p50 | p99 | Maximum | Started within 1 s | CPU time | Duration |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 87.2% | 73.3% | 0.14 s | 0.40 s | 1.69 s | 86.9% | 601 s | 174 s |
+| 2 | e45802d | 87.5% | 73.9% | 0.13 s | 0.49 s | 0.86 s | 87.5% | 520 s | 169 s |
+| 3 | 0.3.0 | 86.7% | 72.5% | 0.13 s | 0.36 s | 0.56 s | 86.7% | 416 s | 174 s |
+| 4 | e45802d | 86.9% | 73.6% | 0.15 s | 0.51 s | 2.67 s | 86.7% | 546 s | 181 s |
+| 5 | 0.3.0 | 87.2% | 74.4% | 0.14 s | 0.36 s | 0.42 s | 87.2% | 478 s | 184 s |
+| 6 | e45802d | 87.2% | 74.7% | 0.15 s | 0.50 s | 0.63 s | 87.2% | 533 s | 188 s |
+
 ## The simulated venue
 
 `xorcast workload generate --seed S` with the row's options, then `xorcast simulate --scheme coded`. Simulations are deterministic, so each ran once.
@@ -61,7 +72,7 @@ Where a cell has one figure, the `requests.csv` files of 0.3.0 and 90d7106 are i
 | `--stalled-requester-share 1`: 0.3.0; 90d7106 | 8801 | 85.11; 85.17% | 74.68; 74.80% | 1.56; 1.55 s |
 | | 8802 | 85.72; 85.71% | 75.35; 75.36% | 1.54; 1.48 s |
 
-With 5dd814a, the three rows' means are 87.4%, 79.5% and 85.4% served, and 76.5%, 56.2% and 75.1% coded. The worst p99 is 0.40, 0.60 and 1.55 s.
+With 13a833d, the three rows' means are 87.4%, 79.5% and 85.4% served, and 76.5%, 56.2% and 75.1% coded. The worst p99 is 0.40, 0.59 and 1.55 s.
 
 These workloads have no crash, partition or outage, so they do not show what the fixes cost during a fault. Each `bug-*.md` has its own fix's cost.
 
@@ -73,6 +84,9 @@ These workloads have no crash, partition or outage, so they do not show what the
 | 79d34a9 | 6000000 | 1,800, stopped for a change of admission | 0 |
 | 5dd814a | 7000000 | 12,000 | 0 |
 | bf3e9dd | 8000000 | 12,000 | 1: [`random-mixed` 8000977](bug-stalled-requester-waits-for-origin.md), which is late with 0.3.0 too |
+| A draft of that fix | 9200000 | 600 | 1: `random-crowds` 9200091, caused by the draft, and stored |
+| Drafts of other fixes | 9100000 to 9600000 | 50 to 600 each | 0 |
+| 13a833d | 10000000 | 12,000 | 0 |
 
 The first was `xorcast workload stress --preset P --seed 4000000 --count 2000` with 90d7106, in chunks of 100 seeds, for the six `random` presets other than
 `random-excessive`. Eight chunks ended without a result while the disk was full, and were repeated. Of 12,000 seeds, 11,997 passed, and three have late requests.

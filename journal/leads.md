@@ -22,7 +22,7 @@ Suspicions of independent model testers and developers that no test has confirme
 | Media | hls.js failed once for a file that starts between key frames. MPEG-TS playlists have not been tried in Safari, AVPlayer or ExoPlayer |
 | Restores | Two histories can add different origins at one index. A replica may adopt a returning origin's unsafe revision just as requests begin |
 | Readiness | It uses the expected supply, so it may misjudge a clip within a few percent of the limit. It briefly counts no phone after `phase placement` |
-| Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Relays may evict pieces that delayed orders need |
+| Admission | A mover with eight requests finished after up to 19.9 s. Movers may lack a reserve for a clip that is popular in one cell only; a wider reserve was dropped because seed 4391 then served 33% instead of 37%. Four slow phones of 36 once seemed to halve the admissions. Two seeds serve 17 and 22% fewer requests, probably because of the reserves for whole phones. `merge_demands` keeps reused phone slots, so it may combine different phones. Relays may evict pieces that delayed orders need |
 
 ## Not reproduced
 
