@@ -28,6 +28,7 @@ The testers' scripts that these files mention are not in the repository.
 - [A phone whose opt-out is still in the network gets orders](bug-order-after-opt-out.md)
 - [Eight overloaded workloads serve less than their tests' first floors](bug-overloaded-workload-shares.md)
 - [Phones keep a revision that a restore has lost](bug-phones-keep-lost-revision.md)
+- [After an upgrade before the first match, `readiness` counts revoked phones](bug-readiness-counts-phone-revoked-after-upgrade.md)
 - [A follower that loses only TCP to the leader keeps its cells, which refuse for 15 s](bug-replica-without-commits-keeps-cells.md)
 - [A later restore applies a setting that a merge had omitted](bug-restore-applies-omitted-setting.md)
 - [A sharer that returns from a suspension transmits after `peering off`](bug-resumed-sharer-transmits-after-peering-off.md)
