@@ -261,9 +261,11 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
             fixture.deliver_pieces(PEER, clip, 0..clip.manifest.payload.source_piece_count as PieceIndex);
         }
     };
+    let list_offers =
+        |fixture: &Fixture| Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0));
     let list_lasting_offers = |fixture: &mut Fixture| {
         fixture.advance_time(DEADLINE);
-        Vec::from_iter(fixture.phone.get_status().offers.iter().map(|offer| offer.content.0))
+        list_offers(fixture)
     };
     finish_downloads(&mut fixture, &clips[..8]);
     finish_downloads(&mut fixture, &posters[..20]);
@@ -271,9 +273,12 @@ fn limits_count_bytes_so_small_files_are_neither_refused_nor_evict_a_clip() {
         start_downloads(&mut fixture, group);
         finish_downloads(&mut fixture, group);
     }
+    // The evicted clips come first.
+    assert_eq!(list_offers(&fixture), Vec::from_iter((9..53).chain(0..8).chain(53..109)));
     assert_eq!(list_lasting_offers(&mut fixture), Vec::from_iter((0..8).chain(53..109)));
     fixture.start_download(109, &clips[8]);
     finish_downloads(&mut fixture, &clips[8..]);
+    assert_eq!(list_offers(&fixture), Vec::from_iter((0..8).chain(53..109).chain([8])));
     assert_eq!(list_lasting_offers(&mut fixture), Vec::from_iter((1..8).chain(53..109).chain([8])));
 }
 
