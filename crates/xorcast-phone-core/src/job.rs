@@ -14,6 +14,7 @@ use crate::correction::Correction;
 use crate::decode_rate::{MIN_SAMPLE_SOURCE_PIECES, RateSample};
 use crate::offered_clip::RecoveryPieces;
 use crate::seek::Block;
+use crate::storage::DOWNLOAD_BUFFER_COUNT;
 use crate::symbol_store::{Entry, Selection, Source, SymbolLog};
 use crate::withholding::Conflicts;
 use crate::{Buffer, PieceRead, Storage};
@@ -189,6 +190,9 @@ impl Job {
             }
             .map(|outcome| TaskOutcome::Segment(segment, outcome)),
             Task::VerifyClip { manifest, clip, hasher } => workspace.verify_clip(&manifest.payload, &*clip, hasher),
+            Task::EncodeRecoveryPieces(codewords) if lacks_recovery_space(&codewords, &*storage) => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
             Task::EncodeRecoveryPieces(codewords) => codewords
                 .iter()
                 .map(|(codeword, piece_count)| workspace.encode_recovery_pieces(codeword, &*storage, *piece_count))
@@ -361,6 +365,12 @@ impl JobWorkspace {
         }
         Ok(RecoveryPieces { buffer, piece_count: pieces.len() as u32 })
     }
+}
+
+/// Admission counts on a copy with recovery pieces, so it must leave space for another download of its size.
+fn lacks_recovery_space(codewords: &[(Arc<Codeword>, u32)], storage: &dyn Storage) -> bool {
+    let size_bytes = codewords.iter().map(|(codeword, _)| codeword.manifest.size_bytes).sum();
+    storage.lacks_space(1 + DOWNLOAD_BUFFER_COUNT, size_bytes)
 }
 
 fn add_symbol_bytes(source_bytes: &mut SourceBytes, manifest: &Manifest, entry: &Entry) {

@@ -41,6 +41,11 @@ impl OfferedClip {
         self.manifest.payload.source_piece_count + recovery_count
     }
 
+    /// Returns whether dropping this frees the clip's storage, which the app or a download can also hold.
+    pub fn is_reclaimable(&self) -> bool {
+        self.clip.occupies_storage() && Arc::strong_count(&self.clip) == 1 + self.codewords.len()
+    }
+
     /// Returns each codeword with its part of the version's first `piece_count` pieces.
     pub fn divide_pieces(&self, piece_count: u32) -> Vec<(Arc<Codeword>, u32)> {
         self.codewords.iter().cloned().zip(self.map.divide_prefix(piece_count)).collect()

@@ -7,6 +7,9 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
+/// A download takes this many times the size of its clip, for the clip and the symbol logs.
+pub(crate) const DOWNLOAD_BUFFER_COUNT: u64 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PieceRead {
     /// The output holds the piece, and it matches its stored hash.
@@ -31,6 +34,11 @@ pub trait Storage: Send + Sync {
 
     /// Returns an empty temporary buffer, which is freed when dropped. It can grow beyond `expected_bytes`.
     fn create_buffer(&self, expected_bytes: u64) -> io::Result<Arc<dyn Buffer>>;
+
+    /// Returns whether `buffer_count` buffers of `expected_bytes` each would exceed the free space.
+    fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
+        self.create_buffer(buffer_count * expected_bytes).is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
+    }
 }
 
 /// Bytes with positional access, such as an unlinked file. The phone reads only what it has written.
@@ -40,6 +48,12 @@ pub trait Buffer: Any + Debug + Send + Sync {
 
     /// Writes all of `bytes`. `offset` can be beyond the end.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+}
+
+impl dyn Buffer {
+    pub(crate) fn occupies_storage(&self) -> bool {
+        !(self as &dyn Any).is::<MemoryBuffer>()
+    }
 }
 
 /// A [`Buffer`] on the heap.

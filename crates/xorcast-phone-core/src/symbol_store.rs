@@ -162,6 +162,10 @@ impl SymbolStore {
         self.log.clone()
     }
 
+    pub fn occupies_storage(&self) -> bool {
+        self.log.buffer.occupies_storage()
+    }
+
     pub fn list_stripes(&self) -> Range<StripeIndex> {
         0..self.stripes.len() as StripeIndex
     }

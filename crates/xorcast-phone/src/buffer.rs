@@ -15,9 +15,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::runtime::Handle;
 use xorcast_phone_core::{Buffer, MemoryBuffer};
+use xorcast_proto::MAX_SEGMENTS;
 
 use crate::data_file::DataFile;
 use crate::files::{clone_error, require_free_space, run_blocking};
@@ -45,10 +46,53 @@ pub(crate) fn check_fill_buffer_space(directory: &Path, expected_bytes: u64, min
         return Ok(());
     }
     let (directory, required_bytes) = (directory.to_owned(), min_free_bytes.saturating_add(2 * expected_bytes));
-    // The creation of the buffer handles a missing directory.
-    run_within_wait_limit(move || {
-        std::fs::File::open(directory).map_or(Ok(()), |file| require_free_space(&file, required_bytes))
-    })
+    run_within_wait_limit(move || check_directory_space(&directory, required_bytes))
+}
+
+/// Implements [`xorcast_phone_core::Storage::lacks_space`]. The space of dropped buffers counts as free.
+pub(crate) fn lacks_buffer_space(directory: &Path, buffer_count: u64, expected_bytes: u64) -> bool {
+    if expected_bytes <= MAX_MEMORY_BUFFER_BYTES {
+        return false;
+    }
+    // A clip and the log of each of its segments reserve whole blocks.
+    let padding_bytes = ((1 + MAX_SEGMENTS) * BLOCK_BYTES) as u64;
+    let (directory, required_bytes) = (directory.to_owned(), buffer_count * expected_bytes + padding_bytes);
+    let result = run_within_wait_limit(move || {
+        check_directory_space(&directory, required_bytes).or_else(|_| {
+            ClosingFile::wait_for_all();
+            check_directory_space(&directory, required_bytes)
+        })
+    });
+    result.is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
+}
+
+/// The creation of a buffer handles a missing `directory`.
+fn check_directory_space(directory: &Path, required_bytes: u64) -> io::Result<()> {
+    File::open(directory).map_or(Ok(()), |file| require_free_space(&file, required_bytes))
+}
+
+static CLOSING_FILE_COUNT: Mutex<usize> = Mutex::new(0);
+static FILE_CLOSED: Condvar = Condvar::new();
+
+/// Exists from the drop of a buffer until its file's space is free.
+struct ClosingFile;
+
+impl ClosingFile {
+    fn new() -> Self {
+        *CLOSING_FILE_COUNT.lock() += 1;
+        Self
+    }
+
+    fn wait_for_all() {
+        FILE_CLOSED.wait_while(&mut CLOSING_FILE_COUNT.lock(), |count| *count > 0);
+    }
+}
+
+impl Drop for ClosingFile {
+    fn drop(&mut self) {
+        *CLOSING_FILE_COUNT.lock() -= 1;
+        FILE_CLOSED.notify_all();
+    }
 }
 
 /// A timeout counts as a success.
@@ -277,7 +321,7 @@ impl Buffer for FileBuffer {
 
 impl Drop for FileBuffer {
     fn drop(&mut self) {
-        let file = self.file.take();
+        let file = (self.file.take(), ClosingFile::new());
         run_in_background(self.runtime.as_ref(), move || drop(file));
     }
 }

@@ -9,6 +9,7 @@ use tokio::sync::{Notify, watch};
 use xorcast_phone_core::{Buffer, PieceRead, Storage};
 use xorcast_proto::{ContentId, Hash, PieceIndex, Term};
 
+use crate::buffer::lacks_buffer_space;
 use crate::cache::{PieceCache, clear_index};
 use crate::create_buffer;
 use crate::files::{RecordFormat, open_data_file};
@@ -98,5 +99,9 @@ impl Storage for DiskStorage {
             }
             result => result,
         }
+    }
+
+    fn lacks_space(&self, buffer_count: u64, expected_bytes: u64) -> bool {
+        lacks_buffer_space(&self.directory, buffer_count, expected_bytes)
     }
 }

@@ -25,6 +25,9 @@ impl Phone {
         let (id, content, manifest) = (self.allocate_id(), accepted.acceptance.payload.content, &accepted.manifest);
         self.storage.verify_encoding(content, &accepted.acceptance.payload.encoding_hash);
         let completed_clip = self.retained.find_completed_clip(content, &manifest.payload);
+        if completed_clip.is_none() {
+            self.reclaim_space(manifest.payload.size_bytes, outputs);
+        }
         let mut download = Download::new(now, id, content, manifest.clone(), completed_clip, &*self.storage)?;
         download.offered_piece_count = accepted.offer_piece_count.min(manifest.payload.code_piece_count);
         download.fetch_jitter = self.draw_jitter(MAX_FETCH_JITTER);

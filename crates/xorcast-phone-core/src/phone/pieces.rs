@@ -14,6 +14,7 @@ use super::Phone;
 use crate::download::Download;
 use crate::job::{Task, TaskOutcome};
 use crate::offered_clip::OfferedClip;
+use crate::storage::DOWNLOAD_BUFFER_COUNT;
 use crate::symbol_store::SymbolStore;
 use crate::{Buffer, Output, PieceRead};
 
@@ -76,6 +77,17 @@ impl RetainedPieces {
         offer.recovery.clear();
         self.evicted_clips.push(EvictedClip { offer, expires_at });
         evict_excess(&mut self.evicted_clips, |evicted| evicted.offer.manifest.payload.source_piece_count);
+    }
+
+    /// Deletes the stored data that other phones' requests are least likely to need. Returns whether there was any.
+    fn delete_next_copy(&mut self) -> bool {
+        let has_stored_recovery =
+            |offer: &&mut OfferedClip| offer.recovery.iter().any(|recovery| recovery.buffer.occupies_storage());
+        let is_stored = |retained: &mut RetainedStore| retained.stores.iter().any(SymbolStore::occupies_storage);
+        self.offered_clips.extract_if(.., |offer| offer.is_reclaimable()).next().is_some()
+            || self.evicted_clips.extract_if(.., |evicted| evicted.offer.is_reclaimable()).next().is_some()
+            || self.stores.extract_if(.., is_stored).next().is_some()
+            || self.offered_clips.iter_mut().find(has_stored_recovery).map(|offer| offer.recovery.clear()).is_some()
     }
 
     fn list_completed_clips(&self) -> impl Iterator<Item = &OfferedClip> {
@@ -204,6 +216,17 @@ impl Phone {
         let removed_count = self.retained.offered_clips.extract_if(.., |offer| is_removed(offer.content)).count()
             + self.retained.evicted_clips.extract_if(.., |evicted| is_removed(evicted.offer.content)).count();
         if removed_count > 0 {
+            self.broadcast_status(outputs);
+        }
+    }
+
+    /// Deletes the data of ended downloads until the storage has space for the download of a clip of `size_bytes`.
+    pub(super) fn reclaim_space(&mut self, size_bytes: u64, outputs: &mut Vec<Output>) {
+        let mut has_deleted = false;
+        while self.storage.lacks_space(DOWNLOAD_BUFFER_COUNT, size_bytes) && self.retained.delete_next_copy() {
+            has_deleted = true;
+        }
+        if has_deleted {
             self.broadcast_status(outputs);
         }
     }

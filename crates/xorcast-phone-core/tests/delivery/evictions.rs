@@ -97,7 +97,6 @@ fn evicted_clip_sends_its_recovery_pieces() {
 
 /// journal/bug-watched-clips-exhaust-disk-reserve.md
 #[test]
-#[should_panic(expected = "ended downloads occupy the disk reserve")]
 fn disk_reserve_of_three_clips_suffices_for_consecutive_requests() {
     let mut fixture = Fixture::new();
     *fixture.storage.max_buffer_bytes.lock().unwrap() = Some(3 * 10 * PIECE_BYTES);
@@ -111,5 +110,35 @@ fn disk_reserve_of_three_clips_suffices_for_consecutive_requests() {
         // The events hold references to the clip's buffer.
         fixture.log = OutputLog::default();
         fixture.advance_time(2 * DEADLINE);
+    }
+}
+
+/// Returns a sharer whose storage holds `clip_count` clips of 100 pieces.
+fn create_sharer_with_space(clip_count: u64) -> Fixture {
+    let fixture = Fixture::with_geometry(SMALL_GEOMETRY);
+    *fixture.storage.max_buffer_bytes.lock().unwrap() = Some(clip_count * 100 * SMALL_GEOMETRY.piece_bytes());
+    fixture
+}
+
+#[test]
+fn full_disk_deletes_only_the_oldest_clip_that_the_app_does_not_hold() {
+    let mut fixture = create_sharer_with_space(4);
+    complete_clip(&mut fixture, 0, 100);
+    let _held_events = std::mem::take(&mut fixture.log);
+    (1..3).for_each(|content| _ = complete_clip(&mut fixture, content, 100));
+    fixture.log = OutputLog::default();
+    fixture.start_download(3, &Clip::with_geometry(3, 200, SMALL_GEOMETRY, None));
+    assert!(fixture.log.get_accepted_clip(3).is_some(), "{:?}", fixture.log.events);
+    let status = fixture.phone.get_status();
+    assert_eq!(Vec::from_iter(status.offers.iter().map(|offer| offer.content.0)), [0, 2]);
+    assert!(fixture.has_sent(0, PhoneMessage::Status(status)));
+}
+
+#[test]
+fn copy_has_no_recovery_pieces_without_space_for_the_next_download() {
+    for (clip_count, expected_piece_count) in [(3, 100), (4, 200)] {
+        let mut fixture = create_sharer_with_space(clip_count);
+        let clip = complete_clip(&mut fixture, 0, 100);
+        assert_eq!(list_offered_counts(&fixture, &clip), [expected_piece_count]);
     }
 }
