@@ -90,6 +90,7 @@ pub struct TrustAnchors {
     /// Verifies tokens.
     pub token_key: VerifyingKey,
     /// The certificate of the cluster's certificate authority, in PEM. During a rotation, the previous one follows.
+    #[serde(deserialize_with = "deserialize_pem")]
     pub ca_certificate: String,
 }
 
@@ -197,6 +198,11 @@ impl ClusterConfig {
     }
 }
 
+/// A multi-line TOML string keeps the file's line endings, and certificates are compared as text.
+pub(crate) fn deserialize_pem<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    String::deserialize(deserializer).map(|text| text.replace('\r', ""))
+}
+
 fn is_zero(number: &u64) -> bool {
     *number == 0
 }
@@ -244,12 +250,19 @@ fn parse_toml<T: DeserializeOwned>(
 mod tests {
     use super::*;
 
-    /// See journal/bug-crlf-configuration-refused.md.
     #[test]
-    #[should_panic(expected = "known bug: CRLF changes the authority")]
     fn line_endings_do_not_change_the_trust_table() {
         let config = crate::rollout::tests::generate_config(3, 2);
         let parsed = ClusterConfig::parse(&config.to_toml().replace('\n', "\r\n")).unwrap();
-        assert!(parsed.trust == config.trust, "known bug: CRLF changes the authority");
+        assert!(parsed.trust == config.trust, "CRLF changes the authority");
+    }
+
+    /// A cluster that began with such a file under 0.3.0 has stored it with escaped carriage returns.
+    #[test]
+    fn stored_carriage_returns_do_not_change_the_trust_table() {
+        let config = crate::rollout::tests::generate_config(3, 2);
+        let mut stored = config.clone();
+        stored.trust.ca_certificate = config.trust.ca_certificate.replace('\n', "\r\n");
+        assert_eq!(ClusterConfig::parse(&stored.to_toml()).unwrap(), config);
     }
 }

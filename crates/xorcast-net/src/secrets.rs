@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{SigningKey, VerifyingKey};
 
+use crate::config::deserialize_pem;
 use crate::{ClusterConfig, ConfigError, InvalidSetting, Token, check_setting, load_toml};
 
 /// The secret files that `xorcast init` writes.
@@ -40,7 +41,9 @@ impl SecretFile {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsIdentity {
+    #[serde(deserialize_with = "deserialize_pem")]
     pub certificate: String,
+    #[serde(deserialize_with = "deserialize_pem")]
     pub private_key: String,
 }
 

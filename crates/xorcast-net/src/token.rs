@@ -183,7 +183,7 @@ fn decode_payload<T: Signable + DeserializeOwned>(
 /// Removes surrounding white space.
 impl From<&str> for Token {
     fn from(text: &str) -> Self {
-        Self(text.trim().to_owned())
+        Self(text.trim_start_matches('\u{feff}').trim().to_owned())
     }
 }
 

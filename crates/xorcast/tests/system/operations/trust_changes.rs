@@ -172,3 +172,24 @@ async fn attempts_of_one_token_request_are_listed_once_and_revoked_together() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn files_with_crlf_and_a_byte_order_mark_are_read_like_the_originals() {
+    run_cluster_script(
+        r#"
+        start_cluster
+        for file in cluster.toml secrets/* phone.token; do
+            text=$(< $file); printf '\xef\xbb\xbf%s\r\n' "${text//$'\n'/$'\r\n'}" > $file
+        done
+        stop_process ${replica_pids[0]}; start_replica 0
+        stop_process ${origin_pids[0]}; start_origin 0
+        xorcast clip list
+        wait_for_servers
+        start_phone --no-radio
+        watch_clip goal --retry 20
+        xorcast config apply
+        xorcast keys reissue
+        "#,
+    )
+    .await;
+}
