@@ -1,17 +1,16 @@
 # A slow publication of a clip that is not in the catalog undoes a takedown
 
-State: open
+State: fixed
 
 An independent model tester (clients) published and took down a new ID while another editor was uploading it. That upload then revived the clip. 0.3.0 does the same.
 
 **Cause.** [An `expected_version`](bug-write-undoes-takedown.md) of 0 also matches a clip that has been published and taken down since the check.
 
-**Partial fix.** The editor records which IDs have never been used. After the upload, it fails if one of them is known but not in the catalog.
+**Failed attempt.** The editor listed the known IDs again after its upload. That missed an ID that had been taken down before, and a takedown between that listing and the commit.
 
-**Cost.** Up to two more listings of the IDs per command.
+**Fix.** The check reads `GET /v1/takedowns`, and sends `ExpectedVersion::TakenDown` for a clip that is not in the catalog. The commit fails if a later version has been taken down.
+A repeated check compares its findings with the previous ones, so a conflict on another clip does not hide the takedown. The second listing is gone.
 
-**What remains.** An ID that had already been taken down before the upload, and a publication and takedown that both fall between the last listing and the commit.
-A fix needs `taken_down_version` in the API and as a condition of the Raft command. That was not tried.
+**Cost.** One more read per check. The enum's first two variants are encoded like the former `Option`, so stored logs are unchanged.
 
-**Tests.** The system test `first_publication_does_not_undo_a_takedown_during_its_upload` failed without the fix.
-`publication_of_a_taken_down_id_does_not_undo_a_second_takedown_during_its_upload` is expected to fail.
+**Tests.** `publication_of_a_taken_down_id_does_not_undo_a_second_takedown_during_its_upload` (system) and `publication_does_not_undo_a_takedown_just_before_its_commit` (coordinator) failed without the fix.

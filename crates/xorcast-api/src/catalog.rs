@@ -22,9 +22,8 @@ pub struct Publication {
     pub forecast_weight: Option<f64>,
     #[serde(default)]
     pub details: ClipDetails,
-    /// The publication is refused unless this is the current version. 0 stands for a clip that is not in the catalog.
     #[serde(default)]
-    pub expected_version: Option<u32>,
+    pub expected_version: crate::ExpectedVersion,
 }
 
 /// The query of a request that is one of several, which commit all of their clips or none.

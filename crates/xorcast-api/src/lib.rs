@@ -7,6 +7,7 @@ mod connectivity;
 #[cfg(feature = "client")]
 mod dashboard_proxy;
 mod demand;
+mod expected_version;
 mod origin_memory;
 mod origins;
 mod readiness;
@@ -20,6 +21,7 @@ pub use connectivity::*;
 #[cfg(feature = "client")]
 pub use dashboard_proxy::DashboardProxy;
 pub use demand::*;
+pub use expected_version::ExpectedVersion;
 pub use origin_memory::*;
 pub use origins::*;
 pub use readiness::*;

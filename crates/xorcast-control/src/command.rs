@@ -267,4 +267,9 @@ pub enum CommandError {
         text = xorcast_api::MISSING_PART_TEXT
     )]
     MissingPart(u32),
+    #[error(
+        "clip {clip_id:?} {}: it is not in the catalog since the takedown of version {version}",
+        xorcast_api::VERSION_CONFLICT_TEXT
+    )]
+    LaterTakedown { clip_id: String, version: u32 },
 }

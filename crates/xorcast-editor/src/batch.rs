@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
-use xorcast_api::{Clip, Forecast};
+use xorcast_api::{Clip, ExpectedVersion, Forecast};
 use xorcast_proto::{ClipError, Geometry, MAX_CLIP_COUNT, MAX_TOTAL_POSTER_BYTES};
 
 use crate::checked_clip::CheckedClip;
@@ -15,10 +15,17 @@ pub struct Batch {
     pub(crate) clips: Vec<CheckedClip>,
     /// The weights of clips that the batch does not publish.
     pub(crate) other_weights: Vec<Forecast>,
-    /// The IDs of the clips that had never been published at the check.
-    pub(crate) unused_ids: BTreeSet<String>,
+    /// By clip ID.
+    pub(crate) findings: BTreeMap<String, CatalogFinding>,
     /// Consequences that the editor may not expect.
     pub warnings: Vec<String>,
+}
+
+/// What a check has found in the catalog for one clip. The default stands for a stored clip of any version.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CatalogFinding {
+    pub(crate) expected_version: ExpectedVersion,
+    is_unchanged: bool,
 }
 
 impl Batch {
@@ -26,7 +33,7 @@ impl Batch {
     pub(crate) fn new(
         drafts: Vec<Draft>,
         catalog: Vec<Clip>,
-        known_ids: &[String],
+        takedowns: &BTreeMap<String, u32>,
         geometry: Geometry,
     ) -> Result<Self, EditorError> {
         let mut poster_bytes: usize = catalog.iter().filter_map(|clip| clip.poster_bytes).sum();
@@ -56,8 +63,14 @@ impl Batch {
             return Err(EditorError::PostersTooLarge);
         }
         let warnings = clips.iter_mut().flat_map(|clip| clip.warnings.drain(..)).collect();
-        known_ids.iter().for_each(|clip_id| _ = clip_ids.remove(clip_id));
-        Ok(Self { clips, other_weights: Vec::new(), unused_ids: clip_ids.into_iter().cloned().collect(), warnings })
+        let create_finding = |CheckedClip { clip_id, current, is_unchanged, .. }: &CheckedClip| {
+            let expected_version = match current {
+                Some(current) => ExpectedVersion::Current(current.version),
+                None => ExpectedVersion::TakenDown(takedowns.get(clip_id).copied().unwrap_or(0)),
+            };
+            (clip_id.clone(), CatalogFinding { expected_version, is_unchanged: *is_unchanged })
+        };
+        Ok(Self { findings: clips.iter().map(create_finding).collect(), clips, other_weights: Vec::new(), warnings })
     }
 
     /// Lists the clips whose current version the batch replaces.
@@ -67,9 +80,26 @@ impl Batch {
         replaced.map(|clip| clip.clip_id.as_str()).collect()
     }
 
-    /// Lists the clips that were in the catalog at the check.
-    pub fn list_stored_ids(&self) -> BTreeSet<String> {
-        self.clips.iter().filter(|clip| clip.current.is_some()).map(|clip| clip.clip_id.clone()).collect()
+    /// Returns the findings of this check, by clip ID. Fails if the commit would undo a change since the check of
+    /// `earlier_findings`: a takedown, or the replacement of a file that the batch was to leave as it was.
+    pub fn compare_findings(
+        &self,
+        earlier_findings: &BTreeMap<String, CatalogFinding>,
+    ) -> Result<BTreeMap<String, CatalogFinding>, EditorError> {
+        for (clip_id, finding) in &self.findings {
+            let Some(earlier) = earlier_findings.get(clip_id) else { continue };
+            if matches!(finding.expected_version, ExpectedVersion::TakenDown(_))
+                && finding.expected_version != earlier.expected_version
+            {
+                return Err(EditorError::LaterTakedown(clip_id.clone()));
+            } else if earlier.is_unchanged
+                && !finding.is_unchanged
+                && finding.expected_version != earlier.expected_version
+            {
+                return Err(EditorError::LaterReplacement(clip_id.clone()));
+            }
+        }
+        Ok(self.findings.clone())
     }
 
     pub fn count_upload_bytes(&self) -> u64 {

@@ -55,8 +55,8 @@ impl Editor {
     /// Changes nothing. Either all `drafts` have a `file`, or none has.
     /// Unless `allows_type_change`, a file must be the same kind of content as the version that it replaces.
     pub async fn check_drafts(&self, drafts: Vec<Draft>, allows_type_change: bool) -> Result<Batch, EditorError> {
-        let known_ids = self.api.list_known_clip_ids().await?;
-        let mut batch = Batch::new(drafts, self.api.list_clips().await?, &known_ids, self.geometry)?;
+        let takedowns = self.api.list_takedowns().await?;
+        let mut batch = Batch::new(drafts, self.api.list_clips().await?, &takedowns, self.geometry)?;
         let mut unsegmented_count = 0;
         for clip in &mut batch.clips {
             self.check_truncated_copies(clip).await?;
@@ -111,7 +111,7 @@ impl Editor {
             let CheckedClip { clip_id, current, forecast_weight, details, .. } = clip;
             match manifest {
                 Some(manifest) => {
-                    let expected_version = Some(current.map_or(0, |current| current.version));
+                    let expected_version = batch.findings[&clip_id].expected_version;
                     publications.push(Publication { clip_id, manifest, forecast_weight, details, expected_version });
                 }
                 None => updates.extend(current.map(|current| build_update(&current, None, details))),
@@ -121,7 +121,6 @@ impl Editor {
         if !updates.is_empty() {
             return self.commit_updates(&updates).await;
         }
-        self.check_takedowns(&batch.unused_ids).await?;
         let send_part = async |mut part: BatchPart, clips: &_| {
             if !batch.other_weights.is_empty() {
                 if part.part_index == 0 {
@@ -132,16 +131,6 @@ impl Editor {
             self.api.publish_part(part, clips).await
         };
         Ok(commit_in_parts(&publications, self.max_body_bytes, send_part).await?)
-    }
-
-    /// Fails if one of `unused_ids` has been published and taken down, which an `expected_version` of 0 does not detect.
-    async fn check_takedowns(&self, unused_ids: &BTreeSet<String>) -> Result<(), EditorError> {
-        let known_ids = if unused_ids.is_empty() { Vec::new() } else { self.api.list_known_clip_ids().await? };
-        let mut clip_ids = unused_ids & &BTreeSet::from_iter(known_ids);
-        if !clip_ids.is_empty() {
-            self.api.list_clips().await?.iter().for_each(|clip| _ = clip_ids.remove(&clip.clip_id));
-        }
-        if clip_ids.is_empty() { Ok(()) } else { Err(EditorError::UnknownClips(Vec::from_iter(clip_ids))) }
     }
 
     /// Makes the publication of `batch` also set the weights of stored or taken-down clips. An ID can have an extension.

@@ -33,6 +33,13 @@ pub enum EditorError {
     UnselectedClips { path: PathBuf, clip_ids: Vec<String> },
     #[error("{}", format_unknown_clips(.0))]
     UnknownClips(Vec<String>),
+    #[error("clip {0:?} is not in the catalog, because it was taken down during the command; nothing has changed")]
+    LaterTakedown(String),
+    #[error(
+        "clip {0:?} was replaced during the command, which has its earlier file; nothing has changed. \
+         Omit that file, or repeat the command to revert the replacement"
+    )]
+    LaterReplacement(String),
     #[error("{} has no rows below its header", .0.display())]
     EmptyTable(PathBuf),
     #[error("{} has none of the columns {}", .0.display(), crate::table::VALUE_COLUMNS.join(", "))]

@@ -25,7 +25,7 @@ mod truncation;
 mod unread_video;
 mod video_track;
 
-pub use batch::Batch;
+pub use batch::{Batch, CatalogFinding};
 pub use checked_clip::count_clip_bytes;
 pub use draft::{Draft, parse_clock_duration};
 pub use editor::{Editor, Segmentation};

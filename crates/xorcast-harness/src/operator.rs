@@ -81,7 +81,7 @@ impl Operator {
             manifest,
             forecast_weight: Some(forecast_weight),
             details: Default::default(),
-            expected_version: None,
+            expected_version: Default::default(),
         })
     }
 

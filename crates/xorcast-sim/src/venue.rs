@@ -109,7 +109,7 @@ impl<'a> Venue<'a> {
                 manifest: original.manifest.clone(),
                 forecast_weight: Some(clip.forecast_weight),
                 details: ClipDetails { low_rendition: renditions.get(1).map(describe_low), ..Default::default() },
-                expected_version: None,
+                expected_version: Default::default(),
             };
             let response = self.apply_command(&Command::Publish(vec![publication]))?;
             let Response::Published(published) = response else { unreachable!("{response:?} does not answer Publish") };

@@ -87,6 +87,11 @@ impl ApiClient {
         self.get_json("/v1/clip-ids").await
     }
 
+    /// Maps the ID of each clip that has ever been taken down to the version that its last takedown removed.
+    pub async fn list_takedowns(&self) -> Result<BTreeMap<String, u32>, ApiError> {
+        self.get_json("/v1/takedowns").await
+    }
+
     /// Returns the segments of a stored file, or `None` if it has none or `content` is unknown.
     pub async fn get_playback(&self, content: ContentId) -> Result<Option<Playback>, ApiError> {
         self.get_json(&format!("/v1/playbacks/{}", content.0)).await

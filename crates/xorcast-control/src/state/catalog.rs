@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_api::{ClipDetails, ClipUpdate, LowRendition, Poster};
+use xorcast_api::{ClipDetails, ClipUpdate, ExpectedVersion, LowRendition, Poster};
 use xorcast_proto::{
     ClipError, ContentId, Hash, MAX_CLIP_COUNT, MAX_CLIP_ID_BYTES, MAX_POSTER_BYTES, MAX_TOTAL_POSTER_BYTES, Manifest,
     MediaKind, MediaType, Rendition, Signed, validate_clip_id, validate_low_duration, validate_low_rendition,
@@ -67,6 +67,12 @@ impl super::VenueState {
     pub fn list_known_clip_ids(&self) -> Vec<String> {
         self.catalog.clips.keys().cloned().collect()
     }
+
+    /// Maps the ID of each clip that has ever been taken down to the version that its last takedown removed.
+    pub fn list_takedowns(&self) -> BTreeMap<String, u32> {
+        let clips = self.catalog.clips.iter().filter(|(_, clip)| clip.taken_down_version > 0);
+        clips.map(|(clip_id, clip)| (clip_id.clone(), clip.taken_down_version)).collect()
+    }
 }
 
 impl Catalog {
@@ -88,12 +94,7 @@ impl Catalog {
 
     pub(super) fn publish_clips(&mut self, publications: &[Publication]) -> Result<Vec<ClipVersion>, CommandError> {
         validate_clips(publications, |clip| &clip.clip_id, validate_publication)?;
-        for Publication { clip_id, expected_version, .. } in publications {
-            let actual = self.get_current(clip_id).map_or(0, |entry| entry.version.version);
-            if let Some(expected) = expected_version.filter(|&expected| expected != actual) {
-                return Err(CommandError::UnexpectedVersion { clip_id: clip_id.clone(), expected, actual });
-            }
-        }
+        publications.iter().try_for_each(|publication| self.check_expected_version(publication))?;
         let clip_count = self.list_current().count();
         let new_count = publications.iter().filter(|clip| self.get_current(&clip.clip_id).is_none()).count();
         if clip_count + new_count > MAX_CLIP_COUNT {
@@ -243,6 +244,24 @@ impl Catalog {
     fn require_clips<'a>(&self, clip_ids: impl Iterator<Item = &'a String>) -> Result<(), CommandError> {
         let unknown_ids: Vec<_> = clip_ids.filter(|clip_id| self.get_current(clip_id).is_none()).cloned().collect();
         if unknown_ids.is_empty() { Ok(()) } else { Err(CommandError::UnknownClips(unknown_ids)) }
+    }
+
+    fn check_expected_version(&self, publication: &Publication) -> Result<(), CommandError> {
+        let clip_id = &publication.clip_id;
+        let actual = self.get_current(clip_id).map_or(0, |entry| entry.version.version);
+        let taken_down_version = self.clips.get(clip_id).map_or(0, |clip| clip.taken_down_version);
+        let expected = match publication.expected_version {
+            ExpectedVersion::Any => actual,
+            ExpectedVersion::Current(version) => version,
+            ExpectedVersion::TakenDown(version) if actual == 0 && taken_down_version > version => {
+                return Err(CommandError::LaterTakedown { clip_id: clip_id.clone(), version: taken_down_version });
+            }
+            ExpectedVersion::TakenDown(_) => 0,
+        };
+        match expected == actual {
+            true => Ok(()),
+            false => Err(CommandError::UnexpectedVersion { clip_id: clip_id.clone(), expected, actual }),
+        }
     }
 
     fn validate_update(&self, update: &ClipUpdate) -> Result<(), ClipError> {

@@ -80,8 +80,8 @@ fn repeated_write_gets_the_first_response_and_does_not_wait() {
 #[test]
 fn publication_needs_its_expected_version() {
     let mut state = VenueState::default();
-    let mut is_published = |seed, expected_version| {
-        let publication = Publication { expected_version, ..create_publication("a", seed, None) };
+    let mut is_published = |seed, version: Option<u32>| {
+        let publication = Publication { expected_version: version.into(), ..create_publication("a", seed, None) };
         matches!(state.apply(&Command::Publish(vec![publication])), Response::Published(_))
     };
     let cases = [(Some(1), false), (Some(0), true), (Some(0), false), (Some(1), true), (Some(1), false), (None, true)];

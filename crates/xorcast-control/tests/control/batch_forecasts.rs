@@ -29,7 +29,8 @@ fn staged_weights_and_publication_commit_together_or_not_at_all() {
         if let Some(clip_id) = concurrent_id {
             apply_write(None, create_forecast(clip_id, 3.0));
         }
-        let publication = Publication { expected_version: Some(expected_version), ..create_publication("b", 2, None) };
+        let publication =
+            Publication { expected_version: Some(expected_version).into(), ..create_publication("b", 2, None) };
         let response = apply_write(Some(1), Command::Publish(vec![publication]));
         assert_eq!(matches!(response, Response::Rejected(_)), expected_weights.len() == 1, "{response:?}");
         assert_eq!(Vec::from_iter(state.list_clips().iter().map(|clip| clip.forecast_weight)), expected_weights);

@@ -23,7 +23,7 @@ pub fn create_publication(clip_id: &str, seed: u32, forecast_weight: Option<f64>
         manifest: Signed { payload, signature: [[0; 32]; 2] },
         forecast_weight,
         details: Default::default(),
-        expected_version: None,
+        expected_version: Default::default(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! The editor's handlers.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, Uri};
@@ -24,6 +26,10 @@ pub async fn list_clips(State(context): ContextState) -> JsonResult<Vec<Clip>> {
 
 pub async fn list_known_clip_ids(State(context): ContextState) -> JsonResult<Vec<String>> {
     query_state(context, |_, state| state.list_known_clip_ids()).await
+}
+
+pub async fn list_takedowns(State(context): ContextState) -> JsonResult<BTreeMap<String, u32>> {
+    query_state(context, |_, state| state.list_takedowns()).await
 }
 
 pub async fn get_playback(

@@ -57,6 +57,7 @@ impl From<CommandError> for HttpError {
             CommandError::UnknownClips(_) | CommandError::NotEnrolled(_) => Self::new(StatusCode::NOT_FOUND, error),
             CommandError::StaleConfig { .. }
             | CommandError::UnexpectedVersion { .. }
+            | CommandError::LaterTakedown { .. }
             | CommandError::SupersededWrite
             | CommandError::MissingPart(_)
             | CommandError::MatchIsLive => Self::new(StatusCode::CONFLICT, error),

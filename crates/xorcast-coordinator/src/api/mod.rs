@@ -70,6 +70,7 @@ fn build_router(context: Arc<Context>) -> Router {
         ("/v1/clips", patch(catalog::update_clips), Edit, Linearizable),
         ("/v1/clip-ids", get(catalog::list_known_clip_ids), View, Linearizable),
         ("/v1/playbacks/{content}", get(catalog::get_playback), View, Linearizable),
+        ("/v1/takedowns", get(catalog::list_takedowns), View, Linearizable),
         ("/v1/takedowns", post(catalog::take_down_clips), Edit, Linearizable),
         ("/v1/forecast", patch(catalog::set_forecast), Edit, Linearizable),
         ("/v1/phones/{phone}", get(status::get_phone_placement), Operate, Linearizable),

@@ -98,7 +98,13 @@ impl Editor {
         let xorcast_workload::Clip { id: clip_id, forecast_weight, .. } = self.workload.clips[clip].clone();
         let details = ClipDetails { low_rendition, ..ClipDetails::default() };
         Ok((
-            Publication { clip_id, manifest, forecast_weight: Some(forecast_weight), details, expected_version: None },
+            Publication {
+                clip_id,
+                manifest,
+                forecast_weight: Some(forecast_weight),
+                details,
+                expected_version: Default::default(),
+            },
             records,
         ))
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use xorcast_api::{Clip, Forecast};
 use xorcast_editor::{
-    Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast,
+    CatalogFinding, Draft, Editor, EditorError, NewClips, Selection, parse_clock_duration, read_forecast,
     select_new_clips_with_known_ids, select_stored_clips,
 };
 use xorcast_proto::validate_weight;
@@ -207,22 +207,21 @@ async fn publish_files(
     commit_drafts(editor, drafts, &other_weights, allow_type_change, stored_ids).await
 }
 
-/// Checks the drafts again if another editor changes one of their clips during the upload. A clip that is in
-/// `stored_ids`, or in the catalog at the first check, is not published again after a takedown.
+/// Checks the drafts again if another editor changes one of their clips during the upload. `stored_ids` must be in
+/// the catalog.
 async fn commit_drafts(
     editor: &Editor,
     drafts: Vec<Draft>,
     other_weights: &[Forecast],
     allows_type_change: bool,
-    mut stored_ids: BTreeSet<String>,
+    stored_ids: BTreeSet<String>,
 ) -> anyhow::Result<Vec<Clip>> {
+    let mut findings = stored_ids.into_iter().map(|clip_id| (clip_id, CatalogFinding::default())).collect();
     let mut attempt_count = 0;
     loop {
         attempt_count += 1;
         let mut batch = editor.check_drafts(drafts.clone(), allows_type_change).await?;
-        let expected_ids = std::mem::replace(&mut stored_ids, batch.list_stored_ids());
-        let unknown_ids = Vec::from_iter(expected_ids.difference(&stored_ids).cloned());
-        ensure!(unknown_ids.is_empty(), "{}; `clip publish` adds new clips", EditorError::UnknownClips(unknown_ids));
+        findings = batch.compare_findings(&findings)?;
         print_warnings(&batch.warnings);
         if !other_weights.is_empty() {
             let context = "the CSV file names clips that are not among the files to publish";

@@ -124,6 +124,47 @@ async fn replacement_fails_after_a_takedown_and_follows_another_replacement() ->
     Ok(())
 }
 
+#[tokio::test]
+async fn publication_does_not_undo_a_takedown_just_before_its_commit() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (api, clip_id) = (&cluster.operator.api, CLIP_COUNT.to_string());
+    let publish = ["publish", "clip.bin", "--id", &clip_id];
+    for version in 1..=2 {
+        let publish_and_take_down = async || {
+            api.publish_clips(&[create_stored_publication(&cluster, CLIP_COUNT)]).await?;
+            Ok(api.take_down_clips(std::slice::from_ref(&clip_id)).await?)
+        };
+        let output = run_clip_command(&cluster, &publish, b"first", publish_and_take_down).await?;
+        assert!(String::from_utf8(output.stderr)?.contains("was taken down during the command"));
+        assert_eq!((api.list_clips().await?.len(), api.list_takedowns().await?[&clip_id]), (CLIP_COUNT, version));
+    }
+    assert!(run_clip_command(&cluster, &publish, b"first", async || Ok(())).await?.status.success());
+    Ok(())
+}
+
+#[tokio::test]
+async fn unchanged_file_does_not_revert_a_replacement_during_the_upload() -> Result<()> {
+    let cluster = start_cluster(1).await?;
+    let (api, no_write) = (&cluster.operator.api, async || Ok(()));
+    let find_size =
+        async || api.list_clips().await.unwrap().iter().find(|clip| clip.clip_id == "clip").unwrap().size_bytes;
+    assert!(run_clip_command(&cluster, &["publish", "clip.bin"], b"first", no_write).await?.status.success());
+    std::fs::write(cluster.get_directory().join("other.bin"), b"second")?;
+    let replace_clip = async || {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["clip", "replace", "clip", "other.bin", "--config"]).arg(cluster.get_config_path());
+        assert!(command.current_dir(cluster.get_directory()).output().await?.status.success());
+        Ok(())
+    };
+    let publish = ["publish", "clip.bin", "other.bin"];
+    let output = run_clip_command(&cluster, &publish, b"first", replace_clip).await?;
+    assert_eq!((find_size().await, api.list_clips().await?.len()), (6, CLIP_COUNT + 1));
+    assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("was replaced during the command"));
+    assert!(run_clip_command(&cluster, &publish, b"first", no_write).await?.status.success());
+    assert_eq!(find_size().await, 5);
+    Ok(())
+}
+
 /// To a replica, a write on a connection that was open before the command is one that has been delayed.
 #[tokio::test]
 async fn delayed_configuration_does_not_override_a_command_that_keeps_the_settings() -> Result<()> {

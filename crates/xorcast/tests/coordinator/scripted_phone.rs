@@ -31,7 +31,7 @@ pub fn create_publication(setup: &ClusterSetup, index: usize) -> Publication {
         manifest: setup.origin.signing_key.sign(manifest),
         forecast_weight,
         details: Default::default(),
-        expected_version: None,
+        expected_version: Default::default(),
     }
 }
 

@@ -144,7 +144,7 @@ async fn api_confirms_a_publication_only_with_two_copies_unless_one_is_allowed()
             manifest,
             details,
             forecast_weight: None,
-            expected_version: None,
+            expected_version: Default::default(),
         }])
     };
     let clip = api.publish_clips(&upload_to_first_origin(1).await?).await?.remove(0);

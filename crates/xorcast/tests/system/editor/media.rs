@@ -238,8 +238,13 @@ async fn low_rendition_matches_a_stored_duration_that_includes_the_start_offset(
         ..Default::default()
     };
     let (clip_id, manifest) = ("goal".to_owned(), upload_video("goal.mp4", "").await?);
-    let publication =
-        xorcast_api::Publication { clip_id, manifest, forecast_weight: None, details, expected_version: None };
+    let publication = xorcast_api::Publication {
+        clip_id,
+        manifest,
+        forecast_weight: None,
+        details,
+        expected_version: Default::default(),
+    };
     editor.cluster.operator.api.publish_clips(&[publication]).await?;
     let get_contents = async || {
         let clip = editor.list_entries().await?.remove(0);

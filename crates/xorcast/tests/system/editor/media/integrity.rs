@@ -429,12 +429,10 @@ async fn first_publication_does_not_undo_a_takedown_during_its_upload() -> Resul
     editor.run_line("publish goal.bin").await.map(drop)
 }
 
-/// journal/bug-new-publication-undoes-takedown.md
 #[tokio::test]
-#[should_panic(expected = "known bug: a publication undoes a second takedown")]
 async fn publication_of_a_taken_down_id_does_not_undo_a_second_takedown_during_its_upload() {
     let _permit = acquire_cluster_permit().await;
     let editor = Editor::start().await.unwrap();
     assert!(!publish_across_takedown(&editor).await.unwrap());
-    assert!(!publish_across_takedown(&editor).await.unwrap(), "known bug: a publication undoes a second takedown");
+    assert!(!publish_across_takedown(&editor).await.unwrap(), "a publication undoes a second takedown");
 }

@@ -100,8 +100,13 @@ async fn clip_of_an_earlier_release_takes_a_low_rendition_and_gets_seek_points_f
     let manifest = publisher.upload_clip(&xorcast_origin_client::ClipContent::File(path), Some(&playback)).await?;
     let details = xorcast_api::ClipDetails { media_type: Some(MediaType::MpegTs), ..Default::default() };
     let clip_id = "goal".to_owned();
-    let publication =
-        xorcast_api::Publication { clip_id, manifest, forecast_weight: None, details, expected_version: None };
+    let publication = xorcast_api::Publication {
+        clip_id,
+        manifest,
+        forecast_weight: None,
+        details,
+        expected_version: Default::default(),
+    };
     api.publish_clips(&[publication]).await?;
     editor.run_line("update goal --low-rendition low.ts").await?;
 

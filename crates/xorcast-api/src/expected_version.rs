@@ -1,0 +1,69 @@
+//! The condition of a publication, and its two encodings.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// What the catalog must have under a clip's ID when its publication commits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum ExpectedVersion {
+    #[default]
+    Any,
+    /// 0 stands for a clip that is not in the catalog.
+    Current(u32),
+    /// The clip is not in the catalog, and no later version than this has been taken down.
+    TakenDown(u32),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "expected a version number, or an object with `taken_down`")]
+enum JsonVersion {
+    Current(Option<u32>),
+    TakenDown { taken_down: u32 },
+}
+
+impl From<Option<u32>> for ExpectedVersion {
+    fn from(version: Option<u32>) -> Self {
+        version.map_or(Self::Any, Self::Current)
+    }
+}
+
+impl Serialize for ExpectedVersion {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let version = match *self {
+            _ if !serializer.is_human_readable() => return Self::serialize(self, serializer),
+            Self::Any => JsonVersion::Current(None),
+            Self::Current(version) => JsonVersion::Current(Some(version)),
+            Self::TakenDown(taken_down) => JsonVersion::TakenDown { taken_down },
+        };
+        version.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ExpectedVersion {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        Ok(match JsonVersion::deserialize(deserializer)? {
+            JsonVersion::Current(version) => version.into(),
+            JsonVersion::TakenDown { taken_down } => Self::TakenDown(taken_down),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_proto::wire::{decode_message, encode_message};
+
+    use super::ExpectedVersion::{self, Any, Current, TakenDown};
+
+    #[test]
+    fn encodings_extend_those_of_an_optional_number() {
+        for (text, expected) in [("null", Any), ("3", Current(3)), (r#"{"taken_down":3}"#, TakenDown(3))] {
+            assert_eq!(serde_json::from_str::<ExpectedVersion>(text).unwrap(), expected);
+            assert_eq!(serde_json::to_string(&expected).unwrap(), text);
+        }
+        assert!(serde_json::from_str::<ExpectedVersion>(r#"{"takenDown":3}"#).is_err());
+        assert_eq!(decode_message::<ExpectedVersion>(&encode_message(&Some(3u32))).unwrap(), Current(3));
+    }
+}
