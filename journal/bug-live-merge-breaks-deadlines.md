@@ -10,8 +10,6 @@ A remembered move made the serving origin, or a radio, exit.
 **Fix.** In `live` or with open requests, a merge that has an unsafe change takes only keys, cells and the returning origin's own move. Otherwise, once the restore is confirmed,
 it commits within `WhileIdle`, which pauses admission for the rollout. The origin reports what the merge has left out, and `status` lists that.
 
-**Cost.** The operator repeats those changes. The next change of the configuration discards the listed settings.
-
-**Limit.** In an idle `placement`, a replica can still adopt an origin's revision from its survey before that commit, without the pause. No run has shown a late request from this.
+**Cost.** Those changes [wait until the cluster is idle](deferred-merge.md). An earlier write of the configuration discards them.
 
 **Test.** `operations::lost_operations::origin_that_returns_during_a_match_lowers_no_cap` failed without the fix. The tester's scripts pass on real processes.

@@ -20,6 +20,7 @@ mod cell_inputs;
 mod context;
 mod coordinator;
 mod cpu_starvation;
+mod deferred_merge;
 mod heartbeats;
 mod input_lag;
 mod leadership;

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_all};
+use futures_util::future::{join, join_all, select_all};
 use serde::de::DeserializeOwned;
 use xorcast_api::{ORIGIN_MEMORY_PATH, OriginMemory, REVOKED_TOKENS_PATH};
 use xorcast_control::{Command, Response, StoredConfig};
@@ -11,6 +11,7 @@ use xorcast_net::{Address, Claims, ClusterConfig, Scope, ServerRole, Token, buil
 use xorcast_proto::timing::COMMIT_TIMEOUT;
 
 use crate::context::Context;
+use crate::deferred_merge::merge_deferred_settings;
 use crate::restore::{MergeScope, allows_unsafe_merge, merge_lost_config};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,14 +36,15 @@ pub async fn merge_all_origin_memories(context: &Context) -> bool {
         .any(Result::is_ok)
 }
 
-/// Merges the memories of the origins that have just returned, so that a change of the configuration builds on theirs.
+/// Merges the memories of the origins that have just returned, and any deferred settings that are due, so that a change
+/// of the configuration builds on them.
 pub async fn merge_returned_origins(context: &Context) {
     let origin_health = context.venue.read_state().get_origin_health().to_vec();
     let is_alive = |&index: &u8| origin_health.get(usize::from(index)).is_some_and(|origin| origin.is_alive);
     let origin_indexes = list_unmerged_origins(context).into_iter().filter(is_alive);
     let merges = join_all(origin_indexes.map(|origin_index| merge_origin_memory(context, origin_index)));
     // An origin that this replica cannot read must not block the command that moves it.
-    _ = tokio::time::timeout(CONNECT_TIMEOUT, merges).await;
+    _ = tokio::time::timeout(CONNECT_TIMEOUT, join(merges, merge_deferred_settings(context))).await;
 }
 
 pub fn list_unmerged_origins(context: &Context) -> Vec<u8> {
@@ -61,7 +63,7 @@ pub async fn fetch_origin_memories(context: &Context) -> Vec<OriginMemory> {
 }
 
 /// Tries the configured address, and then the one that the origin has reported.
-async fn fetch_origin_memory(context: &Context, origin_index: u8) -> io::Result<OriginMemory> {
+pub async fn fetch_origin_memory(context: &Context, origin_index: u8) -> io::Result<OriginMemory> {
     let config = context.get_latest_config();
     let configured_address = config.origins.get(usize::from(origin_index)).map(|origin| &origin.http_address);
     let reported_address = context.reported_origin_addresses.lock().get(&origin_index).cloned();
@@ -113,16 +115,20 @@ async fn fetch_json<T: DeserializeOwned>(client: &reqwest::Client, url: &str) ->
         .map_err(io::Error::other)
 }
 
+pub fn parse_configs(memory: &OriginMemory) -> io::Result<Vec<ClusterConfig>> {
+    let texts = [&memory.config].into_iter().chain(&memory.superseded_config);
+    texts.map(|text| ClusterConfig::parse(text).map_err(io::Error::other)).collect()
+}
+
 async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()> {
-    let OriginMemory { origin_index, config, superseded_config, revoked_token_ids, catalog } = memory;
-    if !context.venue.read_state().needs_origin_memory(origin_index, catalog.revision) {
+    if !context.venue.read_state().needs_origin_memory(memory.origin_index, memory.catalog.revision) {
         return Ok(());
     }
-    context.raft.skip_remembered_terms(catalog.history_id).await?;
-    for text in [config].into_iter().chain(superseded_config) {
-        commit_lost_changes(context, origin_index.into(), &ClusterConfig::parse(&text).map_err(io::Error::other)?)
-            .await?;
+    context.raft.skip_remembered_terms(memory.catalog.history_id).await?;
+    for config in parse_configs(&memory)? {
+        commit_lost_changes(context, memory.origin_index.into(), &config).await?;
     }
+    let OriginMemory { origin_index, revoked_token_ids, catalog, .. } = memory;
     // This precedes the origin's own revocations, which can have kept some of its tokens.
     if context.venue.read_state().get_unmerged_restore_time(origin_index).is_some() {
         commit_command(context, &Command::MergeTokens(catalog.staff_tokens.clone())).await?;
@@ -133,9 +139,9 @@ async fn commit_memory(context: &Context, memory: OriginMemory) -> io::Result<()
     Ok(())
 }
 
-/// Commits the changes of an origin's configuration that the cluster's lacks. `xorcast status` reports those that are
-/// unsafe for accepted requests.
-async fn commit_lost_changes(context: &Context, origin_index: usize, remembered: &ClusterConfig) -> io::Result<()> {
+/// Commits the changes of an origin's configuration that the cluster's lacks. Unless the cluster is idle, it leaves those
+/// that can wait to [`merge_deferred_settings`].
+pub async fn commit_lost_changes(context: &Context, origin_index: usize, remembered: &ClusterConfig) -> io::Result<()> {
     loop {
         let (base_revision, is_idle, is_confirmed) = {
             let state = context.venue.read_state();
@@ -144,7 +150,9 @@ async fn commit_lost_changes(context: &Context, origin_index: usize, remembered:
         let current = context.get_committed_config().map_err(io::Error::other)?;
         // The origin's own move stops nothing, unless another process answers at its configured address.
         let is_answering = context.origin_survey.lock().list_samples().any(|(index, _)| index == origin_index);
-        let scope = MergeScope::Safe { movable_origin: (!is_answering).then_some(origin_index) };
+        // A radio that runs the lost revision would exit on a successor with its earlier address.
+        let includes_radios = !is_idle && current.can_use_radios_of(remembered).await;
+        let scope = MergeScope::Safe { movable_origin: (!is_answering).then_some(origin_index), includes_radios };
         let safe = merge_lost_config(context, &current, remembered, scope);
         let next =
             if is_idle { merge_lost_config(context, &current, remembered, MergeScope::All) } else { safe.clone() };

@@ -125,7 +125,10 @@ fn list_unapplied_changes(origins: &Survey, config: &ClusterConfig) -> Vec<Probl
                 "Origin {index} remembers changes of the configuration that the restore has undone: {}",
                 sample.report.unapplied_changes.join(", ")
             ),
-            remedy: "After the match, repeat those that you need with `xorcast config`".to_owned(),
+            remedy:
+                "Keep the origins running: the cluster applies these changes after the match. Any `xorcast config` or \
+                     `xorcast keys` command that writes before then discards them"
+                    .to_owned(),
         })
         .collect()
 }

@@ -160,6 +160,8 @@ pub enum MergeScope {
     /// See [`ClusterConfig::select_safe_changes`].
     Safe {
         movable_origin: Option<usize>,
+        /// See [`ClusterConfig::can_use_radios_of`].
+        includes_radios: bool,
     },
 }
 
@@ -179,8 +181,9 @@ pub fn merge_lost_config(
     let min_revision = context.venue.read_state().get_min_config_revision();
     let revision = min_revision.max(current.revision.max(remembered.revision) + 1);
     let mut merged = current.merge_changes(remembered, min_revision)?;
-    if let MergeScope::Safe { movable_origin } = scope {
-        let safe = current.select_safe_changes(&merged, movable_origin);
+    if let MergeScope::Safe { movable_origin, includes_radios } = scope {
+        let base = if includes_radios { &current.with_radios_of(&merged) } else { current };
+        let safe = base.select_safe_changes(&merged, movable_origin);
         // An origin with a later revision takes the cluster's settings only from a successor of that.
         if safe == *current && remembered.revision <= current.revision {
             return None;

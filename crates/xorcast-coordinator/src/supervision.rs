@@ -15,7 +15,8 @@ use xorcast_net::{
 
 use crate::admission_pause::control_admission;
 use crate::context::{ClockState, Context};
-use crate::restore::{MergeScope, allows_unsafe_merge, merge_lost_config};
+use crate::deferred_merge::run_deferred_merges;
+use crate::restore::{MergeScope, merge_lost_config};
 
 /// A replica that has moved gets this long to hand over before the others disconnect it.
 const HANDOVER_DELAY: Duration = Duration::from_millis(700);
@@ -32,6 +33,7 @@ pub async fn supervise_replica(context: Arc<Context>, data_directory: PathBuf) -
     tokio::select! {
         Err(error) = survey_servers(&context) => Err(error),
         Err(error) = control_admission(&context) => Err(error),
+        never = run_deferred_merges(&context) => match never {},
         result = follow_configs(&context, data_directory) => result.map(|()| Stop::Exit),
         result = wait_for_config_restart(&context) => result.map(|()| Stop::Restart { clock_step_s: 0.0 }),
         () = context.raft.restart_signal.notified() => Ok(Stop::Restart { clock_step_s: 0.0 }),
@@ -104,8 +106,11 @@ fn find_lost_config(context: &Context, current: &ClusterConfig) -> Option<Arc<Cl
     let min_revision = context.venue.read_state().get_min_config_revision();
     let config =
         context.origin_survey.lock().find_later_config(current).filter(|config| config.revision < min_revision)?;
-    let is_idle = allows_unsafe_merge(&context.venue.read_state());
-    let scope = if is_idle { MergeScope::All } else { MergeScope::Safe { movable_origin: None } };
+    // After the confirmation, an unsafe change needs the commit that pauses admission.
+    let scope = match context.venue.read_state().get_unconfirmed_restore_time() {
+        Some(_) => MergeScope::All,
+        None => MergeScope::Safe { movable_origin: None, includes_radios: false },
+    };
     // If the origin's revision lacks changes of `current`, the merge of its memory commits a successor of both.
     (merge_lost_config(context, current, &config, scope)? == *config).then_some(config)
 }

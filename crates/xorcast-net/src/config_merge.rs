@@ -3,8 +3,14 @@
 //! A merge keeps what no change can undo: cells, origins and the later generation of keys. It takes all other settings
 //! from the revision that an operator has committed last, and never combines them.
 
-use crate::ClusterConfig;
+use std::time::Duration;
 
+use futures_util::future::join_all;
+
+use crate::{ClusterConfig, RadioConfig};
+
+/// A radio that accepts no connection within this time counts as down.
+const RADIO_CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// `settings_revision` is a comment, because version 0.3.0 rejects unknown keys.
 const COMMENT_PREFIX: &str = "# Revision ";
 const COMMENT_SEPARATOR: &str = " has the settings of revision ";
@@ -33,16 +39,47 @@ impl ClusterConfig {
         Some(merged.with_revision(min_revision.max(later.revision + 1)))
     }
 
-    /// Returns `merged` if accepted requests are safe with it. Otherwise returns these settings with only its keys,
-    /// its cells and its addresses of `movable_origin`, and with this revision.
+    /// Returns these settings with the part of `merged` that cannot wait for the end of a match: its keys, its cells, and
+    /// its move or addition of `movable_origin`. The result has this revision, or is `merged` if it lacks nothing of that.
+    ///
+    /// Even a higher rate waits, because another origin can remember that an operator has lowered it again.
     pub fn select_safe_changes(&self, merged: &Self, movable_origin: Option<usize>) -> Self {
         let mut safe = Self { trust: merged.trust.clone(), ..self.clone() };
         safe.add_cells(merged.venue.cell_count);
-        if let Some(index) = movable_origin.filter(|&index| index < self.origins.len().min(merged.origins.len())) {
-            safe.edit_if_valid(|config| config.origins[index] = merged.origins[index].clone());
+        if let Some(index) = movable_origin.filter(|&index| index < merged.origins.len()) {
+            safe.edit_if_valid(|config| {
+                config.origins.extend(merged.origins[..=index].iter().skip(self.origins.len()).cloned());
+                config.origins[index] = merged.origins[index].clone();
+            });
         }
-        let keeps_servers = merged.coordinators == safe.coordinators && merged.origins == safe.origins;
-        if keeps_servers && self.list_unsafe_changes(merged).is_empty() { merged.clone() } else { safe }
+        let renumbered =
+            Self { revision: merged.revision, settings_revision: merged.settings_revision, ..safe.clone() };
+        if renumbered == *merged { renumbered } else { safe }
+    }
+
+    /// Returns a copy with the cells and the radios of `other`.
+    pub fn with_radios_of(&self, other: &Self) -> Self {
+        let mut config = self.clone();
+        config.add_cells(other.venue.cell_count);
+        config.edit_if_valid(|config| config.radios.clone_from(&other.radios));
+        config
+    }
+
+    /// Returns whether `other` has other radios, and a running one for each of its cells that has one in this revision.
+    pub async fn can_use_radios_of(&self, other: &Self) -> bool {
+        self.radios != other.radios && {
+            let (cells, other_cells) = tokio::join!(self.probe_served_cells(), other.probe_served_cells());
+            cells.iter().all(|cell| *cell >= other.venue.cell_count || other_cells.contains(cell))
+        }
+    }
+
+    /// Returns the cells whose radio accepts a connection.
+    async fn probe_served_cells(&self) -> Vec<u32> {
+        let probes = self.radios.iter().map(|RadioConfig { address, cells }| async move {
+            let result = tokio::time::timeout(RADIO_CONNECT_TIMEOUT, address.connect()).await;
+            if matches!(result, Ok(Ok(_))) { cells.clone() } else { 0..0 }
+        });
+        join_all(Vec::from_iter(probes)).await.into_iter().flatten().collect()
     }
 
     /// Returns a copy with `revision`, whose settings count as no later than these.
@@ -51,7 +88,8 @@ impl ClusterConfig {
         Self { revision, settings_revision, ..self.clone() }
     }
 
-    fn get_settings_revision(&self) -> u64 {
+    /// Returns the revision in which an operator committed these settings.
+    pub fn get_settings_revision(&self) -> u64 {
         self.settings_revision.unwrap_or(self.revision)
     }
 
@@ -190,7 +228,6 @@ mod tests {
 
     /// See journal/bug-live-merge-ignores-added-origin.md.
     #[test]
-    #[should_panic(expected = "known bug: a safe merge omits the returning origin")]
     fn safe_changes_include_the_addition_of_the_returning_origin() {
         let base = generate_config(3, 1);
         let lost = change_config(&base, 2, |config| config.origins.push(create_origin("added")));
@@ -200,7 +237,6 @@ mod tests {
 
     /// See journal/bug-live-merge-revives-replaced-cap.md.
     #[test]
-    #[should_panic(expected = "known bug: a safe merge applies a replaced cap")]
     fn safe_changes_omit_a_cap_that_an_omitted_revision_has_replaced() {
         let base = generate_config(3, 2);
         let raised = change_config(&base, 2, |config| config.venue.origin_mbit_s *= 2.0);

@@ -177,12 +177,19 @@ impl ClusterSurvey {
 
     /// Returns whether `server` must restart at once, because a planner can already count on what `target` changes.
     /// That happens to a server that was down or paused during the rollout, and after the crash of a replica.
+    /// It also happens to an origin that has returned with settings which a restore has lost, and a merge has deferred.
     fn is_overdue(&self, server: ServerId, running: &ClusterConfig, target: &ClusterConfig) -> bool {
         let has_target = |(_, sample): (usize, &crate::NodeSample)| sample.report.config_revision >= target.revision;
         let has_other_cap =
             server.role == ServerRole::Origin && running.venue.origin_mbit_s != target.venue.origin_mbit_s;
-        let is_incompatible = has_other_cap || !running.list_unsafe_changes(target).is_empty();
-        is_incompatible && self.replicas.list_samples().any(has_target) && !self.is_admission_paused()
+        // Only radios and phones use `radios`, and no planner depends on the number of origins.
+        let origins = if server.role == ServerRole::Origin { &running.origins } else { &target.origins }.clone();
+        let used_settings = ClusterConfig { origins, radios: target.radios.clone(), ..running.clone() };
+        let is_incompatible = has_other_cap || !used_settings.list_unsafe_changes(target).is_empty();
+        let has_lost_settings =
+            server.role == ServerRole::Origin && running.get_settings_revision() > target.get_settings_revision();
+        has_lost_settings
+            || (is_incompatible && self.replicas.list_samples().any(has_target) && !self.is_admission_paused())
     }
 }
 
@@ -306,5 +313,23 @@ pub(crate) mod tests {
             running.venue.origin_mbit_s *= cap_factor;
             assert_eq!(survey.is_overdue(ORIGINS[0], &running, &target), expected, "{states}");
         }
+    }
+
+    #[test]
+    fn origin_with_deferred_settings_restarts_without_a_replacement() {
+        let (running, survey) = create_survey("O- OOO");
+        for (settings_revision, expected) in [(Some(0), true), (Some(1), false), (None, false)] {
+            let target = ClusterConfig { revision: 100, settings_revision, ..running.clone() };
+            assert_eq!(survey.is_overdue(ORIGINS[0], &running, &target), expected, "{settings_revision:?}");
+        }
+    }
+
+    #[test]
+    fn replicas_restart_in_turn_for_an_added_origin_and_a_moved_radio() {
+        let (target, survey) = create_survey("NN NOO");
+        let mut running = target.clone();
+        running.origins.pop();
+        running.radios[0].address.host = "previous".into();
+        assert!(!survey.is_overdue(REPLICAS[1], &running, &target));
     }
 }

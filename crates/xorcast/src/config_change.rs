@@ -73,6 +73,9 @@ impl<'a> ConfigChange<'a> {
             true => self.client.set_config_exclusively(config.to_toml()).await?,
             false => self.client.set_config(config.to_toml()).await?,
         };
+        if config.revision != self.committed.revision {
+            config.settings_revision = None;
+        }
         save_public_files(&config, &self.api.config)?;
         let is_new =
             |ServerId { role, index }| config.list_addresses(role, index) != self.committed.list_addresses(role, index);

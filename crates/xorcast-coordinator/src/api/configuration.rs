@@ -23,6 +23,7 @@ use super::handler::{ContextState, JsonResult, fetch_survey, query_state, wait_f
 use super::origins::{create_unobserved_error, list_unobserved_origins};
 use crate::admission_pause::build_refusal_command;
 use crate::context::Context;
+use crate::deferred_merge::may_have_deferred_settings;
 use crate::origin_memory::merge_returned_origins;
 use crate::origin_tokens::TOKEN_REMEDY;
 use crate::problems::describe_lost_retirement;
@@ -61,11 +62,17 @@ pub async fn set_config(
 ) -> JsonResult<u64> {
     let (current, mut next) =
         (get_committed_config(&context)?, ClusterConfig::parse(&text).map_err(HttpError::for_invalid_input)?);
+    next.settings_revision = current.settings_revision;
+    if committer.is_repeated() && (ClusterConfig { revision: current.revision, ..next.clone() }) == *current {
+        return Ok(Json(current.revision));
+    } else if next == *current && !query.is_exclusive && may_have_deferred_settings(&context, &current) {
+        // The operator confirms the present settings, which only a new revision ranks above the deferred ones.
+        next.revision += 1;
+    }
     let (is_successor, phase, min_revision) = {
         let state = context.venue.read_state();
         (next.revision == current.revision + 1, state.get_phase(), state.get_min_config_revision())
     };
-    next.settings_revision = current.settings_revision;
     if next != *current {
         // After a reset to `revision = 0`, `settings_revision` exceeds `revision`, and a change must outrank both.
         next.revision = next.revision.max(min_revision).max(current.settings_revision.map_or(0, |source| source + 1));

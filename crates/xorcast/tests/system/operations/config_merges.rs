@@ -22,7 +22,6 @@ async fn restore_keeps_a_setting_that_follows_a_reset_of_the_revision() {
 /// See journal/bug-live-merge-stops-moved-radio.md.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known bug: a merge undoes the move of a running radio (status 1)")]
 async fn origin_that_returns_during_a_match_stops_no_moved_radio() {
     run_restore_script(
         r#"
@@ -41,7 +40,6 @@ async fn origin_that_returns_during_a_match_stops_no_moved_radio() {
 
 /// See journal/bug-restore-applies-omitted-setting.md.
 #[tokio::test]
-#[should_panic(expected = "known bug: a restore applies an omitted setting (status 1)")]
 async fn restore_keeps_a_cap_that_a_command_has_confirmed_without_a_change() {
     run_restore_script(
         r#"
@@ -54,6 +52,66 @@ async fn restore_keeps_a_cap_that_a_command_has_confirmed_without_a_change() {
         xorcast phase closed; xorcast config pull; xorcast config set ${expected// /}; xorcast backup second.backup
         restore_cluster 0 second.backup; confirm_restore placement; wait_for_servers; xorcast config pull
         grep -x "$expected" cluster.toml || { echo "known bug: a restore applies an omitted setting (status $?)"; false; }
+        "#,
+    )
+    .await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn merge_after_the_match_applies_only_the_last_settings() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup; expected=$(grep '^origin_mbit_s' cluster.toml)
+        xorcast config set origin_mbit_s=20000; stop_process ${pids[origin-1]}
+        sed -i 's/^origin_mbit_s = .*/origin_mbit_s = 9000.0/; s/^address = "127.0.0.1/address = "127.0.0.2/' cluster.toml
+        xorcast config apply; stop_process ${pids[origin-0]}; wait ${pids[radio-0]}
+        restore_cluster 0 venue.backup; rm -r hosts/radio-0/radio-0; start_server radio-0; confirm_restore live
+        start_server origin-1; wait_for_status 'Origin 1 remembers changes.* to 20000'
+        start_server origin-0; wait_for_status 'Origin 0 remembers changes.*radio 0.* to 9000'
+        xorcast config pull; grep -x "$expected" cluster.toml; kill -0 ${pids[radio-0]}
+        xorcast phase closed
+        for index in 0 1; do wait_until "grep -x 'origin_mbit_s = 9000.0' hosts/origin-$index/origin-$index/latest-cluster.toml"; done
+        wait ${pids[radio-0]}
+        if grep 'committed the configuration.*20000' coordinator-?.log; then false; fi
+        "#,
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn unchanged_write_during_a_match_discards_the_deferred_settings() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast backup venue.backup; expected=$(grep '^origin_mbit_s' cluster.toml)
+        xorcast config set origin_mbit_s=3
+        for index in 0 1; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore live
+        for index in 0 1; do start_server origin-$index; done
+        wait_for_status 'remembers changes.*origin_mbit_s.* to 3'
+        xorcast config pull; xorcast config set ${expected// /}; cp cluster.toml confirmed.toml
+        wait_until "xorcast status > status.txt && ! grep 'remembers changes' status.txt"
+        xorcast phase closed; xorcast config apply; xorcast config pull; cmp cluster.toml confirmed.toml
+        "#,
+    )
+    .await;
+}
+
+/// The origin's lost cap is too low for the clip, and no other origin replaces it during a restart.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn origin_whose_addition_was_lost_serves_a_match_alone_with_the_cap_of_the_cluster() {
+    run_restore_script(
+        r#"
+        publish_clip goal; xorcast token issue phone --phone-id 1 > phone.token; xorcast backup venue.backup
+        table=$(grep -m1 -A2 -Fx '[[origins]]' cluster.toml); echo "${table//127.0.0.1/127.0.0.2}" >> cluster.toml
+        xorcast config apply; xorcast keys reissue; install_files origin-2; start_server origin-2
+        wait_until "call_api ${origin_urls[0]/127.0.0.1/127.0.0.2}/readyz"
+        xorcast config set origin_mbit_s=0.001
+        for index in 0 1 2; do stop_process ${pids[origin-$index]}; done
+        restore_cluster 0 venue.backup; confirm_restore live; start_server origin-2
+        wait_for_status 'Origins: +1 of 3'; wait_for_status 'Origin 2 remembers changes'
+        start_phone --config hosts/app/cluster.toml --no-radio --quota-bytes 0; watch_clip goal --retry 20
         "#,
     )
     .await;
