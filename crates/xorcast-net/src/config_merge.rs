@@ -209,7 +209,7 @@ mod tests {
     fn safe_changes_take_no_capacity_and_stop_no_server() {
         let base = generate_config(3, 2);
         let raised = change_config(&base, 1, |config| config.venue.origin_mbit_s *= 2.0);
-        assert_eq!(base.select_safe_changes(&raised, None), raised);
+        assert_eq!(base.select_safe_changes(&raised, None), base);
         let expected = change_config(&base, base.revision, |config| {
             config.origins[1] = create_origin("returned");
             config.add_cells(41);
