@@ -395,6 +395,8 @@ pub struct Order {
     pub is_result_requested: bool,
     /// The order serves no request, so the phone spends only the first half of its upload budget on it.
     pub is_placement: bool,
+    /// The planner's time. The order expires [`crate::timing::LEASE_DURATION`] later.
+    pub sent_at: Timestamp,
     /// If present, the order is also a `RequestLease` of this time.
     pub lease_requested_at: Option<Timestamp>,
     pub transmissions: Vec<Transmission>,

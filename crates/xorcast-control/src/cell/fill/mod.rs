@@ -220,6 +220,7 @@ impl FillScheduler {
                 round,
                 is_result_requested,
                 is_placement: true,
+                sent_at: context.now,
                 lease_requested_at,
                 transmissions,
             };
