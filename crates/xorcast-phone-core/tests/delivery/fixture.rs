@@ -30,6 +30,7 @@ pub const PIECE_BYTES: u64 = 3 * 1344;
 pub const MICROSECOND: Duration = Duration::from_micros(1);
 pub const DECODE_MB_S: u32 = 300;
 pub const SEGMENT_DURATION: Duration = Duration::from_secs(4);
+const START_TIME: Timestamp = Timestamp(1 << 40);
 const ORIGIN_MBIT_S: f64 = 200.0;
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_secret_bytes([1; 32]));
 
@@ -373,7 +374,7 @@ impl Fixture {
             secret: [2; 32],
         };
         let (storage, log) = (Arc::new(TestStorage::default()), OutputLog::default());
-        let (phone, now) = (Phone::new(config, storage.clone()), Timestamp(1 << 40));
+        let (phone, now) = (Phone::new(config, storage.clone()), START_TIME);
         Self { phone, storage, now, log, is_planner_responsive: true, are_jobs_deferred: false }
     }
 
@@ -503,6 +504,7 @@ impl Fixture {
             epoch,
             round: RoundTag(1),
             is_result_requested: true,
+            sent_at: Timestamp(1) + (self.now - START_TIME),
             transmissions,
             ..Order::default()
         };

@@ -189,8 +189,14 @@ fn order_that_has_waited_in_the_socket_during_a_suspension_is_declined() {
     let sent_at = Timestamp(7);
     fixture.send_message(0, CoordinatorMessage::RequestLease { sent_at, is_retry: false });
     let transmissions = vec![Transmission { terms: [clip.get_term(0)].into_iter().collect(), addressee: None }];
-    let order =
-        Order { cell: CELL, epoch: EPOCH, lease_requested_at: Some(sent_at), transmissions, ..Order::default() };
+    let order = Order {
+        cell: CELL,
+        epoch: EPOCH,
+        sent_at,
+        lease_requested_at: Some(sent_at),
+        transmissions,
+        ..Order::default()
+    };
     fixture.advance_time(5 * timing::LEASE_DURATION);
     fixture.send_message(0, CoordinatorMessage::Order(order));
     assert_eq!(fixture.phone.get_uploaded_bytes(), 0, "known bug: an order was executed after the end of its lease");
