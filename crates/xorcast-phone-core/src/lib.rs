@@ -15,6 +15,7 @@ mod lost_clip;
 mod offered_clip;
 mod phone;
 pub mod placement;
+mod planner_clock;
 mod playback_clock;
 mod playheads;
 mod prefetches;

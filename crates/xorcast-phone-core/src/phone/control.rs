@@ -10,9 +10,7 @@ use xorcast_proto::{
 
 use super::Phone;
 use crate::Output;
-
-/// Limit on the difference between the rates of a phone's and a replica's clock.
-const MAX_CLOCK_DRIFT: f64 = 0.001;
+use crate::planner_clock::{MAX_CLOCK_DRIFT, PlannerClock};
 
 /// A request has been waiting for a reply of the planner.
 #[derive(Clone, Copy)]
@@ -34,6 +32,7 @@ pub(super) struct PlannerLink {
     epoch: Option<Epoch>,
     /// The planner's time in its last `Announce`, and the phone's time when it arrived.
     announcement_times: Option<(Timestamp, Timestamp)>,
+    pub planner_clock: PlannerClock,
     pub progress_pace: ProgressPace,
     silence: Option<Silence>,
     recent_closes: Vec<RecentClose>,
@@ -162,12 +161,18 @@ impl Phone {
             CoordinatorMessage::Probe => return self.send_status(replica, outputs),
             CoordinatorMessage::CheckConnection { replica } => return self.send_status(replica, outputs),
             CoordinatorMessage::SetProgressPace(pace) => self.link.progress_pace = pace,
-            CoordinatorMessage::RequestLease { sent_at, .. } => return self.renew_lease(replica, sent_at, outputs),
+            CoordinatorMessage::RequestLease { sent_at, .. } => {
+                if self.link.get_planner() == Some(replica) {
+                    self.link.planner_clock.record_message(now, sent_at);
+                }
+                return self.renew_lease(replica, sent_at, outputs);
+            }
             CoordinatorMessage::Announce { cell, epoch, sent_at } => {
                 if !self.adopt_epoch(now, replica, (cell, epoch), Some(sent_at), outputs) {
                     return;
                 }
                 self.link.announcement_times = Some((sent_at, now));
+                self.link.planner_clock.record_message(now, sent_at);
             }
             CoordinatorMessage::Accepted(accepted) => self.handle_accepted(now, replica, *accepted, outputs),
             CoordinatorMessage::Rescheduled(acceptance) => self.handle_rescheduled(now, replica, acceptance, outputs),
@@ -216,6 +221,7 @@ impl Phone {
         }
         let is_new_planner = self.link.epoch != Some(epoch);
         if is_new_planner {
+            self.link.planner_clock = PlannerClock::default();
             // The new planner knows nothing of these grants, and would grant the same pieces again.
             self.cancel_fetches(now, |fetch| fetch.get_grant().is_some(), outputs);
         }

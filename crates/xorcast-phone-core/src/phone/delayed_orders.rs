@@ -28,6 +28,7 @@ impl Phone {
     ) {
         let is_current =
             self.is_order_current(&order) || self.adopt_epoch(now, issuer, (order.cell, order.epoch), None, outputs);
+        let is_current = is_current && self.link.planner_clock.record_order(now, order.sent_at);
         let can_wait = delay <= MAX_ORDER_DELAY && self.delayed_orders.len() < MAX_DELAYED_ORDERS;
         if !delay.is_zero() && can_wait && is_current && self.is_sharing() {
             self.delayed_orders.push(DelayedOrder { due_at: now + delay, issuer, order });

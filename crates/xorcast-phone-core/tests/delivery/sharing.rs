@@ -183,7 +183,6 @@ fn delayed_order_is_sent_at_its_time_unless_consent_cell_or_epoch_has_changed() 
 
 /// journal/bug-resumed-sharer-transmits-after-peering-off.md
 #[test]
-#[should_panic(expected = "known bug: an order was executed after the end of its lease")]
 fn order_that_has_waited_in_the_socket_during_a_suspension_is_declined() {
     let (mut fixture, clip) = create_sender();
     let sent_at = Timestamp(7);
@@ -199,5 +198,42 @@ fn order_that_has_waited_in_the_socket_during_a_suspension_is_declined() {
     };
     fixture.advance_time(5 * timing::LEASE_DURATION);
     fixture.send_message(0, CoordinatorMessage::Order(order));
-    assert_eq!(fixture.phone.get_uploaded_bytes(), 0, "known bug: an order was executed after the end of its lease");
+    assert_eq!(fixture.phone.get_uploaded_bytes(), 0, "an order was executed after the end of its lease");
+}
+
+fn request_lease(fixture: &mut Fixture, sent_at_s: u64) {
+    let sent_at = Timestamp(sent_at_s * 1_000_000);
+    fixture.send_message(0, CoordinatorMessage::RequestLease { sent_at, is_retry: false });
+}
+
+fn is_order_executed(fixture: &mut Fixture, clip: &Clip, epoch: Epoch, sent_at_s: u64) -> bool {
+    let transmissions = vec![Transmission { terms: [clip.get_term(0)].into_iter().collect(), addressee: None }];
+    let (sent_at, previous_bytes) = (Timestamp(sent_at_s * 1_000_000), fixture.phone.get_uploaded_bytes());
+    let order = Order { cell: CELL, epoch, sent_at, transmissions, ..Order::default() };
+    fixture.send_message(epoch.replica.0, CoordinatorMessage::Order(order));
+    fixture.phone.get_uploaded_bytes() > previous_bytes
+}
+
+/// The planner repeats a lease request on the connection, which the phone can read before its datagrams.
+#[test]
+fn lease_request_after_a_suspension_does_not_validate_earlier_orders() {
+    for request_times_s in [&[4, 10][..], &[24], &[24, 3]] {
+        let (mut fixture, clip) = create_sender();
+        fixture.advance_time(5 * timing::LEASE_DURATION);
+        request_times_s.iter().for_each(|&time_s| request_lease(&mut fixture, time_s));
+        assert_eq!(
+            [1, 4, 25].map(|time_s| is_order_executed(&mut fixture, &clip, EPOCH, time_s)),
+            [false, false, true]
+        );
+    }
+}
+
+#[test]
+fn orders_are_executed_after_the_clock_of_the_planner_has_stopped_or_been_set_back() {
+    let (mut fixture, clip) = create_sender();
+    fixture.advance_time(100 * timing::LEASE_DURATION);
+    request_lease(&mut fixture, 60);
+    assert_eq!([60, 61].map(|time_s| is_order_executed(&mut fixture, &clip, EPOCH, time_s)), [true; 2]);
+    fixture.announce_epoch(CELL, NEXT_EPOCH);
+    assert!(is_order_executed(&mut fixture, &clip, NEXT_EPOCH, 1));
 }
