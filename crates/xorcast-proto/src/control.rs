@@ -296,11 +296,12 @@ pub struct PhoneStatus {
 }
 
 /// A completed clip of which the phone can send every piece with an index below `piece_count`.
-/// An evicted clip offers only its source pieces, so admission must not count on the survival of such an offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClipOffer {
     pub content: ContentId,
     pub piece_count: u32,
+    /// The phone deletes the clip one deadline after its last order, so admission must not count on its survival.
+    pub is_evicted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,9 +124,12 @@ impl RetainedPieces {
     }
 
     pub fn list_offers(&self) -> Vec<ClipOffer> {
-        self.list_completed_clips()
-            .map(|offer| ClipOffer { content: offer.content, piece_count: offer.count_pieces() })
-            .collect()
+        let build_offer = |(index, offer): (usize, &OfferedClip)| ClipOffer {
+            content: offer.content,
+            piece_count: offer.count_pieces(),
+            is_evicted: index < self.evicted_clips.len(),
+        };
+        self.list_completed_clips().enumerate().map(build_offer).collect()
     }
 
     pub fn has_completed_clip(&self, content: ContentId) -> bool {
