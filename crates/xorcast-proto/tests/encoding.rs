@@ -79,9 +79,9 @@ fn config_update_matches_its_vectors() {
 
 #[test]
 fn delivery_messages_match_their_vectors() {
-    let offers = vec![ClipOffer { content: CONTENT, piece_count: 8 }];
+    let offers = vec![ClipOffer { content: CONTENT, piece_count: 8, is_evicted: false }];
     let status = PhoneStatus { cell: CELL, has_radio: true, is_sharing: false, decode_mb_s: 300, offers };
-    assert_encoding(PhoneMessage::Status(status), "02 03 01 00 ac02 010508");
+    assert_encoding(PhoneMessage::Status(status), "02 03 01 00 ac02 01050800");
     let segments = PerSegment::from_iter([SegmentProgress { deficit: 300, open_fetch_piece_count: 2 }]);
     let progress =
         Progress { serial: SERIAL, segments, frame_count: 7, latest_round: None, pieces: None, stalled_ms: 0 };

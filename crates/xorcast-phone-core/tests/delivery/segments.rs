@@ -172,7 +172,10 @@ fn final_fetch_asks_for_the_earliest_segment_first() {
 fn completed_clip_sends_the_pieces_of_every_segment() {
     let (mut fixture, clip) = start_download();
     fixture.deliver_pieces(PEER, &clip, 88..132);
-    assert_eq!(fixture.phone.get_status().offers, [ClipOffer { content: clip.content, piece_count: 88 }]);
+    assert_eq!(
+        fixture.phone.get_status().offers,
+        [ClipOffer { content: clip.content, piece_count: 88, is_evicted: false }]
+    );
     for piece in 0..88 {
         assert!(fixture.order_transmission(EPOCH, &[(&clip, piece)]) == Some(build_frames(1, &[(&clip, piece)])));
     }

@@ -135,8 +135,11 @@ fn newest_clips_are_offered_and_encoded_only_with_consent() {
     }
     fixture.set_consent(true);
     for piece_count in [2, 4] {
-        let offers =
-            (1..=MAX_OFFERS_PER_PHONE as u32).map(|content| ClipOffer { content: ContentId(content), piece_count });
+        let offers = (1..=MAX_OFFERS_PER_PHONE as u32).map(|content| ClipOffer {
+            content: ContentId(content),
+            piece_count,
+            is_evicted: false,
+        });
         let status =
             PhoneStatus { offers: offers.collect(), is_sharing: piece_count == 4, ..fixture.phone.get_status() };
         assert!(fixture.has_sent(2, PhoneMessage::Status(status)));

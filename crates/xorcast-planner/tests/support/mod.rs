@@ -440,7 +440,7 @@ impl MockCell {
     fn offer_completed_clip(&mut self, phone: PhoneId, content: ContentId) {
         let piece_count = self.source_piece_count;
         (0..piece_count).for_each(|piece| self.get_held(phone, content).insert(piece as PieceIndex));
-        self.phones[phone.0 as usize].status.offers.push(ClipOffer { content, piece_count });
+        self.phones[phone.0 as usize].status.offers.push(ClipOffer { content, piece_count, is_evicted: false });
         self.send_status(phone.0 as usize);
     }
 
