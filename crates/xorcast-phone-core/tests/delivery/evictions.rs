@@ -35,10 +35,12 @@ fn can_send_clip(fixture: &mut Fixture, clip: &Clip) -> bool {
 }
 
 #[test]
-fn evicted_clip_offers_its_source_pieces_for_one_deadline() {
+fn evicted_clip_offers_its_pieces_for_one_deadline() {
     for (mut fixture, clip) in [create_sharer(9, TYPICAL_SOURCE_PIECES), evict_small_clip()] {
         fixture.advance_time(DEADLINE - MICROSECOND);
-        assert_eq!(list_offered_counts(&fixture, &clip), [clip.manifest.payload.source_piece_count]);
+        assert_eq!(list_offered_counts(&fixture, &clip), [clip.build_accepted(0).offer_piece_count]);
+        let evicted_offers = fixture.phone.get_status().offers.into_iter().filter(|offer| offer.is_evicted);
+        assert_eq!(Vec::from_iter(evicted_offers.map(|offer| offer.content)), [clip.content]);
         fixture.log.messages.clear();
         fixture.advance_time(MICROSECOND);
         assert!(list_offered_counts(&fixture, &clip).is_empty());
