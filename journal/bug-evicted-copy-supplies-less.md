@@ -1,14 +1,19 @@
-# An evicted copy can supply less than admission has counted on
+# An evicted copy could supply less than admission had counted on
 
-State: open
+State: fixed
 
 Found by reading the fix of [bug-viewing-evicts-requested-copies](bug-viewing-evicts-requested-copies.md). Both cases need all holders of an uncached clip to evict it together,
-in several cells. The origin then has work that no admission has booked. Neither has been shown to make a request late.
+in several cells. The origin then had work that no admission had booked. Neither has been shown to make a request late.
 
-1. **Many evictions.** Evicted clips have the limits of the offered ones. A sharer that evicts more than 8.5 typical clips, or 64 clips, within one deadline deletes some early.
-   Without a limit, cache hits could fill its disk.
-2. **Loss.** An evicted clip has no recovery pieces, because their absence is what tells admission not to count on it. With more than two stripes, the origin must then
+1. **Many evictions.** Evicted clips had the byte limit of the offered ones. A sharer that evicted more than 8.5 typical clips within one deadline deleted some early.
+2. **Loss.** An evicted clip had no recovery pieces, because their absence told admission not to count on it. With more than two stripes, the origin then had to
    replace lost symbols: up to 3% of the clip on real processes with 4 stripes and 15% loss, where the fans waited up to 3.3 s.
-   A flag in `ClipOffer` would let the phone keep those pieces, and changes the protocol. It has not been tried.
 
-**Tests.** `evictions::evicted_clip_outlasts_a_burst_of_completions` and `evictions::evicted_clip_sends_its_recovery_pieces` in xorcast-phone-core are expected to fail.
+**Fix.** `ClipOffer::is_evicted` tells admission instead, and the phone keeps all pieces. The byte limit is gone. It protected the phone's own requests from a full disk,
+and those now [delete what is in their way](bug-watched-clips-exhaust-disk-reserve.md). A `Status` still lists at most 64 evicted clips, so a phone that
+evicts more files within one deadline deletes the smallest early.
+
+**Cost.** One byte per offer, in protocol version 4. For one deadline, a sharer's evicted clips take as much space as the clips that it has completed in that time.
+
+**Tests.** `evictions::evicted_clip_outlasts_a_burst_of_completions` and `evictions::evicted_clip_sends_its_recovery_pieces` in xorcast-phone-core, and
+`admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces` in xorcast-planner, failed without the fix. It has not been run on real processes.

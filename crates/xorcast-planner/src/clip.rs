@@ -36,20 +36,23 @@ struct Source {
     retracted: Box<[PieceIndex]>,
     /// The phone can encode the pieces with indexes below this from its completed copy.
     encoded_piece_count: u32,
+    is_copy_evicted: bool,
 }
 
 impl Source {
     fn from_view(view: &dyn PlacementView, phone: &Phone, content: ContentId) -> Self {
-        let encoded_piece_count =
-            phone.completed_clips.iter().find(|clip| clip.content == content).map_or(0, |clip| clip.piece_count);
+        let offer = phone.completed_clips.iter().find(|clip| clip.content == content);
+        let (encoded_piece_count, is_copy_evicted) =
+            offer.map_or((0, false), |offer| (offer.piece_count, offer.is_evicted));
         match view.get_record(phone.id, content) {
             Some(record) => Self {
                 role: record.role,
                 prefix_length: record.prefix_length,
                 retracted: record.retracted.into(),
                 encoded_piece_count,
+                is_copy_evicted,
             },
-            None => Self { encoded_piece_count, ..Self::default() },
+            None => Self { encoded_piece_count, is_copy_evicted, ..Self::default() },
         }
     }
 
@@ -387,7 +390,8 @@ impl Clip {
             * sole_copy_count;
         self.surviving_share = (self.surviving_share - SUPPLY_DEVIATION_COUNT * deviation).max(0.0);
         let is_sharing_completed_copy = |&slot: &PhoneSlot| {
-            phones.is_sharer(slot) && self.sources[slot].encoded_piece_count > self.source_piece_count
+            let source = &self.sources[slot];
+            phones.is_sharer(slot) && !source.is_copy_evicted && source.encoded_piece_count > self.source_piece_count
         };
         let completed_copy_count = bits::iterate(&self.uncached_holders).filter(is_sharing_completed_copy).count();
         if (1.0 - survival_probability).powi(completed_copy_count as i32) < NEGLIGIBLE_PROBABILITY {

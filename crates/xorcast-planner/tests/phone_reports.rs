@@ -81,3 +81,25 @@ fn silent_requests_keep_their_capacity_for_a_brief_suspension() {
     cell.run_for(21.0, 0.0);
     assert!(count_accepted(&mut cell, 40..60) > capacity / 2);
 }
+
+/// journal/bug-evicted-copy-supplies-less.md
+#[test]
+fn admission_books_the_loss_of_evicted_copies_although_they_have_recovery_pieces() {
+    for is_evicted in [false, true] {
+        // The origin cannot send the clip within a deadline.
+        let parameters = VenueParameters {
+            phones_per_cell: PHONE_COUNT as u32,
+            typical_quota_bytes: 0,
+            origin_mbit_s: 0.5,
+            tolerated_moving_share: 0.0,
+            ..create_reference_parameters()
+        };
+        let mut cell = MockCell::new(parameters, Default::default(), 1, SOURCE_PIECE_COUNT, 1);
+        for index in 1..PHONE_COUNT as usize {
+            let piece_count = 2 * SOURCE_PIECE_COUNT;
+            cell.phones[index].status.offers.push(ClipOffer { content: ContentId(0), piece_count, is_evicted });
+            cell.send_status(index);
+        }
+        assert_eq!(cell.request_clip(PhoneId(0), ContentId(0)), !is_evicted);
+    }
+}

@@ -29,7 +29,7 @@ struct RetainedStore {
 }
 
 /// A clip that has exceeded the limits of the offered ones. Accepted requests can depend on it, so it stays in the
-/// status for one deadline. It has only its source pieces, and admission never counts on the survival of such a copy.
+/// status for one deadline. Admission never counts on the survival of such a copy.
 struct EvictedClip {
     offer: OfferedClip,
     expires_at: Timestamp,
@@ -73,10 +73,9 @@ impl RetainedPieces {
         }
     }
 
-    fn retain_evicted_clip(&mut self, mut offer: OfferedClip, expires_at: Timestamp) {
-        offer.recovery.clear();
+    fn retain_evicted_clip(&mut self, offer: OfferedClip, expires_at: Timestamp) {
         self.evicted_clips.push(EvictedClip { offer, expires_at });
-        evict_excess(&mut self.evicted_clips, |evicted| evicted.offer.manifest.payload.source_piece_count);
+        evict_excess_count(&mut self.evicted_clips, |evicted| evicted.offer.manifest.payload.source_piece_count);
     }
 
     /// Deletes the stored data that other phones' requests are least likely to need. Returns whether there was any.
@@ -87,7 +86,14 @@ impl RetainedPieces {
         self.offered_clips.extract_if(.., |offer| offer.is_reclaimable()).next().is_some()
             || self.evicted_clips.extract_if(.., |evicted| evicted.offer.is_reclaimable()).next().is_some()
             || self.stores.extract_if(.., is_stored).next().is_some()
-            || self.offered_clips.iter_mut().find(has_stored_recovery).map(|offer| offer.recovery.clear()).is_some()
+            || self
+                .evicted_clips
+                .iter_mut()
+                .map(|evicted| &mut evicted.offer)
+                .chain(&mut self.offered_clips)
+                .find(has_stored_recovery)
+                .map(|offer| offer.recovery.clear())
+                .is_some()
     }
 
     fn list_completed_clips(&self) -> impl Iterator<Item = &OfferedClip> {
@@ -165,11 +171,16 @@ fn evict_excess<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) 
     while !fits_phone_size_limit(clips.iter().map(&count_source_pieces)) {
         evicted.push(clips.remove(0));
     }
-    if clips.len() > MAX_OFFERS_PER_PHONE {
-        let smallest = (0..MAX_OFFERS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
-        evicted.push(clips.remove(smallest.unwrap_or(0)));
-    }
+    evicted.extend(evict_excess_count(clips, count_source_pieces));
     evicted
+}
+
+/// Applies only the count limit of [`evict_excess`].
+fn evict_excess_count<T>(clips: &mut Vec<T>, count_source_pieces: impl Fn(&T) -> u32) -> Option<T> {
+    (clips.len() > MAX_OFFERS_PER_PHONE).then(|| {
+        let smallest = (0..MAX_OFFERS_PER_PHONE).min_by_key(|&index| count_source_pieces(&clips[index]));
+        clips.remove(smallest.unwrap_or(0))
+    })
 }
 
 impl Phone {

@@ -81,20 +81,18 @@ fn evicted_clip_is_deleted_when_its_version_is_retired() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a clip was deleted within one deadline of its eviction")]
 fn evicted_clip_outlasts_a_burst_of_completions() {
     let (mut fixture, clip) = create_sharer(17, TYPICAL_SOURCE_PIECES);
-    assert!(can_send_clip(&mut fixture, &clip), "known bug: a clip was deleted within one deadline of its eviction");
+    assert!(can_send_clip(&mut fixture, &clip), "a clip was deleted within one deadline of its eviction");
 }
 
 #[test]
-#[should_panic(expected = "known bug: an eviction deleted the recovery pieces")]
 fn evicted_clip_sends_its_recovery_pieces() {
     let (mut fixture, clip) = create_sharer(MAX_OFFERS_PER_PHONE as u32, 3);
     assert!(fixture.order_transmission(EPOCH, &[(&clip, 4)]).is_some());
     complete_clip(&mut fixture, 1000, 3);
     let frames = fixture.order_transmission(EPOCH, &[(&clip, 4)]);
-    assert!(frames.is_some(), "known bug: an eviction deleted the recovery pieces");
+    assert!(frames.is_some(), "an eviction deleted the recovery pieces");
 }
 
 /// journal/bug-watched-clips-exhaust-disk-reserve.md
