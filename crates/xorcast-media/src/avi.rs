@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Seek};
 
+use crate::zero_runs::find_zero_run;
 use crate::{MAX_PADDING_BYTES, read_range};
 
 const CHUNK_HEADER_BYTES: u64 = 8;
@@ -30,9 +31,10 @@ pub(crate) fn find_truncation(file: &mut (impl Read + Seek), size_bytes: u64) ->
             return Ok((is_frame || frames_end.is_none()).then_some(size_bytes));
         };
         if !id.iter().all(|&byte| byte.is_ascii_graphic() || byte == b' ') {
-            let is_zero_filled = frames_end.is_some_and(|end| offset + MAX_PADDING_BYTES <= end.min(size_bytes))
-                && has_zero_block(file, offset)?
-                && has_zero_block(file, size_bytes - MAX_PADDING_BYTES)?;
+            let zero_run = find_zero_run(file, size_bytes, offset..offset + id.len() as u64)?;
+            let is_zero_filled = zero_run.zip(frames_end).is_some_and(|(run, end)| {
+                offset + MAX_PADDING_BYTES <= end.min(size_bytes) || (end == 0 && run.end < size_bytes)
+            });
             return Ok(is_zero_filled.then_some(offset));
         }
         let (data_start, data_bytes) = (offset + CHUNK_HEADER_BYTES, u64::from(u32::from_le_bytes(size)));
@@ -58,10 +60,6 @@ pub(crate) fn find_truncation(file: &mut (impl Read + Seek), size_bytes: u64) ->
         }
     }
     Ok(frames_end.is_none().then_some(size_bytes))
-}
-
-fn has_zero_block(file: &mut (impl Read + Seek), offset: u64) -> io::Result<bool> {
-    Ok(read_range(file, offset..offset + MAX_PADDING_BYTES)?.iter().all(|&byte| byte == 0))
 }
 
 /// Returns the file offsets in `index`, if it is an OpenDML super index. They reveal a cut between two RIFF chunks.

@@ -13,6 +13,7 @@ mod seek_points;
 mod segment;
 mod signature;
 mod transport_stream;
+mod zero_runs;
 
 use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
@@ -87,6 +88,11 @@ pub enum MediaError {
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
     )]
     TransportStream { size_bytes: u64 },
+    #[error(
+        "the MPEG-TS file is truncated or damaged: its bytes {range:?} are zeros, as in an unfinished copy; \
+        `ffmpeg -i INPUT -c copy OUTPUT` keeps the remaining frames"
+    )]
+    ZeroedPackets { range: std::ops::Range<u64> },
     #[error(
         "the AVI file is truncated or damaged: its data stops at byte {offset}; \
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"

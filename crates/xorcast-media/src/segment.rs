@@ -26,7 +26,10 @@ pub fn check_segment(
 ) -> Result<(), MediaError> {
     match read_signature(file, Some(named_type))? {
         (Signature::Boxes(_), size_bytes) => mp4::check_segment_boxes(file, size_bytes, role),
-        (Signature::Other(MediaType::MpegTs), size_bytes) => transport_stream::check_last_packet(file, size_bytes),
+        (Signature::Other(MediaType::MpegTs), size_bytes) => {
+            transport_stream::check_last_packet(file, size_bytes)?;
+            transport_stream::check_zeroed_packets(file, size_bytes)
+        }
         (Signature::Other(MediaType::Opaque), size_bytes) => {
             let prefix = read_range(file, 0..size_bytes.min(16))?;
             // Packed audio starts with an ID3 tag, whatever its name.

@@ -12,6 +12,7 @@ use xorcast_proto::{Geometry, MediaType};
 use crate::audio_continuity::AudioContinuity;
 use crate::key_frame::{START_CODE_PREFIX, detect_key_frame};
 use crate::segment::Counter;
+use crate::zero_runs::list_zero_runs;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, ReadOrder, SeekPoints, SegmentSummary, read_range};
 
 /// ffmpeg reads this many bytes from the end to find the duration, before it plays.
@@ -228,6 +229,12 @@ pub(crate) fn check_last_packet(file: &mut (impl Read + Seek), size_bytes: u64) 
     if is_complete { Ok(()) } else { Err(MediaError::TransportStream { size_bytes }) }
 }
 
+/// Checks that no zeros replace packets before the last one.
+pub(crate) fn check_zeroed_packets(file: &mut (impl Read + Seek), size_bytes: u64) -> Result<(), MediaError> {
+    let zero_run = list_zero_runs(file, size_bytes)?.into_iter().find(|run| run.end < size_bytes);
+    zero_run.map_or(Ok(()), |range| Err(MediaError::ZeroedPackets { range }))
+}
+
 /// A file without two timestamps has no playback.
 pub(crate) fn read_media(
     file: &mut (impl Read + Seek),
@@ -235,6 +242,7 @@ pub(crate) fn read_media(
     geometry: Geometry,
 ) -> Result<Media, MediaError> {
     check_last_packet(file, size_bytes)?;
+    check_zeroed_packets(file, size_bytes)?;
     let (timelines, empty) = (read_timelines(file, size_bytes)?, Timeline::default());
     let timeline =
         timelines.values().max_by_key(|timeline| (timeline.is_video, timeline.points.len())).unwrap_or(&empty);

@@ -29,8 +29,8 @@ pub enum Mp4Error {
     InvalidTrack { id: u32, cause: &'static str },
     #[error("a sample of track {id} ends at byte {end}, but the file has {size_bytes} bytes")]
     SampleExceedsFile { id: u32, end: u64, size_bytes: u64 },
-    #[error("track {id} ends with zeros instead of samples, as in an unfinished copy")]
-    ZeroedSamples { id: u32 },
+    #[error("track {id} has zeros instead of a sample at byte {offset}, as in an unfinished copy")]
+    ZeroedSamples { id: u32, offset: u64 },
     #[error("the sidx box describes fragments up to byte {end}, but the file has {size_bytes} bytes")]
     IndexExceedsFile { end: u64, size_bytes: u64 },
     #[error("its last moof box has no mdat box")]

@@ -24,6 +24,7 @@ use track::{Track, convert_ticks, read_handler};
 use xorcast_proto::{Geometry, MediaType};
 
 use crate::read_order::ReadOrder;
+use crate::zero_runs::list_zero_runs;
 use crate::{MAX_DURATION, MAX_PADDING_BYTES, Media, MediaError, read_range};
 
 const MAX_HEADER_BYTES: u64 = 16;
@@ -135,8 +136,12 @@ impl Movie {
         Ok(stated_duration.abs_diff(duration) <= DURATION_TOLERANCE)
     }
 
-    fn check_last_samples(&self, file: &mut (impl Read + Seek)) -> Result<(), MediaError> {
-        self.tracks.values().try_for_each(|track| track.check_last_sample(file))
+    fn check_zeroed_samples(&self, file: &mut (impl Read + Seek), size_bytes: u64) -> Result<(), MediaError> {
+        if self.tracks.values().any(Track::has_compressed_samples) {
+            let zero_runs = list_zero_runs(file, size_bytes)?;
+            self.tracks.values().try_for_each(|track| track.check_zeroed_samples(&zero_runs))?;
+        }
+        Ok(())
     }
 
     fn is_fragmented(&self) -> bool {
@@ -214,7 +219,7 @@ pub(crate) fn read_movie(
         (None, MediaType::Mp4Segment) => return Ok(media_type.into()),
         (movie, _) => movie.ok_or(Mp4Error::MissingMovie)?,
     };
-    movie.check_last_samples(file)?;
+    movie.check_zeroed_samples(file, size_bytes)?;
     let is_audio_only = movie.has_handler(b"soun") && !movie.has_handler(b"vide");
     let media_type = match media_type {
         MediaType::QuickTime => media_type,

@@ -57,7 +57,7 @@ pub(crate) fn summarize_fragments(
             Some(Counter { first: counter.map_or(number, |counter| counter.first), next: number.wrapping_add(1) });
         read_fragment(moof, start, &mut movie.tracks, &movie.fragment_defaults, &mut recorder)
     })?;
-    movie.check_last_samples(file)?;
+    movie.check_zeroed_samples(file, size_bytes)?;
     let counter = counter.filter(|_| movie.has_handler(b"vide") || movie.has_handler(b"soun"));
     Ok(counter.map(|counter| SegmentSummary { counters: [(0, counter)].into(), ..movie.get_duration().into() }))
 }

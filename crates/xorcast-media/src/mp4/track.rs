@@ -1,6 +1,5 @@
 //! A track's timeline, and the samples that its tables in `moov` describe.
 
-use std::io::{Read, Seek};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use mp4_atom::{Atom, Co64, Ctts, Elst, FourCC, Hdlr, Mdhd, Stco, Stsc, Stsz, Sts
 use super::Mp4Error;
 use super::boxes::Container;
 use super::recorder::SampleRecorder;
-use crate::{MAX_PADDING_BYTES, MediaError, read_range};
+use crate::MAX_PADDING_BYTES;
 
 /// Formats in which no sample consists of zeros, as uncompressed silence or black does. Each group is a list of prefixes.
 const COMPRESSED_FORMATS: [&str; 4] = [
@@ -42,8 +41,8 @@ pub(super) struct Track {
     /// A fragment says more about its samples than `fragment_runs` holds.
     pub(super) has_fragment_annotations: bool,
     is_compressed: bool,
-    /// The bytes of the last sample that has any.
-    last_sample: Range<u64>,
+    /// If `is_compressed`, the bytes of each run of samples that has any, and the size of one sample.
+    compressed_runs: Vec<(Range<u64>, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,7 +87,7 @@ impl Track {
             fragment_runs: Vec::new(),
             has_fragment_annotations: false,
             is_compressed: read_format(&stbl).is_some_and(is_compressed_format),
-            last_sample: 0..0,
+            compressed_runs: Vec::new(),
         };
         if let Some(edts) = trak.list_containers(b"edts").next() {
             // Players ignore an edit list that they cannot read.
@@ -122,19 +121,26 @@ impl Track {
             recorder.order.record_header(run.offset..end, Duration::ZERO);
         }
         self.decode_time = self.decode_time.saturating_add(u64::from(run.count) * u64::from(run.sample_ticks));
-        if end > run.offset {
-            self.last_sample = end - u64::from(run.sample_bytes)..end;
+        if self.is_compressed && end > run.offset {
+            self.compressed_runs.push((run.offset..end, run.sample_bytes.into()));
         }
         Ok(end)
     }
 
+    pub(super) fn has_compressed_samples(&self) -> bool {
+        !self.compressed_runs.is_empty()
+    }
+
     /// Detects an unfinished copy into a preallocated file. An encoder can pad a sample's end with zeros, but not its start.
-    pub(super) fn check_last_sample(&self, file: &mut (impl Read + Seek)) -> Result<(), MediaError> {
-        let end = self.last_sample.end.min(self.last_sample.start + MAX_PADDING_BYTES);
-        if let Some(start) = end.checked_sub(MAX_PADDING_BYTES).filter(|_| self.is_compressed)
-            && read_range(file, start..end)?.iter().all(|&byte| byte == 0)
-        {
-            return Err(Mp4Error::ZeroedSamples { id: self.id }.into());
+    pub(super) fn check_zeroed_samples(&self, zero_runs: &[Range<u64>]) -> Result<(), Mp4Error> {
+        for (samples, sample_bytes) in self.compressed_runs.iter().cloned() {
+            let later_runs = &zero_runs[zero_runs.partition_point(|zeros| zeros.end <= samples.start)..];
+            for zeros in later_runs.iter().take_while(|zeros| zeros.start < samples.end) {
+                let offset = samples.start + zeros.start.saturating_sub(samples.start).next_multiple_of(sample_bytes);
+                if offset + sample_bytes.min(MAX_PADDING_BYTES) <= zeros.end.min(samples.end) {
+                    return Err(Mp4Error::ZeroedSamples { id: self.id, offset });
+                }
+            }
         }
         Ok(())
     }

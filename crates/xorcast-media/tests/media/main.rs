@@ -8,6 +8,7 @@ mod movie_builder;
 mod real_files;
 mod seek_points;
 mod signatures;
+mod zero_runs;
 
 use std::io::Cursor;
 use std::ops::Range;
