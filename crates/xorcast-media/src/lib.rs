@@ -7,6 +7,7 @@ mod avi;
 mod key_frame;
 mod matroska;
 mod mp4;
+mod opaque;
 mod packed_audio;
 mod read_order;
 mod seek_points;
@@ -45,6 +46,7 @@ pub struct Media {
     /// an element, or before its stated duration, or an MPEG-TS file that seems to end within a frame.
     pub has_unconfirmed_end: bool,
     /// The file is a Matroska file that states neither its size nor its duration, so a cut between elements leaves no sign.
+    /// Or it is an FLV, ASF, Ogg, MXF or MPEG program stream file that neither states nor marks its end.
     pub has_unstated_length: bool,
     /// The file is an MP4 initialization section, or was cut before its first fragment or whole frame.
     pub has_no_samples: bool,
@@ -94,10 +96,10 @@ pub enum MediaError {
     )]
     ZeroedPackets { range: std::ops::Range<u64> },
     #[error(
-        "the AVI file is truncated or damaged: its data stops at byte {offset}; \
+        "the {format} file is truncated or damaged: its data stops at byte {offset}; \
         `ffmpeg -i INPUT -c copy OUTPUT` completes a recording that was stopped"
     )]
-    Avi { offset: u64 },
+    OpaqueVideo { format: &'static str, offset: u64 },
     #[error("the audio file is truncated or damaged: it has no whole frame at byte {offset}")]
     PackedAudio { offset: u64 },
     #[error("the file is truncated or damaged: it is no MPEG-TS, MP4, audio or WebVTT segment")]
@@ -118,8 +120,8 @@ pub fn probe_media(
         }
         Signature::Other(MediaType::MpegTs) => transport_stream::read_media(file, size_bytes, geometry),
         Signature::Other(MediaType::Opaque) => match avi::find_truncation(file, size_bytes)? {
-            Some(offset) => Err(MediaError::Avi { offset }),
-            None => Ok(MediaType::Opaque.into()),
+            Some(offset) => Err(MediaError::OpaqueVideo { format: "AVI", offset }),
+            None => opaque::read_media(file, size_bytes),
         },
         Signature::Other(media_type) => Ok(media_type.into()),
         Signature::Boxes(media_type) => mp4::read_movie(file, size_bytes, media_type, geometry),

@@ -80,7 +80,6 @@ fn piped_avi_that_ends_within_its_headers_or_a_frame_is_an_error() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a truncated FLV file passes as complete")]
 fn truncated_video_of_another_opaque_container_is_an_error() {
     let directory = tempfile::tempdir().unwrap();
     run_program("ffmpeg", directory.path(), "-f lavfi -i testsrc2=d=2:s=160x90 clip.flv");

@@ -5,6 +5,7 @@ mod file_ends;
 mod generated;
 mod indexing;
 mod movie_builder;
+mod opaque;
 mod real_files;
 mod seek_points;
 mod signatures;
